@@ -14,8 +14,8 @@ use futures::FutureExt;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{Decode, Encode, Height, LedgerId};
-use tidewater_ledger_node::frame::Frame;
-use tidewater_ledger_node::{Journal, Links, Replica, Setup};
+use tidewater_ledger_node::message::Frame;
+use tidewater_ledger_node::{ConsensusWal, Links, Replica, Setup};
 use tidewater_ledger_store::{MemoryDisk, Options, Store};
 use tidewater_net::Class;
 use tokio::sync::mpsc;
@@ -56,7 +56,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
             charter: CHARTER.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),
-            journal: Journal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),
+            journal: ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),
             links: Arc::new(Wires { me, inboxes: inboxes.clone(), edits, sent: 0.into() }),
             inbox,
             validators: None,

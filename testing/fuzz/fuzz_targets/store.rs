@@ -10,7 +10,7 @@ use tidewater_ledger_state::{
 };
 use tidewater_protocol::testing::{Testnet, finalize, replica_key};
 use tidewater_protocol::{Decode, Encode, Genesis, Height, LedgerId, Sequence};
-use tidewater_ledger_store::transfer::{self, Peers, Request, Response};
+use tidewater_ledger_store::state_sync::{self, Peers, Request, Response};
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Result, Store};
 
 const HEIGHTS: u64 = 6;
@@ -84,7 +84,7 @@ struct OneLiar<'a>(u8, &'a [u8]);
 
 impl Peers for OneLiar<'_> {
     async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
-        let mut bytes = transfer::serve(&HONEST, &request).unwrap().to_bytes().to_vec();
+        let mut bytes = state_sync::serve(&HONEST, &request).unwrap().to_bytes().to_vec();
         if peer == 1 + u16::from(self.0 % 3) && self.0 / 3 % 5 == request.to_bytes()[0] {
             alter(&mut bytes, self.1);
         }
@@ -97,12 +97,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     match choice % 3 {
         0 => {
             canonical::<Response>(rest);
-            canonical(rest).map(|request| transfer::serve(&HONEST, &request).unwrap());
+            canonical(rest).map(|request| state_sync::serve(&HONEST, &request).unwrap());
         }
         1 => {
             let (store, peers) = (open(&MemoryDisk::new()).unwrap(), OneLiar(*which, rest));
-            block_on(transfer::restore(&store, &peers, &GENESIS, 0)).unwrap();
-            block_on(transfer::backfill(&store, &peers, &GENESIS, 0, 0)).unwrap();
+            block_on(state_sync::restore(&store, &peers, &GENESIS, 0)).unwrap();
+            block_on(state_sync::backfill(&store, &peers, &GENESIS, 0, 0)).unwrap();
             assert_eq!(answers(&store).unwrap(), answers(&HONEST).unwrap());
         }
         _ => {

@@ -10,8 +10,8 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
-use tidewater_ledger_node::frame::Frame;
-use tidewater_ledger_node::{Channel, Seats};
+use tidewater_ledger_node::message::Frame;
+use tidewater_ledger_node::{Channel, SigningScheme};
 use tidewater_ledger_state::{Block, Item, Transaction};
 use tidewater_protocol::testing::replica_key;
 use tidewater_protocol::{Decode as _, Digest, Encode, LedgerId};
@@ -27,7 +27,7 @@ pub struct Traitor {
 
 impl Traitor {
     pub fn new(ledger: LedgerId, index: u16) -> Self {
-        let seats = Seats::new(&NETWORK.genesis, ledger, &replica_key(ledger, index));
+        let seats = SigningScheme::new(&NETWORK.genesis, ledger, &replica_key(ledger, index));
         let scheme = seats.expect("the test network's keys are sound").scheme().clone();
         Self { ledger, scheme, swapped: Mutex::default() }
     }

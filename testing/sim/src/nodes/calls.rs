@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ledger_node::Replica;
-use tidewater_ledger_store::Held;
+use tidewater_ledger_store::Lookup;
 use tidewater_net::{AwaitedHandover, Handovers, LedgerError};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
@@ -34,7 +34,7 @@ impl Caller {
     pub async fn ask<T>(
         &self,
         ledger: LedgerId,
-        question: impl Fn(&Replica, &Header) -> tidewater_ledger_store::Result<Held<T>>,
+        question: impl Fn(&Replica, &Header) -> tidewater_ledger_store::Result<Lookup<T>>,
     ) -> Answer<T> {
         Ok(self.ask_whom(ledger, question).await?.1)
     }
@@ -43,7 +43,7 @@ impl Caller {
     async fn ask_whom<T>(
         &self,
         ledger: LedgerId,
-        question: impl Fn(&Replica, &Header) -> tidewater_ledger_store::Result<Held<T>>,
+        question: impl Fn(&Replica, &Header) -> tidewater_ledger_store::Result<Lookup<T>>,
     ) -> Answer<(Name, T)> {
         let Self { world, me } = self;
         let replicas = Vec::from_iter(world.replicas.lock().keys().copied());
@@ -63,8 +63,8 @@ impl Caller {
             let answer = replica.zip(tip).map(|(it, tip)| question(&it, tip.finality.header()));
             world.sleep(back).await;
             match answer {
-                Some(Ok(Held::Here(answer))) => return Ok((name, answer)),
-                Some(Ok(Held::Pruned)) => pruned += 1,
+                Some(Ok(Lookup::Found(answer))) => return Ok((name, answer)),
+                Some(Ok(Lookup::Pruned)) => pruned += 1,
                 Some(Err(error)) if error.is_corruption() => world.judge(|_| Err(error.into())),
                 _ => {}
             }
@@ -77,8 +77,8 @@ impl Caller {
             let books = replica.books();
             let ending = books.trust().endings().iter().find(|it| it.header.height == height);
             match ending.and_then(|ending| ending.finality.clone()) {
-                _ if height > tip.height => Ok(Held::NotYet),
-                Some(finality) => Ok(Held::Here(finality)),
+                _ if height > tip.height => Ok(Lookup::NotYet),
+                Some(finality) => Ok(Lookup::Found(finality)),
                 None => replica.store().finality(height),
             }
         };
@@ -90,7 +90,7 @@ impl Caller {
     pub async fn consistency(&self, lane: Lane, old: u64, new: u64) -> Answer<ConsistencyProof> {
         self.ask(lane.source, |replica, tip| match is_sealed(tip, lane, new) {
             true => replica.store().consistency(lane.destination, old, new),
-            false => Ok(Held::NotYet),
+            false => Ok(Lookup::NotYet),
         })
         .await
     }
@@ -105,7 +105,7 @@ impl Caller {
         let bytes = self.world.dice.one_of([1000, 100_000, 100_000]);
         let read = |replica: &Replica, tip: &Header| match is_sealed(tip, lane, head.size) {
             true => replica.store().excerpt(lane.destination, range.clone(), head.size, bytes),
-            false => Ok(Held::NotYet),
+            false => Ok(Lookup::NotYet),
         };
         self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
     }
@@ -116,7 +116,7 @@ impl Caller {
         let read = |replica: &Replica, tip: &Header| {
             let (mut handovers, books) = (Handovers::default(), replica.books());
             if books.header().height > tip.height {
-                return Ok(Held::NotYet);
+                return Ok(Lookup::NotYet);
             }
             if let Some(start) = books.trust().recoveries().last() {
                 let stored = replica.store().finality(start.header.height)?.here();
@@ -140,7 +140,7 @@ impl Caller {
                     (None, _) => {}
                 }
             }
-            Ok(Held::Here(handovers))
+            Ok(Lookup::Found(handovers))
         };
         let (replica, mut handovers) = self.ask_whom(roster.source(), read).await?;
         private_handover::reveal(&self.world, (replica, self.me), &mut handovers);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_ledger_state::{
     AccountId, Action, Asset, LedgerState, Payload, SendRequest, Transaction,
 };
-use tidewater_ledger_store::Held;
+use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::{approve, proposal};
 use tidewater_protocol::{Encode, Epoch, LedgerId, Submission};
 use tidewater_validator::{Offer, Request};
@@ -82,7 +82,7 @@ pub(super) async fn insist(
         let is_chosen = |to| matches!(to, Name::Replica { index, .. } if index == chosen);
         world.post(*me, |to| to.is_replica_of(ledger) && is_chosen(to), letter());
         world.sleep(REPEAT / 2).await;
-        if caller.ask(ledger, |replica, _| Ok(Held::Here(is_done(&replica.books())))).await
+        if caller.ask(ledger, |replica, _| Ok(Lookup::Found(is_done(&replica.books())))).await
             == Ok(true)
         {
             return;

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use commonware_runtime::deterministic::Context;
-use tidewater_ledger_node::Failure;
+use tidewater_ledger_node::FatalError;
 use tidewater_ledger_store::Error;
 
 pub use calls::Caller;
@@ -48,8 +48,8 @@ pub async fn live(context: Context, world: Arc<World>, me: Name, drive: Drive) -
 /// Whether a node stopped because its disk refused, as opposed to finding nonsense on it.
 pub fn is_disk_failure(failure: &anyhow::Error) -> bool {
     let store = match failure.downcast_ref() {
-        Some(Failure::Store(error)) => Some(error),
-        Some(Failure::Journal(_)) => return true,
+        Some(FatalError::Store(error)) => Some(error),
+        Some(FatalError::Journal(_)) => return true,
         _ => failure.downcast_ref::<Error>(),
     };
     matches!(store, Some(Error::Disk { .. } | Error::Poisoned { .. }))

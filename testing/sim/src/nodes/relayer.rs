@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tidewater_ledger_store::Held;
+use tidewater_ledger_store::Lookup;
 use tidewater_net::{CheckpointUpdate, LedgerError};
 use tidewater_protocol::testing::identity_key;
 use tidewater_protocol::{
@@ -217,7 +217,7 @@ impl Relayer {
                 };
                 let trusted = client.trusted_certificates(0..usize::MAX);
                 let newest = replica.tip().borrow().as_ref().map(|tip| tip.finality.clone());
-                Ok(Held::Here((trusted.filter_map(with_committee).collect(), newest)))
+                Ok(Lookup::Found((trusted.filter_map(with_committee).collect(), newest)))
             });
             let (trusted, newest) = trusted.await.ok()?;
             Some(Answer::Trusted(source, trusted, newest))
@@ -275,7 +275,7 @@ impl Relayer {
             Action::Claim { lane, size } => self.call(async move |caller| {
                 caller.world.tally.lock().add("claims on a backlog", 1);
                 let grant = caller.ask(lane.destination, |it, _| {
-                    Ok(Held::Here(it.claim(lane.source, size, None)))
+                    Ok(Lookup::Found(it.claim(lane.source, size, None)))
                 });
                 let grant = grant
                     .await

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use parking_lot::Mutex;
-use tidewater_ledger_node::frame::Frame;
-use tidewater_ledger_node::{Channel, Journal, Links, Replica, Setup, Standing};
+use tidewater_ledger_node::message::Frame;
+use tidewater_ledger_node::{Channel, ConsensusWal, Links, Replica, Setup, Standing};
 use tidewater_ledger_store::Store;
 use tidewater_net::Class;
 use tidewater_protocol::testing::replica_key;
@@ -47,7 +47,7 @@ pub async fn live(
         charter: world.rules.charter(ledger),
         key: replica_key(ledger, index),
         store,
-        journal: Journal::with_laps_of(64 << 10, &drive.votes)?,
+        journal: ConsensusWal::with_laps_of(64 << 10, &drive.votes)?,
         links: Arc::new(wires),
         inbox,
         validators: (!world.rules.traitors.contains(&seat)).then(|| Arc::new(caller.clone()) as _),

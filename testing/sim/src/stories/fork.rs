@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
-use tidewater_ledger_store::Held;
+use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::vote_key;
 use tidewater_protocol::{Certificate, Checkpoint, ConflictKind, Epoch, LedgerId, Offence, Vote};
 
@@ -217,9 +217,9 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
     let holds = |index, it: &Checkpoint| {
         let name = Name::Replica { ledger: SOURCE, index, twin: false };
         match world.replicas.lock()[&name].store().header(it.height).ok()? {
-            Held::Here(header) => Some(header.digest() == it.block),
-            Held::NotYet => Some(false),
-            Held::Pruned => None,
+            Lookup::Found(header) => Some(header.digest() == it.block),
+            Lookup::NotYet => Some(false),
+            Lookup::Pruned => None,
         }
     };
     let certified_on = |(own, other)| {

@@ -39,6 +39,6 @@ fn offer(node: &Node) -> usize {
             Err(failure) => node.fail(failure),
         }
     }
-    node.stirred.notify_one();
+    node.wake_consensus.notify_one();
     lacking.len()
 }

@@ -11,40 +11,25 @@
 //! All of it but `api` and `process` knows sockets and clocks only through [`Runtime`], [`Links`] and
 //! [`Validators`], so a simulation runs the same code.
 
-mod api;
-mod candidate;
 mod certificates;
-mod clock;
-mod commit;
-mod diagnostics;
-mod door;
-mod download;
+mod consensus;
 mod endings;
-mod engine;
-mod execute;
-mod failure;
-mod follow;
-pub mod frame;
-mod host;
-mod join;
+mod error;
+mod execution;
+mod ledger_time;
+mod mempool;
 mod metrics;
 mod node;
-mod order;
-mod outline;
-mod pacemaker;
-mod peers;
-mod pool;
+mod p2p;
 mod process;
 mod relay;
 mod replica;
 mod restore_check;
-mod router;
-mod seal;
-mod share;
+mod rpc;
+mod sync;
 mod timing;
-mod toll;
+mod tokio_runtime;
 mod validators;
-mod waste;
 mod witness;
 mod workers;
 
@@ -53,16 +38,17 @@ use std::time::UNIX_EPOCH;
 use commonware_runtime::{Clock, Metrics, Spawner};
 use rand_core::CryptoRng;
 
-pub use api::{Api, service};
-pub use diagnostics::Hold;
-pub use door::Declined;
-pub use engine::{Channel, Journal, Seats, leader_of};
-pub use failure::Failure;
-pub use peers::Links;
-pub use pool::limit::fits;
-pub use process::{Config, Front, run, run_with};
+pub use consensus::simplex::{Channel, ConsensusWal, SigningScheme, leader_of};
+pub use error::FatalError;
+pub use mempool::admission::AdmissionError;
+pub use mempool::block_limits::fits;
+pub use p2p::message;
+pub use p2p::peers::Links;
+pub use process::{Config, IoHooks, run, run_with};
 pub use relay::{Standing, SubmitResult};
 pub use replica::{Replica, Sealed, Setup, Timings};
+pub use rpc::diagnostics::RestartRefusal;
+pub use rpc::{Api, service};
 pub use validators::Validators;
 
 /// Tasks, time and randomness: the operating system's, or a simulation's.

@@ -9,7 +9,7 @@ use tidewater_net::{Counter, Gauge, Labelled, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::timing::TIMERS;
-use crate::{Hold, Replica};
+use crate::{Replica, RestartRefusal};
 
 /// A count for each variant of an enum, under the variant's name.
 #[derive(Clone, Default)]
@@ -46,7 +46,7 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
         "How far the clock is ahead of the validators', if beyond the skew",
     );
     loop {
-        lost.set(matches!(replica.hold(), Some(Hold::Restored(_))).into());
+        lost.set(matches!(replica.hold(), Some(RestartRefusal::Restored(_))).into());
         clock.set(replica.clock_error_ms());
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());

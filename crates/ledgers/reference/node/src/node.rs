@@ -5,25 +5,25 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{Block, LedgerConfig, LedgerState, RelayState};
-use tidewater_ledger_store::{Held, Store};
+use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::{
     Checkpoint, Committee, Digest, Era, Genesis, Height, LedgerId, LightClient, SigningKey,
     VerifiedHeader, VerifyError,
 };
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 
-use crate::candidate::Candidate;
 use crate::certificates::Certificates;
-use crate::clock::corrected_ms;
-use crate::engine::{Decision, EngineClock, Inlets, Journal, View};
-use crate::order::Link;
-use crate::pacemaker::{Pacemaker, ViewEnd};
-use crate::peers::Peers;
-use crate::pool::Pool;
+use crate::consensus::candidate::Candidate;
+use crate::consensus::driver::Link;
+use crate::consensus::pacemaker::{Pacemaker, ViewEnd};
+use crate::consensus::simplex::{ConsensusWal, Decision, EngineClock, Inlets, View};
+use crate::consensus::waste_limit::WasteLimiter;
+use crate::ledger_time::corrected_ms;
+use crate::mempool::Mempool;
+use crate::p2p::peers::Peers;
 use crate::timing::Timing;
-use crate::waste::WasteLimiter;
 use crate::workers::Workers;
-use crate::{Failure, Hold, Sealed, Timings, validators};
+use crate::{FatalError, RestartRefusal, Sealed, Timings, validators};
 
 pub struct Node {
     pub ledger: LedgerId,
@@ -32,11 +32,11 @@ pub struct Node {
     pub first_parent: Digest,
     pub key: SigningKey,
     pub store: Store,
-    pub journal: Journal,
+    pub journal: ConsensusWal,
     pub books: RwLock<LedgerState>,
     /// Stands in for the books' own while a heavy block keeps them locked.
-    pub trust_meanwhile: Mutex<Option<RelayState>>,
-    pub pool: Mutex<Pool>,
+    pub relay_state_snapshot: Mutex<Option<RelayState>>,
+    pub pool: Mutex<Mempool>,
     pub certificates: Certificates,
     pub peers: Peers,
     pub inlets: Inlets,
@@ -55,14 +55,14 @@ pub struct Node {
     pub tip: watch::Sender<Option<Arc<Sealed>>>,
     pub sealed: broadcast::Sender<Arc<Sealed>>,
     /// Tells the orderer that something which it may be waiting for has happened.
-    pub stirred: Notify,
+    pub wake_consensus: Notify,
     /// Tells it that a block was executed or sealed, which matters only while it waits for that.
     pub advanced: Notify,
     /// Tells it of a new transaction, which only an idle leader cares to know.
-    pub fed: Notify,
+    pub new_transaction: Notify,
     pub progress: Mutex<Progress>,
     pub validators: Mutex<validators::Findings>,
-    pub failures: mpsc::Sender<Failure>,
+    pub failures: mpsc::Sender<FatalError>,
 }
 
 /// How far this replica has come.
@@ -72,7 +72,7 @@ pub struct Progress {
     pub settled: Height,
     pub sealed: Height,
     pub newest: Option<Arc<Sealed>>,
-    /// Our greeting, until we vote. See [`crate::join`].
+    /// Our greeting, until we vote. See [`crate::sync::rejoin`].
     pub greeting: Option<u64>,
     pub greeted_in: Option<View>,
     /// We have no tip yet, but all that our peers have, and for a while nothing has been decided.
@@ -82,7 +82,7 @@ pub struct Progress {
     /// The view of the newest executed block.
     pub executed_in: View,
     /// Why we refuse to restart the ledger.
-    pub hold: Option<Hold>,
+    pub hold: Option<RestartRefusal>,
     /// We vote only for blocks that are in this era or a later one: blocks were lost in the earlier.
     pub least_era: Era,
     /// We propose and approve no block up to this view: an earlier life may have voted there.
@@ -117,7 +117,7 @@ impl Node {
             tracing::trace!(%ledger, me, now_ms, view, ?end, timeout = ?pacemaker.timeout(), "a view has ended");
             drop(pacemaker);
             self.peers.on_view_end(end);
-            self.stirred.notify_one();
+            self.wake_consensus.notify_one();
         }
     }
 
@@ -175,7 +175,7 @@ impl Node {
     }
 
     /// Stops the replica.
-    pub fn fail(&self, failure: impl Into<Failure>) {
+    pub fn fail(&self, failure: impl Into<FatalError>) {
         let _ = self.failures.try_send(failure.into());
     }
 
@@ -193,12 +193,12 @@ impl Node {
         let by = |trust: &RelayState| {
             ask(trust.light_client(source).ok_or(VerifyError::UnknownLedger { ledger: source })?)
         };
-        let meanwhile = self.trust_meanwhile.lock().as_ref().map(by);
+        let meanwhile = self.relay_state_snapshot.lock().as_ref().map(by);
         meanwhile.unwrap_or_else(|| by(self.books.read().trust()))
     }
 
-    pub fn stored_proof(&self, height: Height) -> Result<Option<VerifiedHeader>, Failure> {
-        let Held::Here(record) = self.store.record(height)? else { return Ok(None) };
+    pub fn stored_proof(&self, height: Height) -> Result<Option<VerifiedHeader>, FatalError> {
+        let Lookup::Found(record) = self.store.record(height)? else { return Ok(None) };
         Ok(record.finality.and_then(|proof| proof.verify(self.genesis()).ok()))
     }
 
@@ -231,7 +231,7 @@ impl Node {
             None => drop(greetings.remove(&peer)),
             Some(greeting) if greetings.get(&peer).is_none_or(|(known, _)| *known != greeting) => {
                 greetings.insert(peer, (greeting, false));
-                self.stirred.notify_one();
+                self.wake_consensus.notify_one();
             }
             Some(_) => {}
         }
@@ -269,14 +269,14 @@ impl Node {
         // Our greeting may be in a block that we leapt over, and the peers carry each only once.
         progress.greeting = progress.greeting.map(|ours| ours.wrapping_add(1));
         self.tip.send_replace(None);
-        self.stirred.notify_one();
+        self.wake_consensus.notify_one();
     }
 
     /// We may vote. Sealing may still lag behind what we know to be final, and until it has come that
     /// far the world is shown nothing, or it would see less than an earlier life showed it.
     pub fn on_joined(&self, decided: View) {
         self.pacemaker.lock().on_start(self.workers.now());
-        self.stirred.notify_one();
+        self.wake_consensus.notify_one();
         let mut progress = self.progress.lock();
         // A greeting also brings a fresh checkpoint, so one that no block has carried goes in ours.
         if let (Some(ours), None) = (progress.greeting.take(), progress.greeted_in) {

@@ -21,8 +21,8 @@ use tidewater_net::{
 use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::host::Host;
-use crate::{Failure, Journal, Links, Replica, Setup, Timings};
+use crate::tokio_runtime::Host;
+use crate::{ConsensusWal, FatalError, Links, Replica, Setup, Timings};
 
 /// A replica's TOML file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,10 +66,10 @@ impl Config {
     }
 
     /// Reads the file, whose paths are relative to its own folder.
-    pub fn load(file: &Path) -> Result<Self, Failure> {
+    pub fn load(file: &Path) -> Result<Self, FatalError> {
         let read =
             || versioned_toml::from_str(&std::fs::read_to_string(file)?).map_err(io::Error::other);
-        let mut config: Self = read().map_err(|error| Failure::File(file.into(), error))?;
+        let mut config: Self = read().map_err(|error| FatalError::File(file.into(), error))?;
         let paths = [&mut config.network, &mut config.key, &mut config.data];
         for path in paths.into_iter().chain(&mut config.timings) {
             *path = file.with_file_name("").join(&*path);
@@ -79,7 +79,7 @@ impl Config {
 }
 
 /// What stands between a replica and its sockets. The defaults are an ordinary replica's.
-pub trait Front {
+pub trait IoHooks {
     /// The way out to the peers.
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         Arc::new(mesh)
@@ -93,7 +93,7 @@ pub trait Front {
 
 struct Plain;
 
-impl Front for Plain {}
+impl IoHooks for Plain {}
 
 impl Links for Mesh {
     fn send(&self, peer: u16, class: Class, frame: Bytes) {
@@ -106,12 +106,12 @@ impl Links for Mesh {
 }
 
 /// Runs a replica until it fails.
-pub fn run(config: &Config) -> Failure {
+pub fn run(config: &Config) -> FatalError {
     run_with(config, &Plain)
 }
 
 /// Runs a replica behind another front than its own.
-pub fn run_with(config: &Config, front: &impl Front) -> Failure {
+pub fn run_with(config: &Config, front: &impl IoHooks) -> FatalError {
     match Process::prepare(config) {
         Ok(process) => process.run(front),
         Err(failure) => failure,
@@ -127,7 +127,7 @@ struct Process<'a> {
 }
 
 impl<'a> Process<'a> {
-    fn prepare(config: &'a Config) -> Result<Self, Failure> {
+    fn prepare(config: &'a Config) -> Result<Self, FatalError> {
         let network = Network::load(&config.network)?;
         let key = keyfile::read_signing_key(&config.key)?;
         let keys = network.read_keys(&config.network, config.ledger)?;
@@ -148,12 +148,12 @@ impl<'a> Process<'a> {
         Ok(Self { config, network, charter, key, disk })
     }
 
-    fn run(&self, front: &impl Front) -> Failure {
+    fn run(&self, front: &impl IoHooks) -> FatalError {
         loop {
             // Dropping a runtime waits for every thread, so nothing is still writing after it.
             let Err(failure) = match SocketThreads::start() {
                 Ok(threads) => threads.peers.block_on(self.serve(front, &threads)),
-                Err(error) => return Failure::Threads(error),
+                Err(error) => return FatalError::Threads(error),
             };
             if !failure.is_damage() {
                 return failure;
@@ -168,16 +168,16 @@ impl<'a> Process<'a> {
 
     async fn serve(
         &self,
-        front: &impl Front,
+        front: &impl IoHooks,
         threads: &SocketThreads,
-    ) -> Result<std::convert::Infallible, Failure> {
+    ) -> Result<std::convert::Infallible, FatalError> {
         let Self { config, network, charter, key, disk } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
-        let me = me.ok_or(Failure::ForeignKey(config.ledger))? as u16;
+        let me = me.ok_or(FatalError::ForeignKey(config.ledger))? as u16;
         let listen = |at| {
             let _there = threads.handshakes.enter();
-            tidewater_net::listen(at).map_err(|error| Failure::Listen(at, error))
+            tidewater_net::listen(at).map_err(|error| FatalError::Listen(at, error))
         };
         let (listener, watched) = (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
@@ -189,7 +189,8 @@ impl<'a> Process<'a> {
         // Both versions are checked before either folder is changed.
         Store::check_versions(disk.clone(), options)?;
         let votes = config.data.join("engine");
-        let journal = Journal::open(&Folder::open(&votes)?).map_err(|e| Failure::File(votes, e))?;
+        let journal =
+            ConsensusWal::open(&Folder::open(&votes)?).map_err(|e| FatalError::File(votes, e))?;
         if journal.was_damaged() {
             stored::DAMAGE.inc();
             tracing::error!("the journal of votes is damaged; rejoining as with an older one");
@@ -231,7 +232,7 @@ impl<'a> Process<'a> {
         drop(there);
         tokio::select! {
             failure = failure => Err(failure),
-            Ok(Err(error)) = serving => Err(Failure::Listen(config.listen, error)),
+            Ok(Err(error)) = serving => Err(FatalError::Listen(config.listen, error)),
         }
     }
 }
@@ -261,10 +262,10 @@ impl SocketThreads {
     }
 }
 
-fn timings(config: &Config) -> Result<Timings, Failure> {
+fn timings(config: &Config) -> Result<Timings, FatalError> {
     let Some(path) = &config.timings else { return Ok(Box::new(|_, _, _| {})) };
     let file = OpenOptions::new().create(true).append(true).open(path);
-    let file = file.map_err(|error| Failure::File(path.clone(), error))?;
+    let file = file.map_err(|error| FatalError::File(path.clone(), error))?;
     Ok(Box::new(move |height, final_us, stored_us| {
         let _ = (&file).write_all(format!("{} {final_us} {stored_us}\n", height.0).as_bytes());
     }))

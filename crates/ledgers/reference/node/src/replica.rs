@@ -11,27 +11,27 @@ use tidewater_net::InboundLane;
 use tidewater_protocol::{Digest, Height, SigningKey, VerifiedHeader};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
-use crate::candidate::Candidate;
 use crate::certificates::Certificates;
-use crate::commit::Committer;
-use crate::engine::{Application, EngineClock, Inlets, Journal, Seats};
-use crate::execute::{Executor, MAX_BATCH, open_books};
-use crate::follow::{self, Follower};
+use crate::consensus::candidate::Candidate;
+use crate::consensus::driver::{ConsensusDriver, Link};
+use crate::consensus::pacemaker::Pacemaker;
+use crate::consensus::simplex::{Application, ConsensusWal, EngineClock, Inlets, SigningScheme};
+use crate::consensus::waste_limit::WasteLimiter;
+use crate::execution::committer::Committer;
+use crate::execution::executor::{Executor, MAX_BATCH, open_books};
+use crate::execution::finality::Sealer;
+use crate::mempool::Mempool;
 use crate::metrics::Reasons;
 use crate::node::{Node, Progress};
-use crate::order::{Link, Orderer};
-use crate::pacemaker::Pacemaker;
-use crate::peers::{Links, Peers};
-use crate::pool::Pool;
+use crate::p2p::peers::{Links, Peers};
+use crate::p2p::router::Router;
 use crate::relay::RelayPermits;
 use crate::restore_check::RestoreCheck;
-use crate::router::Router;
-use crate::seal::Sealer;
+use crate::sync::catch_up::{self, CatchUp};
 use crate::timing::Timing;
 use crate::validators::{self, Validators};
-use crate::waste::WasteLimiter;
 use crate::workers::Workers;
-use crate::{Failure, Runtime, join};
+use crate::{FatalError, Runtime, sync::rejoin};
 
 /// How many blocks a replica may be behind and still be ready: a few seconds' worth.
 const READY_LAG: u64 = 64;
@@ -48,7 +48,7 @@ pub struct Setup {
     /// Its disk, but for the engine's journal.
     pub store: Store,
     /// The engine's journal.
-    pub journal: Journal,
+    pub journal: ConsensusWal,
     /// The way to its peers.
     pub links: Arc<dyn Links>,
     /// The frames from them.
@@ -89,19 +89,19 @@ impl Replica {
     pub fn start<R: Runtime>(
         mut context: R,
         setup: Setup,
-    ) -> Result<(Self, impl Future<Output = Failure> + Send + use<R>), Failure> {
+    ) -> Result<(Self, impl Future<Output = FatalError> + Send + use<R>), FatalError> {
         let Setup { charter, key, store, journal, links, inbox, validators, timings } = setup;
         let (genesis, ledger) = (&charter.genesis, charter.ledger);
         let replicas = &genesis.ledger(ledger)?.replicas;
         let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
-        let (Some((me, _)), Some(seats)) = (me, Seats::new(genesis, ledger, &key)) else {
-            return Err(Failure::ForeignKey(ledger));
+        let (Some((me, _)), Some(seats)) = (me, SigningScheme::new(genesis, ledger, &key)) else {
+            return Err(FatalError::ForeignKey(ledger));
         };
         let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
         let books = open_books(&charter, &store)?;
         let header = books.header().clone();
-        let executed_in = crate::execute::view_at(&store, header.height)?;
-        let decision = crate::execute::stored_decision(&store, &seats, &mut context)?;
+        let executed_in = crate::execution::executor::view_at(&store, header.height)?;
+        let decision = crate::execution::executor::stored_decision(&store, &seats, &mut context)?;
         let (failures, mut failed) = mpsc::channel(1);
         let (greeting, mut secret) = (Some(context.next_u64()), [0; 32]);
         context.fill_bytes(&mut secret);
@@ -116,9 +116,9 @@ impl Replica {
             key,
             store,
             journal,
-            pool: Mutex::new(Pool::new(&books)),
+            pool: Mutex::new(Mempool::new(&books)),
             books: RwLock::new(books),
-            trust_meanwhile: Mutex::default(),
+            relay_state_snapshot: Mutex::default(),
             certificates: Certificates::new(Digest(secret)),
             peers,
             inlets: Inlets::default(),
@@ -132,9 +132,9 @@ impl Replica {
             executed: watch::Sender::new(Link::of_header(&header)),
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
-            stirred: Notify::new(),
+            wake_consensus: Notify::new(),
             advanced: Notify::new(),
-            fed: Notify::new(),
+            new_transaction: Notify::new(),
             progress: Mutex::new(Progress {
                 sealed: header.height,
                 executed_in,
@@ -172,7 +172,7 @@ impl Replica {
             tokio::select! {
                 biased;
                 Some(failure) = failed.recv() => failure,
-                ended = life => ended.map_or(Failure::Stopped, |Err(failure)| failure),
+                ended = life => ended.map_or(FatalError::Stopped, |Err(failure)| failure),
             }
         };
         Ok((replica, failure))
@@ -244,9 +244,9 @@ impl Replica {
 async fn live(
     context: impl Runtime,
     node: Arc<Node>,
-    seats: Seats,
+    seats: SigningScheme,
     inbox: mpsc::Receiver<(u16, Bytes)>,
-) -> Result<Infallible, Failure> {
+) -> Result<Infallible, FatalError> {
     let (to_orderer, arrivals) = mpsc::channel(64);
     let (from_follower, fetched) = mpsc::channel(1);
     let (to_sealer, durable) = mpsc::channel(256);
@@ -284,23 +284,23 @@ async fn live(
         (to_executor.clone(), Application::new(from_engine, node.decisions.clone()));
     // The orderer and the engine do little but answer each other, so they share a thread.
     let ordering = order.dedicated().spawn(|context| async move {
-        let engine = join::run(context.child("join"), its_node.clone(), seats, application);
+        let engine = rejoin::run(context.child("join"), its_node.clone(), seats, application);
         tokio::select! {
             biased;
-            () = Orderer::new(context, its_node, jobs, kept).run(requests, arrivals, fetched) => {}
+            () = ConsensusDriver::new(context, its_node, jobs, kept).run(requests, arrivals, fetched) => {}
             () = engine => {}
         }
     });
     for peer in node.peers.others() {
         let (poll, node) = task("poll");
-        poll.spawn(move |context| follow::poll(context, node, peer));
+        poll.spawn(move |context| catch_up::poll(context, node, peer));
     }
     let (follow, its_node) = task("follow");
     follow.spawn(|context| {
-        Follower { context, node: its_node, orderer: from_follower, executor: to_executor }.run()
+        CatchUp { context, node: its_node, orderer: from_follower, executor: to_executor }.run()
     });
     let (tend, its_node) = task("tend");
-    let tender = tend.dedicated().spawn(|context| follow::tend(context, its_node));
+    let tender = tend.dedicated().spawn(|context| catch_up::tend(context, its_node));
 
     Err(tokio::select! {
         biased;
@@ -309,11 +309,11 @@ async fn live(
         ended = committing => why(ended),
         ended = sealer => why(ended),
         ended = tender => why(ended),
-        cause = node.journal.failure() => Failure::Journal(cause),
-        _ = ordering => Failure::Stopped,
+        cause = node.journal.failure() => FatalError::Journal(cause),
+        _ = ordering => FatalError::Stopped,
     })
 }
 
-fn why(ended: Result<Result<(), Failure>, commonware_runtime::Error>) -> Failure {
-    ended.ok().and_then(Result::err).unwrap_or(Failure::Stopped)
+fn why(ended: Result<Result<(), FatalError>, commonware_runtime::Error>) -> FatalError {
+    ended.ok().and_then(Result::err).unwrap_or(FatalError::Stopped)
 }

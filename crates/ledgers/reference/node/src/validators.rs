@@ -1,5 +1,5 @@
 //! Asks the committee for its clocks and for the newest header of this ledger, at the start and
-//! then once a minute. [`crate::clock`] and [`crate::restore_check`] decide what the answers mean.
+//! then once a minute. [`crate::ledger_time`] and [`crate::restore_check`] decide what the answers mean.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,13 +9,13 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tidewater_ledger_state::Block;
-use tidewater_ledger_store::Held;
+use tidewater_ledger_store::Lookup;
 use tidewater_net::pb::validator_client::ValidatorClient;
 use tidewater_net::{Contact, Dialer, pb};
 use tidewater_protocol::{Checkpoint, Decode, Era, LedgerId, SignedHeader, quorum};
 
-use crate::candidate::Candidate;
-use crate::clock::median_offset_ms;
+use crate::consensus::candidate::Candidate;
+use crate::ledger_time::median_offset_ms;
 use crate::node::Node;
 use crate::restore_check::{self, HeaderId, Report, RestoreCheck};
 use crate::timing::TIMERS;
@@ -150,9 +150,9 @@ async fn ask(
 
 fn review(node: &Node, reports: &BTreeMap<usize, Report>, quorum: usize) {
     let has = |id: HeaderId| match node.store.header(id.height) {
-        Ok(Held::Here(header)) => header.digest() == id.digest,
-        Ok(Held::Pruned) => true,
-        Ok(Held::NotYet) => false,
+        Ok(Lookup::Found(header)) => header.digest() == id.digest,
+        Ok(Lookup::Pruned) => true,
+        Ok(Lookup::NotYet) => false,
         Err(error) => {
             node.fail(error);
             false

@@ -14,7 +14,7 @@ use tidewater_protocol::{
 };
 use tokio::sync::Notify;
 
-use crate::candidate::Cached;
+use crate::consensus::candidate::Cached;
 use crate::node::Node;
 use crate::timing::TIMERS;
 
@@ -99,7 +99,7 @@ pub async fn testify(node: Arc<Node>) {
         while !node.pool.lock().hold(submission.clone()) {
             node.workers.sleep(TIMERS.evidence_retry).await;
         }
-        node.stirred.notify_one();
+        node.wake_consensus.notify_one();
     }
 }
 

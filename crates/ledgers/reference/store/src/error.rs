@@ -1,4 +1,4 @@
-//! Why the store cannot do as it was asked. That it lacks something is no error: see `Held`.
+//! Why the store cannot do as it was asked. That it lacks something is no error: see `Lookup`.
 
 use std::io;
 use std::path::PathBuf;

@@ -9,7 +9,7 @@ use crate::history::History;
 use crate::outbox::{self, LaneLog, Mark};
 use crate::snapshots::{Manifest, Pace, Snapshots};
 use crate::volume::{LASTING, Volume};
-use crate::{Error, Held, Options, Result};
+use crate::{Error, Lookup, Options, Result};
 
 pub struct Generation {
     pub volume: Volume,
@@ -88,7 +88,7 @@ impl Generation {
         if self.snapshots.newest().is_some_and(|newest| newest.manifest.height >= height) {
             return Ok(());
         }
-        let Held::Here(stored) = self.history.view().stored(height)? else {
+        let Lookup::Found(stored) = self.history.view().stored(height)? else {
             return Err(Error::OutOfOrder { height, missing: "its commit" });
         };
         let (header, acknowledged) = (stored.commit.header, stored.commit.acknowledged);
@@ -108,7 +108,7 @@ impl Generation {
         self.history.prune(older.manifest.height, horizon_ms)?;
         let view = self.history.view();
         match view.stored(view.oldest())?.map(|stored| stored.commit) {
-            Held::Here(oldest) if oldest.header.time_ms <= horizon_ms => self
+            Lookup::Found(oldest) if oldest.header.time_ms <= horizon_ms => self
                 .needed(&oldest.header, &oldest.acknowledged)
                 .try_for_each(|(lane, needed)| lane.prune(needed, horizon_ms)),
             _ => Ok(()),

@@ -9,11 +9,10 @@
 //! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay remakes it |
 //! | `snapshots` | the books at two recent heights | in the background |
 //!
-//! [`transfer`] brings an empty or old store up to date from peers that it does not trust.
+//! [`state_sync`] brings an empty or old store up to date from peers that it does not trust.
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
-mod answer;
 mod blocks;
 mod disk;
 mod error;
@@ -22,18 +21,19 @@ mod generation;
 mod history;
 mod identity;
 mod log;
+mod lookup;
 mod outbox;
 mod quarantine;
 mod queries;
 mod scrub;
 mod snapshots;
+pub mod state_sync;
 mod store;
-pub mod transfer;
 mod volume;
 
-pub use answer::{Held, Notice, Notices, Record};
 pub use disk::{Disk, Fault, File, Folder, MemoryDisk};
 pub use error::{Error, Result};
+pub use lookup::{Lookup, Notice, Notices, Record};
 pub use quarantine::Salvageable;
 pub use scrub::Scrubber;
 pub use store::{Options, Store};

@@ -16,7 +16,7 @@ use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::outbox::LaneLog;
 use crate::volume::{self, LASTING, Volume};
-use crate::{Disk, Error, Held, Options, Result, Store};
+use crate::{Disk, Error, Lookup, Options, Result, Store};
 
 const PREFIX: &str = "damaged-";
 
@@ -64,7 +64,7 @@ impl Quarantined {
     fn is_replaced_by(&self, store: &Store, horizon_ms: u64) -> Result<bool> {
         let Some(old) = &self.store else { return Ok(true) };
         let is_old_enough = store.oldest() <= old.oldest()
-            || matches!(store.header(store.oldest())?, Held::Here(it) if it.time_ms <= horizon_ms);
+            || matches!(store.header(store.oldest())?, Lookup::Found(it) if it.time_ms <= horizon_ms);
         let old_ms = horizon_ms.saturating_sub(store.options.proof_retention_ms / 2);
         let has_archive = |(new, old): (&LaneLog, &LaneLog)| {
             new.oldest_archived_page() <= old.oldest_archived_page()

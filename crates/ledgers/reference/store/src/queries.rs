@@ -10,7 +10,7 @@ use tidewater_protocol::{LedgerId, Sequence};
 
 use crate::history::{Key, Stored, View};
 use crate::outbox::Reader;
-use crate::{Held, Notice, Notices, Record, Result, Store};
+use crate::{Lookup, Notice, Notices, Record, Result, Store};
 
 impl Store {
     /// The newest durable height: 0 before the first commit.
@@ -59,30 +59,31 @@ impl Store {
     }
 
     /// The final block at a height.
-    pub fn block_at(&self, height: Height) -> Result<Held<Block>> {
+    pub fn block_at(&self, height: Height) -> Result<Lookup<Block>> {
         self.ask(|view| view.stored(height)?.try_map(|stored| self.block_of(&stored)))
     }
 
     /// The header at a height.
-    pub fn header(&self, height: Height) -> Result<Held<Header>> {
+    pub fn header(&self, height: Height) -> Result<Lookup<Header>> {
         self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.header)))
     }
 
     /// The decision that was committed with the block at a height. It may be empty.
-    pub fn decision(&self, height: Height) -> Result<Held<Bytes>> {
+    pub fn decision(&self, height: Height) -> Result<Lookup<Bytes>> {
         self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.decision)))
     }
 
     /// The finality proof at a height, which is `NotYet` until it is sealed.
-    pub fn finality(&self, height: Height) -> Result<Held<SignedHeader>> {
+    pub fn finality(&self, height: Height) -> Result<Lookup<SignedHeader>> {
         self.ask(|view| {
             let stored = view.stored(height)?;
-            stored.and_then(|stored| Ok(sealed(view, &stored)?.map_or(Held::NotYet, Held::Here)))
+            stored
+                .and_then(|stored| Ok(sealed(view, &stored)?.map_or(Lookup::NotYet, Lookup::Found)))
         })
     }
 
     /// What the block at a height did.
-    pub fn record(&self, height: Height) -> Result<Held<Record>> {
+    pub fn record(&self, height: Height) -> Result<Lookup<Record>> {
         self.ask(|view| {
             view.stored(height)?.try_map(|stored| {
                 let (finality, entries) = (sealed(view, &stored)?, stored.outcomes()?.entries);
@@ -93,17 +94,17 @@ impl Store {
 
     /// The height that used a nonce. Once any history is gone, a miss is `Pruned`: only the books
     /// know whether the nonce was ever used.
-    pub fn find_transaction(&self, account: AccountId, nonce: u64) -> Result<Held<Height>> {
+    pub fn find_transaction(&self, account: AccountId, nonce: u64) -> Result<Lookup<Height>> {
         self.ask(|view| view.find(Key::nonce(account, nonce)))
     }
 
     /// The height with a transaction's entry. Once any history is gone, a miss is `Pruned`.
-    pub fn find_transaction_id(&self, id: &Digest) -> Result<Held<Height>> {
+    pub fn find_transaction_id(&self, id: &Digest) -> Result<Lookup<Height>> {
         self.ask(|view| view.find(Key::transaction(id)))
     }
 
     /// The height that applied an inbound message.
-    pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+    pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         self.ask(|view| view.find_applied(source, sequence))
     }
 
@@ -114,12 +115,12 @@ impl Store {
         source: LedgerId,
         sequence: Sequence,
         passed: Height,
-    ) -> Result<Held<Height>> {
+    ) -> Result<Lookup<Height>> {
         self.ask(|view| view.find_applied_earlier(source, sequence, passed))
     }
 
     /// The height that put a message in an outbound lane.
-    pub fn find_sent(&self, destination: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+    pub fn find_sent(&self, destination: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         self.ask(|view| view.find_sent(destination, sequence))
     }
 
@@ -141,7 +142,7 @@ impl Store {
         range: Range<Sequence>,
         size: u64,
         max_bytes: usize,
-    ) -> Result<Held<BatchWithProof>> {
+    ) -> Result<Lookup<BatchWithProof>> {
         self.ask_lane(destination, |lane| lane.excerpt(range.start.0..range.end.0, size, max_bytes))
     }
 
@@ -151,7 +152,7 @@ impl Store {
         destination: LedgerId,
         old: u64,
         new: u64,
-    ) -> Result<Held<ConsistencyProof>> {
+    ) -> Result<Lookup<ConsistencyProof>> {
         self.ask_lane(destination, |lane| lane.consistency(old, new))
     }
 
@@ -169,11 +170,11 @@ impl Store {
     pub(crate) fn ask_lane<T>(
         &self,
         destination: LedgerId,
-        query: impl Fn(Reader) -> Result<Held<T>>,
-    ) -> Result<Held<T>> {
+        query: impl Fn(Reader) -> Result<Lookup<T>>,
+    ) -> Result<Lookup<T>> {
         self.root.read(|| match self.current().lanes.get(destination.index()) {
             Some(lane) => query(Reader::new(lane)),
-            None => Ok(Held::NotYet),
+            None => Ok(Lookup::NotYet),
         })
     }
 }

@@ -18,7 +18,7 @@ use crate::outbox::Boundaries;
 use crate::quarantine::Quarantined;
 use crate::snapshots::Snapshots;
 use crate::volume::{LASTING, Volume};
-use crate::{Disk, Error, Held, Result};
+use crate::{Disk, Error, Lookup, Result};
 
 /// Whose data a store holds, and for how long.
 #[derive(Clone, Copy, Debug)]
@@ -151,7 +151,7 @@ impl Store {
             let (header, height) = (&executed.header, executed.header.height);
             if height <= view.committed {
                 match self.header(height)? {
-                    Held::Here(stored) if stored != *header => {
+                    Lookup::Found(stored) if stored != *header => {
                         return Err(Error::Diverged { height });
                     }
                     _ => continue,

@@ -18,7 +18,7 @@ use std::{
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewater_ledger_node::{Config, Front, Replica, run_with};
+use tidewater_ledger_node::{Config, IoHooks, Replica, run_with};
 use tidewater_net::{Network, keyfile, tonic::service::Routes};
 
 use self::{behaviours::Attacker, branch::Branch, service::Service};
@@ -45,7 +45,7 @@ type Branches = Arc<Mutex<Vec<Arc<Mutex<Branch>>>>>;
 /// Replaces a replica's public service with the attacker's, and hands the replica to the attacker.
 struct Capture(Service, mpsc::Sender<Replica>);
 
-impl Front for Capture {
+impl IoHooks for Capture {
     fn routes(&self, replica: Replica) -> Routes {
         _ = self.1.send(replica);
         self.0.clone().routes()

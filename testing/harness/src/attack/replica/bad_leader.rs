@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tidewater_ledger_node::{Front, Links, fits};
+use tidewater_ledger_node::{IoHooks, Links, fits};
 use tidewater_ledger_state::{Block, Item};
 use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{
@@ -101,7 +101,7 @@ fn largest_certificate(height: Height) -> Item {
     Submission::Acknowledgement(Certificate { checkpoint, signers, signature }).into()
 }
 
-impl Front for BadLeader {
+impl IoHooks for BadLeader {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         Arc::new(EditingLinks(mesh, self.clone()))
     }

@@ -1,7 +1,7 @@
 //! `censor`: takes whatever is submitted to it, says that all is well, and drops it.
 
 use futures::{TryStreamExt, future::ready};
-use tidewater_ledger_node::{Front, Replica};
+use tidewater_ledger_node::{IoHooks, Replica};
 use tidewater_net::pb;
 use tidewater_net::tonic::{Streaming, service::Routes};
 
@@ -11,7 +11,7 @@ use crate::attack::Tally;
 #[derive(Clone)]
 pub struct Censor(pub Tally);
 
-impl Front for Censor {
+impl IoHooks for Censor {
     fn routes(&self, replica: Replica) -> Routes {
         Clerk::Censor(self.clone()).serving(replica)
     }

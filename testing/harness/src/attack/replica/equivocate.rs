@@ -15,7 +15,7 @@ use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal, Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidewater_ledger_node::{Channel, Front, Links, Seats, frame::Frame};
+use tidewater_ledger_node::{Channel, IoHooks, Links, SigningScheme, message::Frame};
 use tidewater_ledger_state::Block;
 use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{Decode, Encode, Genesis, LedgerId, SigningKey};
@@ -29,7 +29,7 @@ type Ballot = Vote<Scheme, sha256::Digest>;
 
 #[derive(Clone)]
 pub struct Equivocator {
-    seats: Seats,
+    seats: SigningScheme,
     peers: Vec<u16>,
     tally: Tally,
 }
@@ -41,14 +41,15 @@ impl Equivocator {
         key: &SigningKey,
         tally: Tally,
     ) -> Result<Self> {
-        let seats = Seats::new(genesis, ledger, key).context("not one of the ledger's keys")?;
+        let seats =
+            SigningScheme::new(genesis, ledger, key).context("not one of the ledger's keys")?;
         let replicas = (0..).zip(&genesis.ledger(ledger)?.replicas);
         let peers = replicas.filter(|(_, known)| **known != key.verifying_key()).map(|it| it.0);
         Ok(Self { seats, peers: peers.collect(), tally })
     }
 }
 
-impl Front for Equivocator {
+impl IoHooks for Equivocator {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         Arc::new(TwoFaces { mesh, attacker: self.clone(), memory: Mutex::default() })
     }

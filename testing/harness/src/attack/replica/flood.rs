@@ -3,8 +3,8 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
-use tidewater_ledger_node::frame::Frame;
-use tidewater_ledger_node::{Front, Links, fits};
+use tidewater_ledger_node::message::Frame;
+use tidewater_ledger_node::{IoHooks, Links, fits};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Transaction};
 use tidewater_net::{Class, MAX_FRAME, Mesh};
 use tidewater_protocol::{Encode, Height, LedgerId, NetworkId, SigningKey};
@@ -38,7 +38,7 @@ impl Flooder {
     }
 }
 
-impl Front for Flooder {
+impl IoHooks for Flooder {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         let (replicas, frames, tally) = (self.replicas, self.frames.clone(), self.tally.clone());
         let links = Arc::new(mesh);

@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tidewater_ledger_node::{Front, Links, Replica};
+use tidewater_ledger_node::{IoHooks, Links, Replica};
 use tidewater_ledger_state::{Block, Item};
 use tidewater_net::Mesh;
 use tidewater_net::tonic::service::Routes;
@@ -36,7 +36,7 @@ impl Forger {
     }
 }
 
-impl Front for Forger {
+impl IoHooks for Forger {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         self.leader.links(mesh)
     }

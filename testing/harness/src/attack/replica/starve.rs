@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidewater_ledger_node::{Front, Replica};
+use tidewater_ledger_node::{IoHooks, Replica};
 use tidewater_net::pb;
 use tidewater_net::tonic::service::Routes;
 use tokio::time::{Instant, sleep};
@@ -21,7 +21,7 @@ const GRANT_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Starve(pub Tally);
 
-impl Front for Starve {
+impl IoHooks for Starve {
     fn routes(&self, replica: Replica) -> Routes {
         let (tally, grants) = (self.0.clone(), Arc::default());
         Clerk::Starver(Starver { replica: replica.clone(), tally, grants }).serving(replica)

@@ -11,7 +11,7 @@ use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
 
 use super::live::{SLACK, live};
-use super::{Frames, Parts};
+use super::{Frames, RpcState};
 
 /// A lane that gained more than this is a backlog, which relayers share out through `Claim`.
 const EXCERPT_BYTES: usize = 512 << 10;
@@ -40,7 +40,7 @@ impl Checkpoints {
     }
 }
 
-impl Parts {
+impl RpcState {
     pub(super) async fn publish_checkpoints(self: Arc<Self>) {
         let (mut seen, mut previous) = (Height(0), None);
         let mut tips = self.tips().await;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_state::{AccountId, Applied, LedgerEvent, Receipt, Verdict, entry_leaves};
-use tidewater_ledger_store::{Held, Store};
+use tidewater_ledger_store::{Lookup, Store};
 use tidewater_net::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
@@ -19,7 +19,7 @@ use tidewater_protocol::{
     SignedHeader,
 };
 
-use super::{Answer, Parts, Visitor};
+use super::{Answer, Connection, RpcState};
 
 /// Most questions are about the last few blocks, whose trees are then built once.
 const PAGES: usize = 32;
@@ -84,20 +84,20 @@ fn scan(
     store: &Store,
     subject: Subject,
     from: u64,
-) -> tidewater_ledger_store::Result<Held<Height>> {
+) -> tidewater_ledger_store::Result<Lookup<Height>> {
     for height in (from..from.saturating_add(ACKNOWLEDGEMENT_BLOCKS)).map(Height) {
         match store.record(height)? {
-            Held::Here(record) if !record.entries.iter().any(|entry| subject.is_in(entry)) => {}
+            Lookup::Found(record) if !record.entries.iter().any(|entry| subject.is_in(entry)) => {}
             found => return Ok(found.map(|_| height)),
         }
     }
-    Ok(Held::NotYet)
+    Ok(Lookup::NotYet)
 }
 
-impl Parts {
+impl RpcState {
     pub(super) async fn lookup(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         request: pb::LookupRequest,
     ) -> Answer<pb::LookupReply> {
         let signed = self.replica.node.executed.borrow().height;
@@ -125,7 +125,7 @@ impl Parts {
     /// The receipts that come after `entry` on its lane. Each takes its own turn for a thread.
     async fn following(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         mut entry: Bytes,
     ) -> Vec<pb::FollowingReceipt> {
         let (mut replies, mut bytes, began) = (Vec::new(), 0, Instant::now());
@@ -146,7 +146,7 @@ impl Parts {
 
     async fn search(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         subject: Subject,
         request: pb::LookupRequest,
     ) -> Answer<pb::LookupReply> {
@@ -167,11 +167,11 @@ impl Parts {
             _ => None,
         };
         let find = move |parts: &Self| parts.find(subject, &request);
-        let found = if has_happened { self.query(visitor, find).await?? } else { Held::NotYet };
+        let found = if has_happened { self.query(visitor, find).await?? } else { Lookup::NotYet };
         match found {
-            Held::Here(reply) => Ok(reply),
-            Held::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
-            Held::NotYet => self.absent(pb::Held::NotYet, arrived_ms),
+            Lookup::Found(reply) => Ok(reply),
+            Lookup::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
+            Lookup::NotYet => self.absent(pb::Held::NotYet, arrived_ms),
         }
     }
 
@@ -211,7 +211,11 @@ impl Parts {
         Ok(kind(self.other_ledger(place.ledger)?, Sequence(place.sequence)))
     }
 
-    fn find(&self, subject: Subject, request: &pb::LookupRequest) -> Answer<Held<pb::LookupReply>> {
+    fn find(
+        &self,
+        subject: Subject,
+        request: &pb::LookupRequest,
+    ) -> Answer<Lookup<pb::LookupReply>> {
         let height = self.stored(|store| match subject {
             Subject::Nonce(account, nonce) => store.find_transaction(account, nonce),
             Subject::Transaction(id) => store.find_transaction_id(&id),
@@ -220,7 +224,7 @@ impl Parts {
             Subject::Acknowledgement(..) => scan(store, subject, request.from_height),
         })?;
         let mut page = height.and_then(|height| self.page(height))?;
-        while let (Subject::Message(source, sequence), Held::Here(passed)) = (subject, &page)
+        while let (Subject::Message(source, sequence), Lookup::Found(passed)) = (subject, &page)
             && !passed.entries.iter().any(|entry| subject.is_in(entry))
         {
             let passed = passed.finality.header.height;
@@ -234,7 +238,7 @@ impl Parts {
                 Receipt::from_tree(&page.finality, &page.entries, &page.tree, index)
             });
             let Some(Receipt { finality, index, entry, path }) = receipt else {
-                return Ok(Held::NotYet);
+                return Ok(Lookup::NotYet);
             };
             let certificate = match &entry {
                 LedgerEvent::Applied(applied) if request.with_certificate => {
@@ -257,7 +261,7 @@ impl Parts {
                 }
                 _ => None,
             };
-            Ok(Held::Here(pb::LookupReply {
+            Ok(Lookup::Found(pb::LookupReply {
                 held: pb::Held::Here.into(),
                 finality: finality.to_bytes(),
                 entry: entry.to_bytes(),
@@ -316,19 +320,19 @@ impl Parts {
     pub(super) fn outcomes(
         &self,
         height: Height,
-    ) -> Answer<Held<(SignedHeader, Vec<LedgerEvent>)>> {
+    ) -> Answer<Lookup<(SignedHeader, Vec<LedgerEvent>)>> {
         self.stored(|store| store.record(height))?.and_then(|record| {
             Ok(record
                 .finality
-                .map_or(Held::NotYet, |finality| Held::Here((finality, record.entries))))
+                .map_or(Lookup::NotYet, |finality| Lookup::Found((finality, record.entries))))
         })
     }
 
-    fn page(&self, height: Height) -> Answer<Held<Arc<Page>>> {
+    fn page(&self, height: Height) -> Answer<Lookup<Arc<Page>>> {
         if let Some(page) =
             self.pages.0.lock().iter().find(|page| page.finality.header.height == height)
         {
-            return Ok(Held::Here(page.clone()));
+            return Ok(Lookup::Found(page.clone()));
         }
         Ok(self.outcomes(height)?.map(|(finality, entries)| {
             let page = Arc::new(Page { finality, tree: entry_leaves(&entries).collect(), entries });

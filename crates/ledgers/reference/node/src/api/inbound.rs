@@ -16,10 +16,10 @@ use tokio::sync::{Notify, broadcast};
 use tokio_stream::StreamExt;
 
 use super::live::{SLACK, live};
-use super::{Frames, Parts};
+use super::{Frames, RpcState};
 use crate::Sealed;
 use crate::certificates::Certificates;
-use crate::outline::is_large;
+use crate::consensus::compact_block::is_large;
 use crate::timing::TIMERS;
 
 pub struct Inbound {
@@ -154,7 +154,7 @@ pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
     lanes.collect()
 }
 
-impl Parts {
+impl RpcState {
     pub(super) fn inbound(&self, request: &pb::InboundRequest) -> Frames<pb::InboundUpdate> {
         let mut wanted = chosen_sources(self.replica.node.genesis(), &request.sources);
         wanted.retain(|_| request.with_certificates);

@@ -16,12 +16,12 @@ use tokio::task::{JoinSet, unconstrained};
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::blocking::stopping;
-use super::visitor::{RELAYS, reply_queue};
-use super::{Answer, Frames, Parts, Visitor};
-use crate::door;
-use crate::outline::is_large;
-use crate::pool::limit;
-use crate::{Declined, Replica, Standing, SubmitResult};
+use super::connection::{RELAYS, reply_queue};
+use super::{Answer, Connection, Frames, RpcState};
+use crate::consensus::compact_block::is_large;
+use crate::mempool::admission;
+use crate::mempool::block_limits;
+use crate::{AdmissionError, Replica, Standing, SubmitResult};
 
 /// About what an item takes beside its bytes, as a transaction or as the reason why it is none.
 const OVERHEAD: usize = 256;
@@ -43,27 +43,27 @@ fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decli
     }
 }
 
-fn explain(id: Digest, declined: Declined) -> pb::Decline {
+fn explain(id: Digest, declined: AdmissionError) -> pb::Decline {
     match declined {
-        Declined::TryLater => {
+        AdmissionError::TryLater => {
             let detail =
                 "the sender's share of the mempool is full; try again after the next block";
             decline(id, pb::Declined::TryLater, detail)
         }
-        Declined::BadSignature => {
+        AdmissionError::BadSignature => {
             decline(id, pb::Declined::BadSignature, "the signature is invalid")
         }
-        Declined::TurnedAway(why @ InvalidTransaction::NonceUsed { .. }) => {
+        AdmissionError::TurnedAway(why @ InvalidTransaction::NonceUsed { .. }) => {
             decline(id, pb::Declined::NonceUsed, why)
         }
-        Declined::TurnedAway(why @ InvalidTransaction::UnknownAccount { .. }) => {
+        AdmissionError::TurnedAway(why @ InvalidTransaction::UnknownAccount { .. }) => {
             decline(id, pb::Declined::UnknownAccount, why)
         }
-        Declined::TurnedAway(InvalidTransaction::OverLimit(over)) => pb::Decline {
+        AdmissionError::TurnedAway(InvalidTransaction::OverLimit(over)) => pb::Decline {
             retry_after_ms: over.retry_after_ms,
             ..decline(id, pb::Declined::TryLater, over)
         },
-        Declined::TurnedAway(why) => decline(id, pb::Declined::Invalid, why),
+        AdmissionError::TurnedAway(why) => decline(id, pb::Declined::Invalid, why),
     }
 }
 
@@ -103,10 +103,10 @@ fn with_those_ready(
     Ok(all)
 }
 
-impl Parts {
+impl RpcState {
     pub(super) fn submit(
         self: Arc<Self>,
-        visitor: Arc<Visitor>,
+        visitor: Arc<Connection>,
         mut batches: Streaming<pb::Transactions>,
     ) -> Answer<Frames<pb::Declines>> {
         let room = visitor.stream()?;
@@ -147,7 +147,7 @@ impl Parts {
 
     async fn take_batch(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         batch: Vec<Bytes>,
     ) -> Answer<Vec<pb::Decline>> {
         self.tip()?;
@@ -158,7 +158,7 @@ impl Parts {
             let mut declines = Vec::new();
             while rest.len() > 0 {
                 let chunk = Vec::from_iter(rest.by_ref().take(chunk_size));
-                let is_small = chunk.len() <= door::INLINE && size(&chunk) <= INLINE;
+                let is_small = chunk.len() <= admission::INLINE && size(&chunk) <= INLINE;
                 let parts = self.clone();
                 let admit = move || admit(&parts.replica, chunk);
                 declines.extend(match is_small {
@@ -173,7 +173,7 @@ impl Parts {
 
     pub(super) fn relay(
         self: Arc<Self>,
-        visitor: Arc<Visitor>,
+        visitor: Arc<Connection>,
         mut requests: Streaming<pb::RelayRequest>,
     ) -> Answer<Frames<pb::RelayVerdict>> {
         let room = visitor.stream()?;
@@ -208,7 +208,7 @@ impl Parts {
         Ok(Box::pin(ReceiverStream::new(sent)))
     }
 
-    async fn take_bundle(&self, visitor: &Visitor, bundle: Vec<Bytes>) -> Answer<()> {
+    async fn take_bundle(&self, visitor: &Connection, bundle: Vec<Bytes>) -> Answer<()> {
         let invalid = Status::invalid_argument;
         if bundle.len() >= self.replica.charter().genesis.ledgers.len() {
             return Err(invalid("a bundle holds more deliveries than there are lanes".into()));
@@ -232,7 +232,7 @@ impl Parts {
         Ok(())
     }
 
-    fn replica_for(&self, visitor: &Visitor) -> Replica {
+    fn replica_for(&self, visitor: &Connection) -> Replica {
         visitor.identity.map_or(&self.for_public, |_| &self.replica).clone()
     }
 
@@ -244,14 +244,14 @@ impl Parts {
 
     async fn take_submission(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         bytes: Bytes,
     ) -> Answer<SubmitResult> {
         let submission = match bytes.first() {
             // Deliveries and acknowledgements.
             Some(0 | 1) => Submission::from_bytes(bytes),
-            _ if bytes.len() > limit::RARE_SIZE => {
-                Err(DecodeError::TooLong { found: bytes.len(), limit: limit::RARE_SIZE })
+            _ if bytes.len() > block_limits::RARE_SIZE => {
+                Err(DecodeError::TooLong { found: bytes.len(), limit: block_limits::RARE_SIZE })
             }
             _ => {
                 // A ledger that has lost blocks has no tip, and needs a recovery to get one.

@@ -3,23 +3,23 @@
 use std::sync::Arc;
 
 use tidewater_ledger_state::{Ending, EraStart};
-use tidewater_ledger_store::Held;
+use tidewater_ledger_store::Lookup;
 use tidewater_net::tonic::Status;
 use tidewater_net::{EPOCHS_PER_READ, pb};
 use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof};
 
-use super::{Answer, Parts, Visitor, here};
+use super::{Answer, Connection, RpcState, here};
 
-impl Parts {
+impl RpcState {
     pub(super) async fn final_at(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         request: pb::FinalAtRequest,
     ) -> Answer<pb::FinalAtReply> {
         let height = Height(request.height);
         let read = self.query(visitor, move |parts| {
             match parts.stored(|store| store.finality(height))? {
-                Held::Pruned => {
+                Lookup::Pruned => {
                     let books = parts.replica.books();
                     let ending = books
                         .trust()
@@ -29,7 +29,7 @@ impl Parts {
                     here(
                         ending
                             .and_then(|ending| ending.finality.clone())
-                            .map_or(Held::Pruned, Held::Here),
+                            .map_or(Lookup::Pruned, Lookup::Found),
                     )
                 }
                 held => here(held),
@@ -40,7 +40,7 @@ impl Parts {
 
     pub(super) async fn consistency(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         request: pb::ConsistencyRequest,
     ) -> Answer<pb::ConsistencyReply> {
         let pb::ConsistencyRequest { destination, old_size, new_size } = request;
@@ -56,7 +56,7 @@ impl Parts {
 
     pub(super) async fn read(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         request: pb::ReadRequest,
     ) -> Answer<pb::ReadReply> {
         let pb::ReadRequest { destination, sequences, size, max_bytes } = request;
@@ -75,7 +75,7 @@ impl Parts {
 
     pub(super) async fn handovers(
         self: &Arc<Self>,
-        visitor: &Visitor,
+        visitor: &Connection,
         request: pb::HandoversRequest,
     ) -> Answer<pb::HandoversReply> {
         let tip = self.tip()?;
@@ -139,6 +139,6 @@ impl Parts {
         let destination =
             if destination == u32::from(own.0) { own } else { self.other_ledger(destination)? };
         let sealed = self.tip()?.finality.header().outbound[destination.index()].size;
-        here(if size <= sealed { Held::Here(destination) } else { Held::NotYet })
+        here(if size <= sealed { Lookup::Found(destination) } else { Lookup::NotYet })
     }
 }

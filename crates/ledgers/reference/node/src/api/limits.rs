@@ -5,10 +5,10 @@ use std::sync::Arc;
 use tidewater_net::pb;
 use tidewater_protocol::Encode;
 
-use super::{Answer, Parts, Visitor};
+use super::{Answer, Connection, RpcState};
 
-impl Parts {
-    pub(super) async fn limits(self: &Arc<Self>, visitor: &Visitor) -> Answer<pb::LimitsReply> {
+impl RpcState {
+    pub(super) async fn limits(self: &Arc<Self>, visitor: &Connection) -> Answer<pb::LimitsReply> {
         let asked = self.settled(visitor, |books| books.limit_summaries().to_bytes());
         let (height, answer) = asked.await?;
         Ok(pb::LimitsReply { height: height.0, answer })

@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream};
 use tokio::sync::broadcast;
 use tokio_stream::{StreamExt, wrappers::BroadcastStream};
 
-use super::Parts;
+use super::RpcState;
 use crate::Sealed;
 
 /// How many frames a subscriber may fall behind before it misses any.
@@ -24,7 +24,7 @@ pub fn live<T: Clone + Send + 'static>(
     Box::pin(stream::iter(first).chain(later.filter(move |item| Some(height(item)) > seen)))
 }
 
-impl Parts {
+impl RpcState {
     /// The tip, once there is one, and each newer one.
     pub(super) async fn tips(&self) -> BoxStream<'static, Arc<Sealed>> {
         let later = self.replica.sealed();

@@ -13,8 +13,8 @@ use tidewater_protocol::{
     Delivery, Digest, InclusionProver, ProvenDelivery, Sequence, VerifyingKey,
 };
 
+use super::block_limits::weight;
 use super::claims::{CHUNK, Claims};
-use super::limit::weight;
 
 /// How far past the cursor chunks are granted.
 const WINDOW: u64 = 48 * CHUNK;

@@ -3,9 +3,9 @@
 use tidewater_protocol::{Delivery, LedgerId, ProvenDelivery, Submission, VerifyError};
 
 use super::SubmitResult;
-use crate::candidate::Cached;
+use crate::consensus::candidate::Cached;
+use crate::mempool::{Mempool, Room, block_limits};
 use crate::node::Node;
-use crate::pool::{Pool, Room, limit};
 
 enum Checked {
     Delivery(ProvenDelivery),
@@ -26,7 +26,7 @@ fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
     let Submission::Delivery(delivery) = submission else {
         return pool.holds_twin_of(submission).then_some(SubmitResult::Taken);
     };
-    if limit::weight(&delivery.excerpt.run) > limit::LARGEST_DELIVERY {
+    if block_limits::weight(&delivery.excerpt.run) > block_limits::LARGEST_DELIVERY {
         return Some(SubmitResult::Refused(VerifyError::DeliveryTooLarge));
     }
     let found = delivery.lane();
@@ -57,7 +57,7 @@ pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
         Vec::from_iter(passed.into_iter().map(|checked| hold(&mut pool, checked)))
     };
     if verdicts.contains(&SubmitResult::Taken) {
-        node.stirred.notify_one();
+        node.wake_consensus.notify_one();
     }
     verdicts
 }
@@ -112,7 +112,7 @@ fn check_delivery(node: &Node, delivery: Delivery) -> Result<ProvenDelivery, Ver
     Ok(proven)
 }
 
-fn hold(pool: &mut Pool, checked: Checked) -> SubmitResult {
+fn hold(pool: &mut Mempool, checked: Checked) -> SubmitResult {
     match checked {
         Checked::Delivery(proven) => {
             let found = proven.run().lane();

@@ -13,9 +13,9 @@ use tidewater_protocol::{Delivery, LedgerId, Sequence, Submission, VerifyError, 
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
 
 use crate::Replica;
+use crate::consensus::compact_block::is_large;
+use crate::consensus::driver::MAX_LAG;
 use crate::node::Node;
-use crate::order::MAX_LAG;
-use crate::outline::is_large;
 use crate::timing::TIMERS;
 use check::{admit, known_verdict};
 

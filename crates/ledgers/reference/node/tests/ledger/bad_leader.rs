@@ -9,14 +9,14 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Nullify, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
-use tidewater_ledger_node::frame::{Answer, Frame, Question};
-use tidewater_ledger_node::{Channel, Seats, Standing, leader_of};
+use tidewater_ledger_node::message::{Answer, Frame, Question};
+use tidewater_ledger_node::{Channel, SigningScheme, Standing, leader_of};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Payload, SendRequest, Transaction};
-use tidewater_ledger_store::transfer::{Past, Request, Response};
+use tidewater_ledger_store::state_sync::{HistoricBlock, Request, Response};
 use tidewater_protocol::Submission;
 use tidewater_protocol::testing::replica_key;
 
-use crate::rig::{HERE, Rig, THERE, play};
+use crate::cluster::{HERE, Rig, THERE, play};
 
 const LIAR: u16 = 3;
 
@@ -130,7 +130,8 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
     play(async |rig| {
         rig.pay_through(0).await;
         rig.delay(|_, _| 10);
-        let seats = Seats::new(&rig.network.genesis, HERE, &replica_key(HERE, LIAR)).unwrap();
+        let seats =
+            SigningScheme::new(&rig.network.genesis, HERE, &replica_key(HERE, LIAR)).unwrap();
         let (divert, diverted) = channel();
         let mut lost_in = None;
         rig.tamper(move |from, to, frame| match (&frame, vote_in(&frame)) {
@@ -277,7 +278,8 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
         let mut record = async |_: &Rig| {
             for it in std::iter::from_fn(|| sealed.try_recv().ok()) {
                 let (finality, block) = (it.finality.proof().clone(), Block::clone(&it.block));
-                archive.insert(block.height, Past { finality, entries: Vec::new(), block });
+                archive
+                    .insert(block.height, HistoricBlock { finality, entries: Vec::new(), block });
             }
         };
         longest_stall_ms(rig, 500, &mut record).await;

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidewater_ledger_node::frame::{Answer, Frame};
-use tidewater_ledger_store::transfer::Response;
+use tidewater_ledger_node::message::{Answer, Frame};
+use tidewater_ledger_store::state_sync::Response;
 
-use crate::rig::{Rig, play};
+use crate::cluster::{Rig, play};
 
 /// Keeps replica 3 down during a few payments, and says in how many milliseconds it then shows them.
 async fn return_ms(rig: &mut Rig) -> u64 {

@@ -3,7 +3,7 @@
 use tidewater_ledger_node::{Standing, SubmitResult};
 use tidewater_protocol::{Delivery, Submission, VerifyError};
 
-use crate::rig::{HERE, Rig, THERE, play};
+use crate::cluster::{HERE, Rig, THERE, play};
 
 #[test]
 fn deliveries_that_arrive_out_of_order_are_applied_in_order() {

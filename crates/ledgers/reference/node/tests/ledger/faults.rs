@@ -2,10 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_ledger_node::frame::{Answer, Frame};
+use tidewater_ledger_node::message::{Answer, Frame};
 use tidewater_protocol::Sequence;
 
-use crate::rig::{FLOODER, HERE, Rig, play};
+use crate::cluster::{FLOODER, HERE, Rig, play};
 
 #[test]
 fn a_transaction_sent_to_every_replica_pays_once() {

@@ -9,12 +9,12 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Proposal, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
-use tidewater_ledger_node::frame::Frame;
-use tidewater_ledger_node::{Channel, Seats, leader_of};
+use tidewater_ledger_node::message::Frame;
+use tidewater_ledger_node::{Channel, SigningScheme, leader_of};
 use tidewater_ledger_state::Block;
 use tidewater_protocol::testing::replica_key;
 
-use crate::rig::{HERE, Rig, play};
+use crate::cluster::{HERE, Rig, play};
 
 /// Keeps the ledger busy for `ms`. Returns the leader and time of each checkpoint that replica 1 shows.
 async fn load(rig: &mut Rig, ms: u64) -> Vec<(u16, u64)> {
@@ -136,7 +136,8 @@ fn a_replica_that_lost_its_disk_approves_no_second_block_where_leaders_tried_to_
             let (parent, height, view) = (block.digest(), block.height.next(), block.view + 1);
             block = Block { parent, height, view, time_ms: block.time_ms, ..Block::default() };
             let leader = leader_of(view, 4);
-            let seats = Seats::new(&rig.network.genesis, HERE, &replica_key(HERE, leader)).unwrap();
+            let seats =
+                SigningScheme::new(&rig.network.genesis, HERE, &replica_key(HERE, leader)).unwrap();
             let round = Round::new(Epoch::zero(), View::new(view));
             let proposal =
                 Proposal::new(round, View::new(view - 1), sha256::Digest(block.digest().0));

@@ -8,9 +8,9 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
 use tidewater_ledger_node::Channel;
-use tidewater_ledger_node::frame::Frame;
+use tidewater_ledger_node::message::Frame;
 
-use crate::rig::play;
+use crate::cluster::play;
 
 /// After the last vote that a peer saw, it may have entered the next view, and approved a block in the
 /// one after that before its log was synced. Each replica is dead in turn, so each view has a live leader once.

@@ -3,11 +3,11 @@
 #![allow(clippy::unwrap_used, reason = "a test may panic anywhere")]
 
 mod bad_leader;
+mod byzantine;
 mod catch_up;
+mod cluster;
 mod deliveries;
 mod faults;
 mod leaders;
-mod liars;
 mod lost_votes;
-mod rig;
 mod validators;

@@ -12,12 +12,12 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Supervisor};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tidewater_ledger_node::frame::{Answer, Frame};
-use tidewater_ledger_node::{Channel, Hold, Validators};
+use tidewater_ledger_node::message::{Answer, Frame};
+use tidewater_ledger_node::{Channel, RestartRefusal, Validators};
 use tidewater_net::{Contact, pb};
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
 
-use crate::rig::{Rig, play};
+use crate::cluster::{Rig, play};
 
 const HOUR_MS: u64 = 3_600_000;
 
@@ -96,7 +96,10 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
                 assert!(
                     replica.tip().borrow().is_none() && replica.store().committed() == committed
                 );
-                assert_eq!(replica.hold().unwrap() == Hold::AwaitsValidators, lack_proofs);
+                assert_eq!(
+                    replica.hold().unwrap() == RestartRefusal::AwaitsValidators,
+                    lack_proofs
+                );
             }
 
             rig.crash(3).await;

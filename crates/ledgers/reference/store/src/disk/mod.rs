@@ -4,7 +4,7 @@
 //! Until then a crash may keep any part of a change, or none.
 
 mod contents;
-mod folder;
+mod directory;
 mod memory;
 mod read_only;
 
@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use folder::Folder;
+pub use directory::Folder;
 pub use memory::{Fault, MemoryDisk};
 pub(crate) use read_only::ReadOnly;
 

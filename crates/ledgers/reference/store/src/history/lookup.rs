@@ -10,7 +10,7 @@ use tidewater_protocol::{Digest, Header, Height, LedgerId, Sequence};
 
 use super::segment::{Segment, Signatures, Stored};
 use super::{Key, partition_point};
-use crate::{Held, Notice, Notices, Result};
+use crate::{Lookup, Notice, Notices, Result};
 
 #[derive(Clone)]
 pub struct View {
@@ -43,11 +43,11 @@ impl View {
         &self.segments[begun.saturating_sub(1)..]
     }
 
-    pub fn stored(&self, height: Height) -> Result<Held<Stored>> {
+    pub fn stored(&self, height: Height) -> Result<Lookup<Stored>> {
         match self.from(height).first() {
-            _ if height > self.committed => Ok(Held::NotYet),
-            Some(segment) if segment.first <= height => segment.stored(height).map(Held::Here),
-            _ => Ok(Held::Pruned),
+            _ if height > self.committed => Ok(Lookup::NotYet),
+            Some(segment) if segment.first <= height => segment.stored(height).map(Lookup::Found),
+            _ => Ok(Lookup::Pruned),
         }
     }
 
@@ -55,28 +55,28 @@ impl View {
         self.from(height).iter().find_map(|s| s.signatures(height).transpose()).transpose()
     }
 
-    pub fn find(&self, key: Key) -> Result<Held<Height>> {
+    pub fn find(&self, key: Key) -> Result<Lookup<Height>> {
         let found = self.segments.iter().rev().find_map(|s| s.find(key).transpose()).transpose()?;
         Ok(match found.map(Height) {
-            Some(height) if height <= self.committed => Held::Here(height),
-            None if self.oldest() > Height(1) => Held::Pruned,
-            _ => Held::NotYet,
+            Some(height) if height <= self.committed => Lookup::Found(height),
+            None if self.oldest() > Height(1) => Lookup::Pruned,
+            _ => Lookup::NotYet,
         })
     }
 
     /// A recovery can move a lane's cursor back, and then it is the last application that counts.
-    pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+    pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
         let covers = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
-        let Some(found) = self.crossing(self.oldest(), past)? else { return Ok(Held::NotYet) };
+        let Some(found) = self.crossing(self.oldest(), past)? else { return Ok(Lookup::NotYet) };
         let later = Key::followed(source, found)..=Key::followed(source, self.committed);
         for segment in self.from(found).iter().rev() {
             for height in segment.search(later.clone(), usize::MAX)?.into_iter().rev().map(Height) {
                 let stored = segment.stored(height)?;
                 if !past(&stored.commit.header) {
-                    return Ok(self.crossing(height, past)?.map_or(Held::NotYet, Held::Here));
+                    return Ok(self.crossing(height, past)?.map_or(Lookup::NotYet, Lookup::Found));
                 } else if stored.outcomes()?.entries.iter().any(covers) {
-                    return Ok(Held::Here(height));
+                    return Ok(Lookup::Found(height));
                 }
             }
         }
@@ -89,7 +89,7 @@ impl View {
         source: LedgerId,
         sequence: Sequence,
         height: Height,
-    ) -> Result<Held<Height>> {
+    ) -> Result<Lookup<Height>> {
         let followed = Key::followed(source, Height(0))..=Key::followed(source, height);
         for segment in self.segments.iter().rev() {
             if let Some(&last) = segment.search(followed.clone(), usize::MAX)?.last() {
@@ -98,17 +98,17 @@ impl View {
                 return if is_held {
                     then.find_applied(source, sequence)
                 } else {
-                    Ok(Held::Pruned)
+                    Ok(Lookup::Pruned)
                 };
             }
         }
-        Ok(Held::Pruned)
+        Ok(Lookup::Pruned)
     }
 
-    pub fn find_sent(&self, to: LedgerId, sequence: Sequence) -> Result<Held<Height>> {
+    pub fn find_sent(&self, to: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         let past = |at: &Header| at.outbound.get(to.index()).is_some_and(|n| n.size > sequence.0);
         let found = self.crossing(self.oldest(), past)?;
-        Ok(found.map_or(Held::NotYet, |found| self.unless_inherited(found)))
+        Ok(found.map_or(Lookup::NotYet, |found| self.unless_inherited(found)))
     }
 
     /// If the newest header is `past` something, a height at which it came to be, or else `start`.
@@ -128,8 +128,12 @@ impl View {
     }
 
     /// The oldest header, which is beyond the retention, also counts all that was pruned.
-    fn unless_inherited(&self, found: Height) -> Held<Height> {
-        if found == self.oldest() && found > Height(1) { Held::Pruned } else { Held::Here(found) }
+    fn unless_inherited(&self, found: Height) -> Lookup<Height> {
+        if found == self.oldest() && found > Height(1) {
+            Lookup::Pruned
+        } else {
+            Lookup::Found(found)
+        }
     }
 
     pub fn notices(

@@ -19,12 +19,12 @@ use tidewater_protocol::{Height, SignedHeader};
 
 pub use self::index::Key;
 pub use self::lookup::View;
-use self::segment::{Commit, Index, Pen, Segment};
+use self::segment::{Commit, Index, Segment, SegmentWriter};
 pub use self::segment::{Outcomes, Stored};
 use crate::blocks::Place;
 use crate::log::Log;
 use crate::volume::Volume;
-use crate::{Error, Held, Options, Result};
+use crate::{Error, Lookup, Options, Result};
 
 /// Indexes are filed in the background. If so many are still in memory, a commit does it.
 const MOST_UNFILED: usize = 4;
@@ -75,7 +75,7 @@ impl History {
             }
         };
         let first_unsealed = self.view.read().first_unsealed;
-        let mut pen = Pen { log: &mut active.log, rows: Vec::new() };
+        let mut pen = SegmentWriter { log: &mut active.log, rows: Vec::new() };
         for &(executed, place) in batch {
             let Executed { header, entries, notices, acknowledged, .. } = executed;
             let (header, acknowledged, kept) = (header.clone(), acknowledged.clone(), Some(place));
@@ -116,14 +116,14 @@ impl History {
             view.stored(height)?.try_map(|stored| Ok((stored, view.signatures(height)?.is_some())))
         })?;
         let active = match (sealed, &mut *active) {
-            (Held::Here((stored, _)), _) if stored.commit.header != finality.header => {
+            (Lookup::Found((stored, _)), _) if stored.commit.header != finality.header => {
                 return Err(Error::Diverged { height });
             }
-            (Held::Here((_, false)), Some(active)) => active,
-            (Held::NotYet, _) => return Err(Error::OutOfOrder { height, missing: "its commit" }),
+            (Lookup::Found((_, false)), Some(active)) => active,
+            (Lookup::NotYet, _) => return Err(Error::OutOfOrder { height, missing: "its commit" }),
             _ => return Ok(()),
         };
-        let mut pen = Pen { log: &mut active.log, rows: Vec::new() };
+        let mut pen = SegmentWriter { log: &mut active.log, rows: Vec::new() };
         pen.seal(height, finality.signatures.clone());
         pen.log.flush()?;
         active.segment.extend(pen.rows);
@@ -155,7 +155,8 @@ impl History {
         let Some(oldest) = heights.first() else { return Ok(None) };
         let index = Index::Memory(Default::default());
         let segment = Segment::new(volume, oldest.finality.header.height, index);
-        let mut pen = Pen { log: &mut Log::draft(volume, &segment.name)?, rows: Vec::new() };
+        let mut pen =
+            SegmentWriter { log: &mut Log::draft(volume, &segment.name)?, rows: Vec::new() };
         for Fetched { finality, block, outcomes, acknowledged } in heights {
             let (header, acknowledged) = (finality.header.clone(), acknowledged.clone());
             let (first_unsealed, decision) = (header.height, Bytes::new());

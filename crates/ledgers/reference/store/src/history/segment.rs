@@ -68,12 +68,12 @@ fn rows(
 }
 
 /// Adds frames to a segment's log, and gathers the rows that will find them.
-pub struct Pen<'a> {
+pub struct SegmentWriter<'a> {
     pub log: &'a mut Log,
     pub rows: Vec<Row>,
 }
 
-impl Pen<'_> {
+impl SegmentWriter<'_> {
     fn frame(&mut self, kind: u8, value: &impl Encode) -> u64 {
         self.log.push_with(|payload| {
             payload.push(kind);

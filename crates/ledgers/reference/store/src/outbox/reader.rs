@@ -17,7 +17,7 @@ use super::archive::{self, ArchiveChunk, CHUNK_PAGES, ChunkFile, ChunkNodes};
 use super::lane::chunk_name;
 use super::page::{self, LEVEL, MESSAGES, Page};
 use crate::frame::Frames;
-use crate::{Error, Held, Result};
+use crate::{Error, Lookup, Result};
 
 pub struct Reader<'a> {
     log: &'a LaneLog,
@@ -50,12 +50,12 @@ impl<'a> Reader<'a> {
         range: Range<u64>,
         size: u64,
         max_bytes: usize,
-    ) -> Result<Held<BatchWithProof>> {
+    ) -> Result<Lookup<BatchWithProof>> {
         let Range { start, end } = range.start..range.end.min(size);
         if start >= end || size > self.log.size() {
-            return Ok(Held::NotYet);
+            return Ok(Lookup::NotYet);
         } else if start < self.log.oldest() {
-            return Ok(Held::Pruned);
+            return Ok(Lookup::Pruned);
         }
         let (mut parts, mut next, mut room) = (Vec::new(), start, max_bytes);
         while next < end {
@@ -77,15 +77,15 @@ impl<'a> Reader<'a> {
         self.built(BatchWithProof::build(self, run, size))
     }
 
-    pub fn consistency(&self, old: u64, new: u64) -> Result<Held<ConsistencyProof>> {
+    pub fn consistency(&self, old: u64, new: u64) -> Result<Lookup<ConsistencyProof>> {
         if old > new || new > self.log.size() {
-            return Ok(Held::NotYet);
+            return Ok(Lookup::NotYet);
         }
         match (ConsistencyProof::build(self, old, new), self.failure.take()) {
-            (Some(proof), _) => Ok(Held::Here(proof)),
+            (Some(proof), _) => Ok(Lookup::Found(proof)),
             (None, Some(failure)) => Err(failure),
             // Older than the archive, or a size that no block ended with.
-            (None, None) if old < self.log.oldest() => Ok(Held::Pruned),
+            (None, None) if old < self.log.oldest() => Ok(Lookup::Pruned),
             (None, None) => Err(self.lost()),
         }
     }
@@ -104,17 +104,17 @@ impl<'a> Reader<'a> {
 
     /// A chunk that ends just before page `end`, for a peer. It comes from the archive or from the
     /// pages themselves.
-    pub fn chunk_before(&self, end: u64) -> Result<Held<ArchiveChunk>> {
+    pub fn chunk_before(&self, end: u64) -> Result<Lookup<ArchiveChunk>> {
         let (first, oldest) = (end.saturating_sub(CHUNK_PAGES), self.log.oldest() / MESSAGES);
         if end > self.log.size() / MESSAGES {
-            return Ok(Held::NotYet);
+            return Ok(Lookup::NotYet);
         } else if end > oldest {
-            return self.reduce(first.max(oldest)..end, u64::MAX).map(Held::Here);
+            return self.reduce(first.max(oldest)..end, u64::MAX).map(Lookup::Found);
         }
         let file = end.checked_sub(1).and_then(|last| self.chunk_file(last));
         match file.filter(|file| file.pages.start < end) {
-            Some(file) => Ok(Held::Here(self.chunk(&file)?.slice(first..end))),
-            None => Ok(Held::Pruned),
+            Some(file) => Ok(Lookup::Found(self.chunk(&file)?.slice(first..end))),
+            None => Ok(Lookup::Pruned),
         }
     }
 
@@ -135,8 +135,8 @@ impl<'a> Reader<'a> {
         Ok(top.file.payload(top.bodies)?.1)
     }
 
-    fn built<T>(&self, proof: Option<T>) -> Result<Held<T>> {
-        proof.map(Held::Here).ok_or_else(|| self.failure.take().unwrap_or_else(|| self.lost()))
+    fn built<T>(&self, proof: Option<T>) -> Result<Lookup<T>> {
+        proof.map(Lookup::Found).ok_or_else(|| self.failure.take().unwrap_or_else(|| self.lost()))
     }
 
     fn lost(&self) -> Error {

@@ -1,8 +1,8 @@
 //! Consistency proofs from checkpoints whose messages were pruned.
 
 use futures::executor::block_on;
-use tidewater_ledger_store::transfer::{backfill_archive, restore};
-use tidewater_ledger_store::{Held, Store};
+use tidewater_ledger_store::state_sync::{backfill_archive, restore};
+use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::Sequence;
 
 use crate::chain::*;
@@ -21,7 +21,7 @@ fn proves(store: &Store, old: u64, new: u64) -> bool {
 
 fn assert_proves_all_without_the_first_message(store: &Store) {
     let first = store.excerpt(PARTNER, Sequence(0)..Sequence(1), 1, 100).unwrap();
-    assert_eq!(first, Held::Pruned);
+    assert_eq!(first, Lookup::Pruned);
     for (old, new) in (1..=HEIGHTS).flat_map(|new| (1..=new).map(move |old| (old, new))) {
         assert!(proves(store, old, new), "from height {old} to {new}");
     }

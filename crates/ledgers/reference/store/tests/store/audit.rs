@@ -2,7 +2,7 @@
 //! a wrong answer panics.
 
 use tidewater_ledger_state::{AccountId, LedgerEvent};
-use tidewater_ledger_store::{Held, Notice, Result, Store};
+use tidewater_ledger_store::{Lookup, Notice, Result, Store};
 use tidewater_protocol::{Height, LedgerId, Sequence};
 
 use crate::chain::{ACCOUNTS, PARTNER, STUCK, head, step};
@@ -10,7 +10,7 @@ use crate::chain::{ACCOUNTS, PARTNER, STUCK, head, step};
 pub fn audit(store: &Store) -> Result<()> {
     let committed = store.committed().0;
     assert_eq!(store.first_unsealed(), Height(committed + 1));
-    assert_eq!(store.header(Height(committed + 1))?, Held::NotYet);
+    assert_eq!(store.header(Height(committed + 1))?, Lookup::NotYet);
     if let Some((height, books)) = store.latest_snapshot()? {
         assert_eq!(Some(books), step(height.0).snapshot);
     }
@@ -21,12 +21,12 @@ pub fn audit(store: &Store) -> Result<()> {
 
 fn history(store: &Store, height: u64) -> Result<()> {
     let (step, oldest) = (step(height), store.oldest().0);
-    let held = if height >= oldest { Held::Here(Height(height)) } else { Held::Pruned };
+    let held = if height >= oldest { Lookup::Found(Height(height)) } else { Lookup::Pruned };
     assert_eq!(store.block_at(Height(height))?, held.map(|_| step.block.clone()));
     let record = store.record(Height(height))?.map(|record| (record.finality, record.entries));
     assert_eq!(record, held.map(|_| (Some(step.finality.clone()), step.executed.entries.clone())));
 
-    let counted = if height > oldest || oldest == 1 { held } else { Held::Pruned };
+    let counted = if height > oldest || oldest == 1 { held } else { Lookup::Pruned };
     for entry in &step.executed.entries {
         match entry {
             LedgerEvent::Transaction { account, nonce, id, .. } => {
@@ -72,18 +72,18 @@ fn lane(store: &Store, to: LedgerId) -> Result<()> {
     for height in 1..=committed {
         let then = head(height, to);
         match store.consistency(to, then.size, tip.size)? {
-            Held::Here(proof) => proof.verify(&then, &tip).unwrap(),
-            absent => assert!(absent == Held::Pruned && then.size < acknowledged),
+            Lookup::Found(proof) => proof.verify(&then, &tip).unwrap(),
+            absent => assert!(absent == Lookup::Pruned && then.size < acknowledged),
         }
         for run in step(height).executed.sent.iter().filter(|run| run.lane().destination == to) {
             for under in [then, tip] {
                 match store.excerpt(to, run.range(), under.size, usize::MAX)? {
-                    Held::Here(excerpt) => {
+                    Lookup::Found(excerpt) => {
                         assert_eq!((&excerpt.run, excerpt.verify(&under)), (run, Ok(())));
                         begun = true;
                     }
                     absent => {
-                        assert!(absent == Held::Pruned && !begun && run.first().0 < acknowledged)
+                        assert!(absent == Lookup::Pruned && !begun && run.first().0 < acknowledged)
                     }
                 }
             }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use tidewater_ledger_state::{Item, LedgerEvent};
 use tidewater_ledger_store::Store;
-use tidewater_ledger_store::transfer::{Peers, Request, Response, serve};
+use tidewater_ledger_store::state_sync::{Peers, Request, Response, serve};
 use tidewater_protocol::{Decode, Digest, Encode, Height, MessageBatch, Submission};
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewater_ledger_state::{Applied, Block, LedgerEvent};
-use tidewater_ledger_store::{Held, MemoryDisk};
+use tidewater_ledger_store::{Lookup, MemoryDisk};
 use tidewater_protocol::{Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, RunBuilder, Sequence};
 
 use crate::chain::*;
@@ -24,10 +24,10 @@ fn an_excerpt_keeps_to_its_bytes_and_no_range_upsets_it() {
     }
     for (start, end, size) in [(5, 5, 9), (9, 5, 9), (9, 10, 9), (0, 1, u64::MAX), (u64::MAX, 0, 0)]
     {
-        assert_eq!(read(start, end, size, 100).unwrap(), Held::NotYet);
+        assert_eq!(read(start, end, size, 100).unwrap(), Lookup::NotYet);
     }
-    assert_eq!(store.consistency(PARTNER, 1, u64::MAX).unwrap(), Held::NotYet);
-    assert_eq!(store.consistency(LedgerId(9), 0, 0).unwrap(), Held::NotYet);
+    assert_eq!(store.consistency(PARTNER, 1, u64::MAX).unwrap(), Lookup::NotYet);
+    assert_eq!(store.consistency(LedgerId(9), 0, 0).unwrap(), Lookup::NotYet);
 }
 
 #[test]
@@ -78,7 +78,8 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
 
         for sequence in 0..200 {
-            let expected = last_applied.get(sequence).map_or(Held::NotYet, |&at| Held::Here(at));
+            let expected =
+                last_applied.get(sequence).map_or(Lookup::NotYet, |&at| Lookup::Found(at));
             assert_eq!(store.find_applied(PARTNER, Sequence(sequence as u64)).unwrap(), expected);
         }
     }
@@ -97,7 +98,8 @@ fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
     store.keep_block(&step(1).block).and(store.commit(&executed)).unwrap();
 
     let mut next = Sequence(0);
-    while let Held::Here(excerpt) = store.excerpt(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
+    while let Lookup::Found(excerpt) =
+        store.excerpt(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
     {
         assert_eq!((excerpt.run.first(), excerpt.verify(&tree.head())), (next, Ok(())));
         next = excerpt.run.end();

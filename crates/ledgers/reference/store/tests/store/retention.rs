@@ -1,14 +1,14 @@
 //! What goes, and what never does.
 
 use tidewater_ledger_state::AccountId;
-use tidewater_ledger_store::{Disk, Held, Store};
+use tidewater_ledger_store::{Disk, Lookup, Store};
 use tidewater_protocol::{Height, Sequence};
 
 use crate::audit::audit;
 use crate::chain::*;
 
 fn holds_first_message(store: &Store, to: tidewater_protocol::LedgerId) -> bool {
-    store.excerpt(to, Sequence(0)..Sequence(1), 1, 100).unwrap() != Held::Pruned
+    store.excerpt(to, Sequence(0)..Sequence(1), 1, 100).unwrap() != Lookup::Pruned
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn a_stuck_lane_keeps_its_messages_and_pins_nothing_else() {
     store.prune(u64::MAX).unwrap();
     assert!(holds_first_message(&store, STUCK) && !holds_first_message(&store, PARTNER));
     assert!(disk.list().unwrap().len() < files / 2);
-    assert_eq!(store.find_transaction(AccountId(1), 1).unwrap(), Held::Pruned);
+    assert_eq!(store.find_transaction(AccountId(1), 1).unwrap(), Lookup::Pruned);
     audit(&store).unwrap();
     disk.crash(0);
     audit(&start(&disk).unwrap()).unwrap();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tidewater_ledger_node::{Front, Links, Replica};
+use tidewater_ledger_node::{IoHooks, Links, Replica};
 use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::tonic::{Streaming, service::Routes};
 use tidewater_net::{Mesh, pb};
@@ -34,7 +34,7 @@ pub struct Liar {
     tally: Tally,
 }
 
-impl Front for Liar {
+impl IoHooks for Liar {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         Arc::new(to_peers::LyingLinks { mesh, liar: self.clone() })
     }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use tidewater_ledger_node::Links;
-use tidewater_ledger_node::frame::{Answer, Frame, Status};
-use tidewater_ledger_store::transfer::{Manifest, Past, Response};
+use tidewater_ledger_node::message::{Answer, Frame, Status};
+use tidewater_ledger_store::state_sync::{HistoricBlock, Manifest, Response};
 use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{Decode, Encode, Height};
 
@@ -60,7 +60,7 @@ impl Falsify for Manifest {
 }
 
 /// Other entries, another proof, or another block under the true proof or under a header that names it.
-impl Falsify for Past {
+impl Falsify for HistoricBlock {
     fn falsify(&mut self, liar: &Liar) {
         match rand::random_range(0..4) {
             0 if !self.entries.is_empty() => self.entries.falsify(liar),

@@ -1,0 +1,83 @@
+//! Decides when the leader proposes, and builds its block from the pool.
+//!
+//! A block on each tick of the checkpoint interval, if there is anything to send, cuts a checkpoint.
+//! On a quiet ledger a tick has nearly always passed, so nothing waits. Deliveries and a crowd of
+//! transactions get a block between ticks. This is the leader's choice alone: no replica refuses a
+//! block for its timing. See journal/rotating-leaders.md.
+
+use std::sync::Arc;
+
+use tidewater_ledger_state::{Block, Item};
+
+use super::block_tree::Branch;
+use crate::consensus::compact_block::is_large;
+use crate::consensus::simplex::View;
+use crate::mempool::block_limits;
+use crate::node::Node;
+
+/// So many waiting transactions get a block between ticks, which keeps the tick's block small.
+const CROWD: usize = 2048;
+
+/// The view in which we are to propose, and since when.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    pub view: View,
+    pub since_ms: u64,
+}
+
+pub enum Draft {
+    Ready(Block),
+    /// Nothing is due yet. If the leader is idle, a transaction might change that.
+    NotBefore {
+        due_ms: u64,
+        is_idle: bool,
+    },
+}
+
+/// A small delivery that stops short of what its certificate covers waits for a tick or another item.
+/// A relayer could otherwise take the block of each round's bundle with a single message.
+fn is_urgent(item: &Item) -> bool {
+    item.delivery().is_none_or(|delivery| is_large(delivery) || delivery.is_complete())
+}
+
+pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
+    let (parent, greetings, timing) = (branch.end, node.greetings(), &node.timing);
+    let (heartbeat_ms, most_bytes) = {
+        let pacemaker = node.pacemaker.lock();
+        (pacemaker.due_ms(turn.since_ms), pacemaker.block_size().next())
+    };
+    let mut pool = node.pool.lock();
+    let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
+    let delivered = pending.clone().flat_map(|candidate| candidate.certified_runs());
+    let delivered = Vec::from_iter(delivered.filter(|run| run.lane().destination == node.ledger));
+    let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
+
+    // A parent from the future must not make us wait.
+    let parent_ms = parent.time_ms.min(turn.since_ms);
+    let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
+    let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
+
+    let mut items = pool.select_submissions(&pending, &delivered, most_bytes);
+    let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
+    let is_heavy = pool.transactions.len() >= proposed + CROWD
+        || items.iter().filter_map(Item::delivery).any(is_large);
+    let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
+    let early_ms = parent_ms + timing.spacing_ms;
+    let due_ms = if is_heavy || is_urgent { early_ms.min(tick_ms) } else { tick_ms };
+    if now_ms < due_ms && !is_heartbeat {
+        return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
+    }
+    pool.select_transactions(&pending, now_ms, most_bytes, &mut items);
+    let is_uncut = pending.last().map_or(pool.is_uncut(), |newest| !newest.cut);
+    if items.is_empty() && greetings.is_empty() && !(cut && is_uncut) && !is_heartbeat {
+        let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
+        return Draft::NotBefore { due_ms, is_idle: cut };
+    }
+    // The clock is read again, so that no block is older than a transaction in it.
+    let (view, time_ms) = (turn.view, node.time_ms().max(parent.time_ms));
+    let height = parent.height.next();
+    let mut block = Block { parent: parent.digest, height, view, time_ms, cut, greetings, items };
+    drop(pool);
+    block_limits::truncate(&mut block);
+    Draft::Ready(block)
+}

@@ -1,0 +1,215 @@
+//! A block that may become final, and the checks that are made while the replicas vote on it.
+//!
+//! Promises that the block is the one that its digest names. The digest leaves out the bodies of
+//! delivered messages, so a candidate exists only once those have been hashed up to their proofs.
+//! Signatures do not decide whether a block may be voted for: execution skips a badly signed item.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use tidewater_ledger_state::{Block, Item, LedgerEvent, Transaction, Verifier};
+use tidewater_protocol::{
+    Certificate, Committee, Delivery, Digest, MessageBatch, ProvenDelivery, Submission,
+    VerifiedCertificate, VerifyError,
+};
+
+use crate::mempool::block_limits;
+use crate::node::Node;
+use crate::workers::spread;
+
+/// Fewer signatures than this are not worth a thread of their own.
+const SIGNATURES_A_THREAD: usize = 1024;
+/// Fewer bytes than this are hashed sooner than another thread starts.
+const BYTES_A_THREAD: usize = 256 << 10;
+
+pub struct Candidate {
+    pub digest: Digest,
+    pub block: Arc<Block>,
+    /// The size of its encoding.
+    pub bytes: usize,
+    proven: HashMap<Digest, ProvenDelivery>,
+    /// For each delivery, whether its certificate has been found true.
+    is_certified: Vec<AtomicBool>,
+    /// The transactions that execution skipped, if it is known how the block ended.
+    skipped: Option<HashSet<Digest>>,
+    badly_signed: OnceLock<HashSet<Digest>>,
+    is_kept: AtomicBool,
+}
+
+impl Candidate {
+    /// Hashes the deliveries that the pool has not, and takes the pool's copy of the others.
+    pub fn new(node: &Node, mut block: Block) -> Result<Self, VerifyError> {
+        let mut proven = HashMap::new();
+        let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
+        for delivery in block.deliveries() {
+            let pooled = node.pool.lock().proven(&delivery.id());
+            is_certified.push(AtomicBool::new(pooled.is_some()));
+            match pooled {
+                Some(known) => drop(proven.insert(delivery.id(), known)),
+                None => unproven.push(delivery),
+            }
+        }
+        let bytes: usize = unproven.iter().map(|d| d.excerpt.run.packed().len()).sum();
+        let least = unproven.len().div_ceil(1 + bytes / BYTES_A_THREAD).max(1);
+        for fresh in
+            spread(&unproven, least, |all| all.iter().map(|&d| d.clone().prove()).collect())
+        {
+            let fresh: ProvenDelivery = fresh?;
+            proven.insert(fresh.delivery().id(), fresh);
+        }
+        for item in &mut block.items {
+            if let Some(known) = item.delivery().and_then(|delivery| proven.get(&delivery.id())) {
+                *item = Submission::Delivery(known.delivery().clone()).into();
+            }
+        }
+        Ok(Self {
+            digest: block.digest(),
+            bytes: block_limits::size(&block),
+            block: Arc::new(block),
+            proven,
+            is_certified,
+            skipped: None,
+            badly_signed: OnceLock::new(),
+            is_kept: AtomicBool::new(false),
+        })
+    }
+
+    /// Takes the entries of an earlier execution, which the caller has authenticated, in place of
+    /// checking the transactions' signatures. One that has an entry was well signed. Any other had no
+    /// effect, which is also what a bad signature has.
+    pub fn with_entries(self, entries: &[LedgerEvent]) -> Self {
+        let mut skipped = HashSet::from_iter(transactions(&self.block).map(Transaction::id));
+        for entry in entries {
+            if let LedgerEvent::Transaction { id, .. } = entry {
+                skipped.remove(id);
+            }
+        }
+        skipped.shrink_to_fit();
+        Self { skipped: Some(skipped), ..self }
+    }
+
+    /// Whether [`Self::new`] might take long enough to be worth another thread.
+    pub fn is_heavy(block: &Block) -> bool {
+        block.deliveries().map(|d| d.excerpt.run.packed().len()).sum::<usize>() > BYTES_A_THREAD
+    }
+
+    /// Puts the blocks on disk with one sync, unless they are there.
+    pub fn keep_all(
+        candidates: &[Arc<Self>],
+        node: &Node,
+    ) -> Result<(), tidewater_ledger_store::Error> {
+        node.store
+            .keep_blocks(candidates.iter().filter(|it| !it.is_kept()).map(|it| &*it.block))?;
+        candidates.iter().for_each(|it| it.is_kept.store(true, Ordering::Release));
+        Ok(())
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.is_kept.load(Ordering::Acquire)
+    }
+
+    /// The messages that it delivers under certificates which have been found true so far.
+    pub fn certified_runs(&self) -> impl Iterator<Item = &MessageBatch> {
+        let deliveries = self.block.deliveries().zip(&self.is_certified);
+        deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.excerpt.run)
+    }
+
+    /// Checks every signature ahead of execution, which then finds the answers ready.
+    pub fn check<'a>(&'a self, node: &'a Node) -> impl Verifier + 'a {
+        let badly_signed = self.badly_signed.get_or_init(|| {
+            self.verify_certificates(node);
+            self.skipped.clone().unwrap_or_else(|| self.find_badly_signed(node))
+        });
+        Checked { node, proven: &self.proven, badly_signed }
+    }
+
+    fn verify_certificates(&self, node: &Node) {
+        let certificates = self.block.items.iter().filter_map(certificate);
+        let answerable = |it: &'_ Certificate| node.committee_for(&it.checkpoint).ok();
+        let all = Vec::from_iter(certificates.filter_map(|it| Some((it, answerable(it)?))));
+        node.certificates.verify_all(&all);
+        let valid = all.iter().filter(|(it, by)| node.certificates.verify(it, by).is_ok());
+        let valid = Vec::from_iter(valid.map(|(certificate, _)| *certificate));
+        for (delivery, is_certified) in self.block.deliveries().zip(&self.is_certified) {
+            is_certified.store(valid.contains(&&delivery.certificate), Ordering::Relaxed);
+        }
+    }
+
+    /// Checks in one batch the transactions that are not in the pool.
+    fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
+        let ids = Vec::from_iter(transactions(&self.block).map(Transaction::id));
+        let is_known = {
+            let pool = &node.pool.lock().transactions;
+            Vec::from_iter(ids.iter().map(|id| pool.contains(id)))
+        };
+        let unknown = transactions(&self.block).zip(is_known).filter(|(_, is_known)| !is_known);
+        let unknown = Vec::from_iter(unknown.map(|(it, _)| it.clone()));
+        let network = node.genesis().network;
+        let verdicts =
+            spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));
+        let judged = unknown.iter().zip(verdicts);
+        judged.filter(|(_, is_signed)| !is_signed).map(|(it, _)| it.id()).collect()
+    }
+}
+
+/// Checks a submission, but no certificate twice. It is never shown a transaction.
+pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
+
+impl Verifier for Cached<'_> {
+    fn signed(&mut self, _: &Transaction) -> bool {
+        false
+    }
+
+    fn certify(
+        &mut self,
+        claim: &Certificate,
+        by: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        self.0.verify(claim, by)
+    }
+
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+        delivery.clone().prove()
+    }
+}
+
+struct Checked<'a> {
+    node: &'a Node,
+    proven: &'a HashMap<Digest, ProvenDelivery>,
+    badly_signed: &'a HashSet<Digest>,
+}
+
+impl Verifier for Checked<'_> {
+    fn signed(&mut self, transaction: &Transaction) -> bool {
+        !self.badly_signed.contains(&transaction.id())
+    }
+
+    fn certify(
+        &mut self,
+        claim: &Certificate,
+        by: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        self.node.certificates.verify(claim, by)
+    }
+
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+        self.proven.get(&delivery.id()).cloned().map_or_else(|| delivery.clone().prove(), Ok)
+    }
+}
+
+fn transactions(block: &Block) -> impl Iterator<Item = &Transaction> {
+    block.items.iter().filter_map(|item| match item {
+        Item::Transaction(transaction) => Some(transaction),
+        Item::Submission(_) => None,
+    })
+}
+
+fn certificate(item: &Item) -> Option<&Certificate> {
+    let Item::Submission(submission) = item else { return None };
+    match &**submission {
+        Submission::Delivery(delivery) => Some(&delivery.certificate),
+        Submission::Acknowledgement(certificate) => Some(certificate),
+        _ => None,
+    }
+}

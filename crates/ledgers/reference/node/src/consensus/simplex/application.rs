@@ -1,0 +1,142 @@
+//! What the engine asks of the ledger, turned into messages for [`crate::consensus::driver`].
+
+use std::sync::Arc;
+
+use commonware_actor::Feedback;
+use commonware_consensus::simplex::Plan;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Activity, Attributable, Context};
+use commonware_consensus::types::Round;
+use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256;
+use tidewater_protocol::Digest;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::{Decision, View};
+use crate::consensus::pacemaker::ViewEnd;
+use crate::node::Node;
+
+/// A question of the engine's. It drops the reply's other end when it no longer cares.
+pub enum Request {
+    /// It is our turn: make a block on `parent`.
+    Propose { view: View, parent: Digest, reply: Proposal },
+    /// May we vote for this block?
+    Verify { view: View, parent: Digest, block: Digest, reply: oneshot::Sender<bool> },
+    /// A quorum voted for this block. Answer once it is on our disk, and we vote to finalize it.
+    Keep { view: View, block: Digest, reply: oneshot::Sender<bool> },
+}
+
+/// Where the digest of a proposed block goes.
+pub struct Proposal(oneshot::Sender<sha256::Digest>);
+
+impl Proposal {
+    pub fn send(self, block: Digest) -> Result<(), Digest> {
+        self.0.send(sha256::Digest(block.0)).map_err(|_| block)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+}
+
+/// The engine's end of the conversation.
+#[derive(Clone)]
+pub struct Application {
+    requests: mpsc::Sender<Request>,
+    decisions: watch::Sender<Option<Decision>>,
+}
+
+impl Application {
+    pub fn new(
+        requests: mpsc::Sender<Request>,
+        decisions: watch::Sender<Option<Decision>>,
+    ) -> Self {
+        Self { requests, decisions }
+    }
+
+    /// Passes on a decision, unless a later one is known: that covers it.
+    pub fn decide(&self, decision: Decision) {
+        self.decisions.send_if_modified(|newest| {
+            let is_news = newest.as_ref().is_none_or(|known| known.view() < decision.view());
+            if is_news {
+                *newest = Some(decision);
+            }
+            is_news
+        });
+    }
+
+    async fn ask<T>(
+        &self,
+        request: impl FnOnce(oneshot::Sender<T>) -> Request,
+    ) -> oneshot::Receiver<T> {
+        let (reply, answer) = oneshot::channel();
+        let _ = self.requests.send(request(reply)).await;
+        answer
+    }
+}
+
+impl Automaton for Application {
+    type Context = Context<sha256::Digest, PublicKey>;
+    type Digest = sha256::Digest;
+
+    async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
+        let (view, parent) = (context.round.view().get(), Digest(context.parent.1.0));
+        self.ask(|reply| Request::Propose { view, parent, reply: Proposal(reply) }).await
+    }
+
+    async fn verify(
+        &mut self,
+        context: Self::Context,
+        block: sha256::Digest,
+    ) -> oneshot::Receiver<bool> {
+        let (view, parent) = (context.round.view().get(), Digest(context.parent.1.0));
+        self.ask(|reply| Request::Verify { view, parent, block: Digest(block.0), reply }).await
+    }
+}
+
+impl CertifiableAutomaton for Application {
+    async fn certify(&mut self, round: Round, block: sha256::Digest) -> oneshot::Receiver<bool> {
+        self.ask(|reply| Request::Keep { view: round.view().get(), block: Digest(block.0), reply })
+            .await
+    }
+}
+
+impl Relay for Application {
+    type Digest = sha256::Digest;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    /// A block was sent the moment that it was made, and whoever missed it asks for it.
+    fn broadcast(&mut self, _block: sha256::Digest, _plan: Self::Plan) -> Feedback {
+        Feedback::Ok
+    }
+}
+
+/// Those who hear what the engine has seen.
+#[derive(Clone)]
+pub(super) struct Reports(pub Application, pub Arc<Node>);
+
+impl Reporter for Reports {
+    type Activity = Activity<Scheme, sha256::Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let (Self(application, node), view) = (self, activity.view().get());
+        match activity {
+            Activity::Certification(_) => node.on_view_end(view, ViewEnd::Block),
+            Activity::Nullification(_) => node.on_view_end(view, ViewEnd::NoBlock),
+            Activity::Finalization(finalization) => {
+                node.on_view_end(view, ViewEnd::Block);
+                application.decide(Decision(finalization));
+            }
+            Activity::Nullify(vote) => {
+                let (voter, now) = (usize::from(vote.signer()), node.workers.now());
+                if node.pacemaker.lock().on_given_up(voter, view, now) {
+                    node.wake_consensus.notify_one();
+                }
+            }
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,172 @@
+//! The engine's three channels, carried by the links between the ledger's replicas.
+//!
+//! Like those links they may lose messages, which the engine repairs by repeating and asking.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
+use commonware_runtime::{IoBuf, IoBufs};
+use commonware_utils::NZUsize;
+use commonware_utils::channel::ring;
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use super::wal::Outgoing;
+use super::{ConsensusWal, SigningScheme};
+use crate::node::Node;
+use crate::p2p::message::Frame;
+use crate::p2p::peers::Peers;
+
+const BACKLOG: NonZeroUsize = NZUsize!(1024);
+
+/// What one of the engine's messages is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// One replica's vote.
+    Votes,
+    /// A quorum's votes.
+    Certificates,
+    /// Requests for missed certificates, and the answers.
+    Repairs,
+}
+
+impl Channel {
+    pub(super) const ALL: [Self; 3] = [Self::Votes, Self::Certificates, Self::Repairs];
+}
+
+type Messages = mpsc::Receiver<(u16, Bytes)>;
+
+/// A channel's queue, and its receiving end until somebody listens.
+struct Inlet(mpsc::Sender<(u16, Bytes)>, Option<Messages>);
+
+impl Default for Inlet {
+    fn default() -> Self {
+        let (sender, messages) = mpsc::channel(BACKLOG.get());
+        Self(sender, Some(messages))
+    }
+}
+
+/// Where arriving messages go. The first of them wait for a channel's first listener, so a leader
+/// that starts a moment before its peers does not lose its first proposal, and with it its view.
+#[derive(Clone, Default)]
+pub struct Inlets(Arc<Mutex<[Inlet; 3]>>);
+
+impl Inlets {
+    /// Takes a channel over from its previous listener.
+    pub fn listen(&self, channel: Channel) -> Messages {
+        let inlet = &mut self.0.lock()[channel as usize];
+        inlet.1.take().unwrap_or_else(|| {
+            let (sender, messages) = mpsc::channel(BACKLOG.get());
+            inlet.0 = sender;
+            messages
+        })
+    }
+
+    pub fn deliver(&self, channel: Channel, from: u16, message: Bytes) {
+        let _ = self.0.lock()[channel as usize].0.try_send((from, message));
+    }
+}
+
+pub(super) fn open(channel: Channel, seats: &SigningScheme, node: &Node) -> (Sender, Receiver) {
+    let (peers, journal) = (node.peers.clone(), node.journal.clone());
+    let sender = Sender { channel, seats: seats.clone(), peers, journal };
+    (sender, Receiver { seats: seats.clone(), messages: node.inlets.listen(channel) })
+}
+
+#[derive(Clone)]
+pub(super) struct Sender {
+    channel: Channel,
+    seats: SigningScheme,
+    peers: Peers,
+    journal: ConsensusWal,
+}
+
+pub(super) struct Addressed<'a> {
+    sender: &'a Sender,
+    to: Vec<u16>,
+}
+
+impl LimitedSender for Sender {
+    type PublicKey = PublicKey;
+    type Checked<'a> = Addressed<'a>;
+
+    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Addressed<'_>, SystemTime> {
+        let to = match recipients {
+            Recipients::All => self.peers.others().collect(),
+            Recipients::Some(keys) => keys.iter().filter_map(|k| self.seats.replica(k)).collect(),
+            Recipients::One(key) => self.seats.replica(&key).into_iter().collect(),
+        };
+        Ok(Addressed { sender: self, to })
+    }
+}
+
+impl CheckedSender for Addressed<'_> {
+    type PublicKey = PublicKey;
+
+    fn recipients(&self) -> Vec<PublicKey> {
+        self.to.iter().filter_map(|&replica| self.sender.seats.key(replica).cloned()).collect()
+    }
+
+    /// Blocks the engine while a vote is synced, or it could act on a certificate that holds the vote.
+    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
+        let Sender { channel, peers, journal, .. } = self.sender;
+        let message = Bytes::from(message.into().coalesce());
+        if journal.lets_out(Outgoing::of(*channel, &message)) {
+            peers.send(self.to, &Frame::Engine(*channel, message));
+        }
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+pub(super) struct Receiver {
+    seats: SigningScheme,
+    messages: mpsc::Receiver<(u16, Bytes)>,
+}
+
+impl std::fmt::Debug for Receiver {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.messages.fmt(formatter)
+    }
+}
+
+impl commonware_p2p::Receiver for Receiver {
+    type Error = io::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> io::Result<(PublicKey, IoBuf)> {
+        while let Some((from, message)) = self.messages.recv().await {
+            if let Some(key) = self.seats.key(from) {
+                return Ok((key.clone(), message.into()));
+            }
+        }
+        Err(io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        BACKLOG
+    }
+}
+
+/// The engine asks to shut out a replica that broke its rules. We go on listening: the culprit may
+/// be an honest replica that lost its disk, and the ledger will need it again.
+#[derive(Clone)]
+pub(super) struct NeverBlock;
+
+impl Blocker for NeverBlock {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        tracing::warn!(%peer, "a replica broke the engine's rules");
+        Feedback::Ok
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        ring::channel(NonZeroUsize::MIN).1
+    }
+}

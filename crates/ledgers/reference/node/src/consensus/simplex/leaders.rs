@@ -1,0 +1,46 @@
+//! The replicas lead one view each, in turn, so a term is a single block.
+
+use std::sync::Arc;
+
+use commonware_consensus::simplex::elector::{Config, Elector, Scheduled, Terms};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::types::{Participant, Round};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_utils::ordered::Set;
+
+use super::{SigningScheme, View};
+
+/// The index of the replica that leads `view`, among so many.
+pub fn leader_of(view: View, replicas: usize) -> u16 {
+    (view % replicas as u64) as u16
+}
+
+/// Tells the engine who leads each view. It numbers the replicas by their sorted keys.
+#[derive(Clone)]
+pub(super) struct Leaders(Arc<[Participant]>);
+
+impl Leaders {
+    pub fn new(seats: &SigningScheme) -> Self {
+        Self(seats.participants().collect())
+    }
+}
+
+impl Config<Scheme> for Leaders {
+    type Elector = Self;
+
+    fn build(self, _participants: &Set<PublicKey>) -> Self {
+        self
+    }
+}
+
+impl Elector<Scheme> for Leaders {
+    type Mode = Scheduled;
+
+    fn terms(&self) -> Terms {
+        Terms::rotating()
+    }
+
+    fn elect(&self, round: Round, (): ()) -> Participant {
+        self.0[usize::from(leader_of(round.view().get(), self.0.len()))]
+    }
+}

@@ -1,0 +1,158 @@
+//! The ledger's replicas as the engine knows them, and its signed statements as we read them.
+//!
+//! A [`Decision`] is made only by the engine or by checking a quorum's signatures.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types::{Attributable, Certificate, Finalization, Vote};
+use commonware_consensus::types::Participant;
+use commonware_cryptography::certificate::{Scheme as _, Verifier};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_cryptography::sha256;
+use commonware_parallel::Sequential;
+use commonware_utils::ordered::Set;
+use rand_core::CryptoRng;
+use tidewater_protocol::{Digest, Genesis, LedgerId, SigningKey};
+
+use super::{Channel, UNSYNCED_VIEWS, View};
+
+/// The engine's proof that a block, and so each of its ancestors, is final.
+#[derive(Clone, Debug)]
+pub struct Decision(pub(super) Finalization<Scheme, sha256::Digest>);
+
+impl Decision {
+    pub fn view(&self) -> View {
+        self.0.view().get()
+    }
+
+    pub fn block(&self) -> Digest {
+        Digest(self.0.proposal.payload.0)
+    }
+
+    /// The bytes that [`SigningScheme::read_decision`] reads.
+    pub fn to_bytes(&self) -> Bytes {
+        Certificate::Finalization(self.0.clone()).encode()
+    }
+
+    pub(super) fn into_finalization(self) -> Finalization<Scheme, sha256::Digest> {
+        self.0
+    }
+}
+
+/// The view that a vote or certificate claims to be about, among so many replicas.
+pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Option<View> {
+    match channel {
+        Channel::Votes => Cast::claimed_by(message.clone()).map(Cast::view),
+        Channel::Certificates => {
+            let read =
+                Certificate::<Scheme, sha256::Digest>::decode_cfg(message.clone(), &replicas);
+            read.ok().map(|certificate| certificate.view().get())
+        }
+        Channel::Repairs => None,
+    }
+}
+
+/// What a vote is, and its view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cast {
+    /// It approves the leader's block.
+    ForBlock(View),
+    /// It ends the view, with that block or with none.
+    ToEnd(View),
+}
+
+impl Cast {
+    /// What a message of [`Votes`](crate::Channel::Votes) claims to be.
+    pub fn claimed_by(message: Bytes) -> Option<Self> {
+        Vote::decode(message).ok().as_ref().map(Self::of)
+    }
+
+    fn of(vote: &Vote<Scheme, sha256::Digest>) -> Self {
+        match vote {
+            Vote::Notarize(_) => Self::ForBlock(vote.view().get()),
+            Vote::Finalize(_) | Vote::Nullify(_) => Self::ToEnd(vote.view().get()),
+        }
+    }
+
+    pub fn view(self) -> View {
+        let (Self::ForBlock(view) | Self::ToEnd(view)) = self;
+        view
+    }
+
+    /// The view that the voter's journal had reached, at least, when this vote left.
+    pub fn journalled(self) -> View {
+        match self {
+            Self::ForBlock(view) => view.saturating_sub(UNSYNCED_VIEWS),
+            Self::ToEnd(view) => view,
+        }
+    }
+}
+
+/// Every replica's key, and our own secret one.
+#[derive(Clone)]
+pub struct SigningScheme {
+    keys: Arc<[PublicKey]>,
+    scheme: Scheme,
+}
+
+impl SigningScheme {
+    /// Returns `None` unless `key` is one of the ledger's distinct replica keys.
+    pub fn new(genesis: &Genesis, ledger: LedgerId, key: &SigningKey) -> Option<Self> {
+        let replicas = &genesis.ledgers.get(usize::from(ledger.0))?.replicas;
+        let keys =
+            replicas.iter().map(|key| PublicKey::decode(Bytes::copy_from_slice(&key.0)).ok());
+        let keys = keys.collect::<Option<Vec<_>>>()?;
+        let secret = PrivateKey::decode(Bytes::copy_from_slice(&key.seed())).ok()?;
+        let namespace = [b"tidewater/engine", &genesis.network.0.0[..], &ledger.0.to_be_bytes()];
+        let participants = Set::try_from(keys.clone()).ok()?;
+        let scheme = Scheme::signer(&namespace.concat(), participants, secret)?;
+        Some(Self { keys: keys.into(), scheme })
+    }
+
+    /// What signs and checks the engine's votes.
+    pub fn scheme(&self) -> &Scheme {
+        &self.scheme
+    }
+
+    /// The engine's number for each replica.
+    pub(super) fn participants(&self) -> impl Iterator<Item = Participant> {
+        let sorted = self.scheme.participants();
+        self.keys.iter().filter_map(|key| sorted.position(key)).map(Participant::from_usize)
+    }
+
+    pub(super) fn key(&self, replica: u16) -> Option<&PublicKey> {
+        self.keys.get(usize::from(replica))
+    }
+
+    pub(super) fn replica(&self, key: &PublicKey) -> Option<u16> {
+        (0..).zip(self.keys.iter()).find_map(|(replica, known)| (known == key).then_some(replica))
+    }
+
+    /// The decision in a message of [`Certificates`](crate::Channel::Certificates), if it is a true one.
+    pub fn read_decision(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Decision> {
+        match Certificate::decode_cfg(message, &self.scheme.certificate_codec_config()).ok()? {
+            Certificate::Finalization(proof) => {
+                proof.verify(rng, &self.scheme, &Sequential).then_some(Decision(proof))
+            }
+            Certificate::Notarization(_) | Certificate::Nullification(_) => None,
+        }
+    }
+
+    /// A vote, if our own key signed it.
+    pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Cast> {
+        let vote = Vote::<Scheme, sha256::Digest>::decode(message).ok()?;
+        let scheme = &self.scheme;
+        let (signer, is_signed) = match &vote {
+            Vote::Notarize(vote) => (vote.signer(), vote.verify(rng, scheme, &Sequential)),
+            Vote::Finalize(vote) => (vote.signer(), vote.verify(rng, scheme, &Sequential)),
+            Vote::Nullify(vote) => {
+                (vote.signer(), vote.verify::<_, sha256::Digest>(rng, scheme, &Sequential))
+            }
+        };
+        (is_signed && scheme.me().is_some_and(|me| me.index() == signer)).then(|| Cast::of(&vote))
+    }
+}

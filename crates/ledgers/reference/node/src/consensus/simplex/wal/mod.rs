@@ -1,0 +1,324 @@
+//! The engine's storage: a few small blobs in memory, whose changes go to a [`Log`].
+//!
+//! The engine asks for a sync at each of its four steps in a view, and gets one: before the vote
+//! that ends the view leaves. What that keeps across a crash is enough (journal/one-sync-a-view.md):
+//!
+//! - Every vote to finalize or to skip a view, and all that the engine wrote before it.
+//! - Of any vote for a block, a view at most [`UNSYNCED_VIEWS`] before it. So a replica that starts
+//!   again approves no block [that far](Journal::may_have_voted_through) beyond the newest it finds.
+//!
+//! Certificates may be lost, as peers repeat them. Assumes small blobs, as each is logged whole.
+
+mod context;
+mod log;
+mod sync_rule;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_runtime::{Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
+use parking_lot::Mutex;
+use tidewater_ledger_store::Disk;
+use tidewater_protocol::{Decode, Encode};
+use tokio::sync::watch;
+
+pub use context::WalContext;
+use log::Log;
+pub use sync_rule::Outgoing;
+
+use super::{UNSYNCED_VIEWS, View};
+
+/// How long a lap of the log is, unless a test wants it shorter.
+const LAP_BYTES: u64 = 2 << 20;
+/// How many changed blobs may wait for a vote.
+const MAX_CHANGED: usize = 64;
+
+/// A blob's partition and name. The engine names each after its view.
+type Key = (Bytes, Bytes);
+/// Blobs and their new contents, or `None` for those that are gone.
+type Changes = Vec<(Key, Option<Bytes>)>;
+
+#[derive(Default)]
+struct Blobs {
+    contents: BTreeMap<Key, Vec<u8>>,
+    changed: BTreeSet<Key>,
+    /// The newest view of which the disk holds anything.
+    durable: Option<View>,
+}
+
+/// What a replica remembers of its own votes.
+#[derive(Clone)]
+pub struct ConsensusWal {
+    blobs: Arc<Mutex<Blobs>>,
+    log: Arc<Mutex<Log>>,
+    failure: watch::Sender<Option<Arc<io::Error>>>,
+}
+
+impl ConsensusWal {
+    /// Reads what the disk holds. A damaged journal reads as an older one, which a starting replica
+    /// must reckon with in any case.
+    pub fn open(disk: &dyn Disk) -> io::Result<Self> {
+        Self::with_laps_of(LAP_BYTES, disk)
+    }
+
+    /// The same, in files of so many bytes, a whole number of pages.
+    pub fn with_laps_of(bytes: u64, disk: &dyn Disk) -> io::Result<Self> {
+        let (log, records) = Log::open(disk, bytes)?;
+        let mut blobs = Blobs::default();
+        let changes = records.into_iter().map_while(|record| Changes::from_bytes(record).ok());
+        for (key, content) in changes.flatten() {
+            match content {
+                Some(content) => blobs.contents.insert(key, content.into()),
+                None => blobs.contents.remove(&key),
+            };
+        }
+        let (blobs, log) = (Arc::new(Mutex::new(blobs)), Arc::new(Mutex::new(log)));
+        let journal = Self { blobs, log, failure: watch::Sender::default() };
+        // What a killed process wrote may be readable and yet not durable.
+        journal.sync()?;
+        Ok(journal)
+    }
+
+    /// Whether records were found damaged at the start.
+    pub fn was_damaged(&self) -> bool {
+        self.log.lock().was_damaged
+    }
+
+    /// The newest view of which the disk holds anything.
+    pub(crate) fn view(&self) -> Option<View> {
+        self.blobs.lock().durable
+    }
+
+    /// Up to this view a vote for a block may have left without being written down.
+    pub(crate) fn may_have_voted_through(&self) -> Option<View> {
+        self.view().map(|view| view.saturating_add(UNSYNCED_VIEWS))
+    }
+
+    /// Whether a message of the engine's may leave. If it is a vote, this may block for a sync.
+    pub(crate) fn lets_out(&self, message: Outgoing) -> bool {
+        if message.needs_sync(self.may_have_voted_through()) {
+            drop(self.sync());
+        }
+        self.is_sound()
+    }
+
+    fn is_sound(&self) -> bool {
+        self.failure.borrow().is_none()
+    }
+
+    /// Waits for a sync to fail. The engine would panic at that, so it is left waiting instead.
+    pub(crate) async fn failure(&self) -> io::Error {
+        let mut failure = self.failure.subscribe();
+        let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.map_or_else(|| io::ErrorKind::Other.into(), io::Error::other)
+    }
+
+    fn blob(&self, partition: &str, name: &[u8]) -> (Blob, u64) {
+        let key = (Bytes::copy_from_slice(partition.as_bytes()), Bytes::copy_from_slice(name));
+        let size = self.blobs.lock().contents.entry(key.clone()).or_default().len();
+        (Blob { journal: self.clone(), key }, size as u64)
+    }
+
+    fn names(&self, partition: &str) -> Vec<Vec<u8>> {
+        let blobs = self.blobs.lock();
+        blobs.contents.keys().filter(|key| key.0 == partition).map(|key| key.1.to_vec()).collect()
+    }
+
+    fn remove(&self, partition: &str, name: Option<&[u8]>) {
+        let Blobs { contents, changed, .. } = &mut *self.blobs.lock();
+        let is_named = |key: &Key| key.0 == partition && name.is_none_or(|name| key.1 == name);
+        changed.extend(contents.extract_if(.., |key, _| is_named(key)).map(|(key, _)| key));
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut log = self.log.lock();
+        // A later record would lack the changes of the one that failed.
+        if let Some(cause) = self.failure.borrow().clone() {
+            return Err(io::Error::other(cause));
+        }
+        let (record, newest) = {
+            let Blobs { contents, changed, .. } = &mut *self.blobs.lock();
+            let mut keys = std::mem::take(changed);
+            if log.is_full() {
+                keys = contents.keys().cloned().collect();
+            } else if keys.is_empty() {
+                return Ok(());
+            }
+            let content = |key: &Key| contents.get(key).map(|bytes| Bytes::copy_from_slice(bytes));
+            let changes: Changes = keys.iter().map(|key| (key.clone(), content(key))).collect();
+            let written = changes.iter().filter(|(_, content)| content.is_some());
+            let views = written.filter_map(|((_, name), _)| View::from_bytes(name.clone()).ok());
+            (changes.to_bytes(), views.max())
+        };
+        log.append(&record).map_err(Arc::new).map_err(|cause| {
+            self.failure.send_replace(Some(cause.clone()));
+            io::Error::other(cause)
+        })?;
+        let durable = &mut self.blobs.lock().durable;
+        *durable = newest.max(*durable);
+        Ok(())
+    }
+}
+
+pub struct Blob {
+    journal: ConsensusWal,
+    key: Key,
+}
+
+impl Blob {
+    fn change(&self, change: impl FnOnce(&mut Vec<u8>)) -> Result<(), Error> {
+        let Blobs { contents, changed, .. } = &mut *self.journal.blobs.lock();
+        change(contents.get_mut(&self.key).ok_or(Error::WriteFailed)?);
+        changed.insert(self.key.clone());
+        Ok(())
+    }
+}
+
+impl commonware_runtime::Blob for Blob {
+    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let blobs = self.journal.blobs.lock();
+        let content = blobs.contents.get(&self.key).ok_or(Error::ReadFailed)?;
+        let bytes = content.get(offset as usize..).and_then(|rest| rest.get(..len));
+        Ok(IoBufMut::from(bytes.ok_or(Error::BlobInsufficientLength)?).into())
+    }
+
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        len: usize,
+        _buffer: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        self.read_at(offset, len, options).await
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        bytes: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), Error> {
+        let (start, bytes) = (offset as usize, bytes.into().coalesce());
+        self.change(|content| {
+            content.resize(content.len().max(start + bytes.len()), 0);
+            content[start..][..bytes.len()].copy_from_slice(bytes.as_ref());
+        })?;
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
+    }
+
+    async fn resize(&self, len: u64) -> Result<(), Error> {
+        self.change(|content| content.resize(len as usize, 0))
+    }
+
+    /// After a failed sync this never returns, so the engine reports nothing that rests on its vote.
+    async fn sync(&self) -> Result<(), Error> {
+        if self.journal.blobs.lock().changed.len() > MAX_CHANGED {
+            drop(self.journal.sync());
+        }
+        if self.journal.is_sound() { Ok(()) } else { std::future::pending().await }
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        let synced = self.sync().await;
+        Handle::from_future(async { synced })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger_store::{Fault, MemoryDisk};
+
+    use super::*;
+    use crate::consensus::simplex::Cast;
+
+    fn contents(journal: &ConsensusWal) -> BTreeMap<Key, Vec<u8>> {
+        journal.blobs.lock().contents.clone()
+    }
+
+    /// Writes view after view as the engine does, until the disk fails. Returns what was last
+    /// synced, and what was being synced.
+    fn vote_until_failure(journal: &ConsensusWal) -> [BTreeMap<Key, Vec<u8>>; 2] {
+        let mut synced = contents(journal);
+        for view in 8u64.. {
+            let (blob, _) = journal.blob("votes", &view.to_be_bytes());
+            blob.change(|content| content.extend([view as u8; 700])).unwrap();
+            journal.remove("votes", Some(&(view - 8).to_be_bytes()));
+            if journal.sync().is_err() {
+                break;
+            }
+            synced = contents(journal);
+        }
+        [synced, contents(journal)]
+    }
+
+    #[test]
+    fn no_vote_leaves_unless_a_restart_would_know_of_it_or_keep_silent_in_its_view() {
+        let disk = MemoryDisk::new();
+        let after_a_crash = |journal: &ConsensusWal, view: View, cast: fn(View) -> Cast| {
+            let (blob, _) = journal.blob("votes", &view.to_be_bytes());
+            blob.change(|content| content.push(1)).unwrap();
+            assert!(journal.lets_out(Outgoing::Vote(cast(view))));
+            ConsensusWal::open(&disk.copy()).unwrap().view()
+        };
+        let journal = ConsensusWal::open(&disk).unwrap();
+        assert_eq!(after_a_crash(&journal, 1, Cast::ForBlock), Some(1));
+        assert_eq!(after_a_crash(&journal, 2, Cast::ForBlock), Some(1));
+        assert_eq!(after_a_crash(&journal, 2, Cast::ToEnd), Some(2));
+        assert_eq!(after_a_crash(&journal, 2 + UNSYNCED_VIEWS, Cast::ForBlock), Some(2));
+        let beyond = 3 + UNSYNCED_VIEWS;
+        assert_eq!(after_a_crash(&journal, beyond, Cast::ForBlock), Some(beyond));
+    }
+
+    #[test]
+    fn damage_is_reported_and_an_unknown_version_is_an_error_that_changes_nothing() {
+        let disk = MemoryDisk::new();
+        let journal = ConsensusWal::with_laps_of(64 << 10, &disk).unwrap();
+        disk.fail_after(10, Fault::Crash);
+        vote_until_failure(&journal);
+        disk.restart();
+        assert!(!ConsensusWal::open(&disk.copy()).unwrap().was_damaged());
+        for at in [10, 4096 + 10] {
+            let damaged = disk.copy();
+            damaged.damage("votes-1", |bytes| bytes[at] ^= 1);
+            assert!(ConsensusWal::open(&damaged).unwrap().was_damaged());
+        }
+
+        let mut record = (9u16, (1u64, 1u64), Bytes::new()).to_bytes().to_vec();
+        crc32fast::hash(&record).encode(&mut record);
+        disk.damage("votes-0", |bytes| *bytes = record);
+        let operations = disk.operations();
+        assert!(ConsensusWal::open(&disk).is_err_and(|it| it.to_string().contains("version 9")));
+        assert_eq!(disk.operations(), operations);
+    }
+
+    #[test]
+    fn nothing_leaves_after_a_failed_sync() {
+        let disk = MemoryDisk::new();
+        let journal = ConsensusWal::open(&disk).unwrap();
+        let (blob, _) = journal.blob("votes", &1u64.to_be_bytes());
+        blob.change(|content| content.push(1)).unwrap();
+        disk.fail_after(0, Fault::Broken);
+        assert!(!journal.lets_out(Outgoing::Vote(Cast::ToEnd(1))));
+        assert!(
+            !journal.lets_out(Outgoing::Vote(Cast::ToEnd(1)))
+                && !journal.lets_out(Outgoing::NoVote)
+        );
+    }
+
+    #[test]
+    fn a_power_cut_loses_no_synced_vote_not_even_at_the_turn_of_a_lap() {
+        for operations in (0..8).chain(1010..1030) {
+            let disk = MemoryDisk::new();
+            let mut journal = ConsensusWal::open(&disk).unwrap();
+            for life in 0..3 {
+                disk.fail_after(operations, Fault::Crash);
+                let allowed = vote_until_failure(&journal);
+                disk.crash(operations + life);
+                journal = ConsensusWal::open(&disk).unwrap();
+                assert!(allowed.contains(&contents(&journal)) && !journal.was_damaged());
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Decides which of the consensus engine's messages must wait for the write-ahead log's sync.
+
+use bytes::Bytes;
+
+use crate::consensus::simplex::{Cast, Channel, View};
+
+/// What a message that the engine sends commits this replica to.
+#[derive(Clone, Copy, Debug)]
+pub enum Outgoing {
+    /// A vote.
+    Vote(Cast),
+    /// A message on the vote channel that does not decode. It may be any vote.
+    UnknownVote,
+    /// A certificate, a request or an answer.
+    NoVote,
+}
+
+impl Outgoing {
+    pub fn of(channel: Channel, message: &Bytes) -> Self {
+        match channel {
+            Channel::Votes => {
+                Cast::claimed_by(message.clone()).map_or(Self::UnknownVote, Self::Vote)
+            }
+            Channel::Certificates | Channel::Repairs => Self::NoVote,
+        }
+    }
+
+    /// Whether the log must be synced before it leaves. After a restart, the replica approves no
+    /// block up to view `abstains_through`, whatever the log holds.
+    pub fn needs_sync(self, abstains_through: Option<View>) -> bool {
+        match self {
+            Self::Vote(Cast::ForBlock(view)) => Some(view) > abstains_through,
+            Self::Vote(Cast::ToEnd(_)) | Self::UnknownVote => true,
+            Self::NoVote => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_on_the_vote_channel_that_does_not_decode_waits_for_the_sync() {
+        let unknown = Bytes::from_static(b"a vote of a kind that a newer engine has");
+        assert!(Outgoing::of(Channel::Votes, &unknown).needs_sync(Some(View::MAX)));
+        assert!(!Outgoing::of(Channel::Repairs, &unknown).needs_sync(None));
+    }
+}

@@ -1,0 +1,51 @@
+//! Why a replica stops. It stops before it confirms anything that it is not sure of.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use tidewater_net::NetworkError;
+use tidewater_net::keyfile::KeyError;
+use tidewater_protocol::{DecodeError, Height, LedgerId, VerifyError};
+
+/// Why a replica cannot start, or cannot go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum FatalError {
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    #[error("this key is not that of a replica of ledger {0}: check `key` and `ledger`")]
+    ForeignKey(LedgerId),
+    #[error("cannot listen on {0}: {1}; stop what uses it, or change the address")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    #[error("cannot write the engine's journal: {0}")]
+    Journal(io::Error),
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
+    #[error(transparent)]
+    Store(#[from] tidewater_ledger_store::Error),
+    #[error("the snapshot on disk cannot be read: {0}")]
+    Snapshot(#[from] DecodeError),
+    #[error("what is on disk does not verify: {0}")]
+    Unsound(#[from] VerifyError),
+    #[error("block {0} is missing from the disk")]
+    MissingBlock(Height),
+    #[error("executing block {0} gave another header than the one that a quorum signed")]
+    Diverged(Height),
+    #[error("a part of the replica has stopped; see the log above")]
+    Stopped,
+}
+
+impl FatalError {
+    /// Whether the store is damaged, so that the replica should quarantine and rebuild it.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Store(error) => error.is_corruption(),
+            other => matches!(other, Self::MissingBlock(_)),
+        }
+    }
+}

@@ -1,0 +1,415 @@
+//! The mempool: transactions that wait for a block.
+//!
+//! Its later parts are kept for sponsors who hold little, so that transactions which wait for a rate limit
+//! cannot keep out a payment. Nothing that was taken is evicted.
+//! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
+//! Of the transactions that share a nonce only one is proposed, since only one would count against the rates.
+//! The pool holds no more than the ledger has recently executed, which bounds the wait in time.
+//! Every signature in the pool has been checked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashbrown::{HashMap, HashSet};
+use tidewater_ledger_state::{
+    AccountId, Block, Item, LedgerEvent, MAX_DATA, Sponsors, Transaction,
+};
+use tidewater_net::Credit;
+use tidewater_protocol::Digest;
+
+use super::block_limits;
+
+/// How much of the pool is filled, by all or by one sponsor.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    count: usize,
+    bytes: usize,
+}
+
+/// The most that the pool holds. One sponsor may fill a quarter of its bytes and two thirds of its count,
+/// which is as much as one client has in flight.
+const SHARE: Share = Share { count: 131_072, bytes: 96 << 20 };
+/// The transactions in the smallest pool.
+const LEAST_SHARE: usize = 16_384;
+/// The pool holds no more than so many blocks of the size that the ledger can carry.
+const BLOCKS: usize = 3;
+/// A sponsor who holds no more than this may use the last quarter, which takes 64 such sponsors or more to fill.
+const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
+/// One who holds as few, but up to a message of the largest size, may fill three quarters.
+const MODERATE_BYTES: usize = MAX_DATA + LITTLE.bytes;
+
+/// An account, and one of its nonces.
+type Nonce = (AccountId, u64);
+
+fn nonce(transaction: &Transaction) -> Nonce {
+    (transaction.account(), transaction.nonce())
+}
+
+/// A place in the queue: the virtual finish time, in bytes, and the order of arrival.
+type Place = (u64, u64);
+
+#[derive(Default)]
+struct Sender {
+    held: Share,
+    /// The virtual finish time of its newest transaction.
+    finish: u64,
+}
+
+struct Waiting {
+    transaction: Transaction,
+    /// Its nonce and size are repeated here, so that removing it need not read it.
+    nonce: Nonce,
+    size: usize,
+    place: Place,
+    sponsor: AccountId,
+    arrived_ms: u64,
+}
+
+/// Transactions that have left the pool. Freeing them is slow, so drop this after the pool's lock.
+pub struct Removed(Vec<Option<Waiting>>);
+
+impl Removed {
+    /// For each id that was asked for, when it had arrived, if it was there.
+    pub fn arrivals_ms(&self) -> impl Iterator<Item = Option<u64>> {
+        self.0.iter().map(|held| held.as_ref().map(|held| held.arrived_ms))
+    }
+}
+
+pub struct Transactions {
+    credit: Credit,
+    /// The size to which this replica's blocks have shrunk.
+    pub block_bytes: usize,
+    arrivals: u64,
+    /// The greatest virtual finish time among the transactions that have left.
+    virtual_now: u64,
+    waiting: HashMap<Digest, Waiting>,
+    /// How many of them have each nonce.
+    nonces: HashMap<Nonce, u32>,
+    /// Those that are in none of the `pending` blocks, which the next draft follows.
+    queue: BTreeMap<Place, Transaction>,
+    pending: Vec<Arc<Block>>,
+    /// As the last executed block left them.
+    pub sponsors: Sponsors,
+    /// By sponsor.
+    senders: HashMap<AccountId, Sender>,
+    used: Share,
+}
+
+impl Default for Transactions {
+    fn default() -> Self {
+        Self {
+            credit: Credit::new(LEAST_SHARE),
+            block_bytes: block_limits::BLOCK_BYTES,
+            arrivals: 0,
+            virtual_now: 0,
+            waiting: HashMap::new(),
+            nonces: HashMap::new(),
+            queue: BTreeMap::new(),
+            pending: Vec::new(),
+            senders: HashMap::new(),
+            sponsors: Sponsors::default(),
+            used: Share::default(),
+        }
+    }
+}
+
+impl Transactions {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn contains(&self, id: &Digest) -> bool {
+        self.waiting.contains_key(id)
+    }
+
+    /// So many items were executed. A transaction should wait for no longer than `window`.
+    pub fn on_drained(&mut self, count: usize, window: Duration, now: Duration) {
+        self.credit.expire(window, now);
+        self.credit.earn(count, now);
+    }
+
+    fn capacity(&self) -> usize {
+        self.credit.limit().min(SHARE.count)
+    }
+
+    /// Those that arrived before `time_ms`.
+    pub fn older_than(&self, time_ms: u64) -> Vec<Transaction> {
+        let old = self.waiting.values().filter(|it| it.arrived_ms < time_ms);
+        old.map(|it| it.transaction.clone()).collect()
+    }
+
+    pub fn arrived_ms(&self, id: &Digest) -> Option<u64> {
+        self.waiting.get(id).map(|waiting| waiting.arrived_ms)
+    }
+
+    /// How many more transactions may be handed in.
+    pub fn room(&self) -> usize {
+        self.capacity().saturating_sub(self.used.count)
+    }
+
+    /// Whether `transaction` fits in the part of the pool that its sponsor may use.
+    pub fn has_room_for(&self, transaction: &Transaction) -> bool {
+        let (used, size) = (self.used, transaction.bytes().len());
+        let fits = |held: Share| {
+            // In twelfths of the pool.
+            let (count, bytes) = match (held.count < LITTLE.count, held.bytes + size) {
+                (true, bytes) if bytes <= LITTLE.bytes => (12, 12),
+                (true, ..=MODERATE_BYTES) => (9, 9),
+                _ => (8, 3),
+            };
+            used.count < self.capacity() * count / 12
+                && used.bytes + size <= SHARE.bytes * bytes / 12
+                && used.bytes < BLOCKS * self.block_bytes * bytes / 12
+        };
+        let sender = || self.senders.get(&self.sponsors.of(transaction.account()));
+        // While anybody would fit, the sponsor need not be looked up.
+        fits(SHARE) || fits(sender().map(|it| it.held).unwrap_or_default())
+    }
+
+    /// False if there is no room. A transaction that is already here keeps its place.
+    pub fn insert(&mut self, transaction: Transaction, arrived_ms: u64) -> bool {
+        if self.waiting.contains_key(&transaction.id()) {
+            return true;
+        }
+        if !self.has_room_for(&transaction) {
+            return false;
+        }
+        let (sponsor, size) = (self.sponsors.of(transaction.account()), transaction.bytes().len());
+        let sender = self.senders.entry(sponsor).or_default();
+        for share in [&mut self.used, &mut sender.held] {
+            share.count += 1;
+            share.bytes += size;
+        }
+        sender.finish = sender.finish.max(self.virtual_now) + size as u64;
+        self.arrivals += 1;
+        *self.nonces.entry(nonce(&transaction)).or_default() += 1;
+        let (id, place) = (transaction.id(), (sender.finish, self.arrivals));
+        self.queue.insert(place, transaction.clone());
+        let waiting =
+            Waiting { nonce: nonce(&transaction), size, transaction, place, sponsor, arrived_ms };
+        self.waiting.insert(id, waiting);
+        true
+    }
+
+    /// Removes those of `ids` that are here. Each table gets a short loop, in which cache misses overlap.
+    pub fn remove(&mut self, ids: &[Digest]) -> Removed {
+        let removed = Vec::from_iter(ids.iter().map(|id| self.waiting.remove(id)));
+        for held in removed.iter().flatten() {
+            if let Some(count @ 2..) = self.nonces.remove(&held.nonce) {
+                self.nonces.insert(held.nonce, count - 1);
+            }
+        }
+        for held in removed.iter().flatten() {
+            let sender = self.senders.entry(held.sponsor).or_default();
+            for share in [&mut self.used, &mut sender.held] {
+                share.count -= 1;
+                share.bytes -= held.size;
+            }
+            if sender.held.count == 0 {
+                self.senders.remove(&held.sponsor);
+            }
+            self.virtual_now = self.virtual_now.max(held.place.0);
+        }
+        removed.iter().flatten().for_each(|held| _ = self.queue.remove(&held.place));
+        Removed(removed)
+    }
+
+    /// Drops what is still here with a nonce that an executed block's `entries` have used.
+    pub fn remove_rivals(&mut self, entries: &[LedgerEvent]) {
+        let used = entries.iter().filter_map(|entry| match entry {
+            LedgerEvent::Transaction { account, nonce, .. } => Some((*account, *nonce)),
+            _ => None,
+        });
+        let used: HashSet<Nonce> = used.filter(|it| self.nonces.contains_key(it)).collect();
+        if !used.is_empty() {
+            let rivals = self.waiting.iter().filter(|(_, it)| used.contains(&it.nonce));
+            self.remove(&Vec::from_iter(rivals.map(|(id, _)| *id)));
+        }
+    }
+
+    /// The next draft follows these blocks, which are not yet executed. Each is walked once.
+    pub fn set_pending(&mut self, pending: &[Arc<Block>]) {
+        let before = std::mem::replace(&mut self.pending, pending.to_vec());
+        let lacks = |all: &[Arc<Block>], block| all.iter().all(|it| !Arc::ptr_eq(it, block));
+        let held = |item: &Item| self.waiting.get(&item.id());
+        let abandoned = before.iter().filter(|block| lacks(pending, block));
+        for waiting in abandoned.flat_map(|block| &block.items).filter_map(held) {
+            self.queue.insert(waiting.place, waiting.transaction.clone());
+        }
+        let added = pending.iter().filter(|block| lacks(&before, block));
+        let ids = Vec::from_iter(added.flat_map(|block| &block.items).map(Item::id));
+        let places = Vec::from_iter(ids.iter().filter_map(|id| Some(self.waiting.get(id)?.place)));
+        places.iter().for_each(|place| _ = self.queue.remove(place));
+    }
+
+    /// This block's transactions are about to be removed, so they need never return to the queue.
+    pub fn on_executed(&mut self, block: &Block) {
+        self.pending.retain(|it| !std::ptr::eq(&**it, block));
+    }
+
+    /// The first in the queue that pass `admit`, as many as fit in a block and in `most_bytes`.
+    pub fn select(
+        &self,
+        most_bytes: usize,
+        mut admit: impl FnMut(&Transaction) -> bool,
+    ) -> impl Iterator<Item = Transaction> {
+        let (mut bytes, most) = (0, most_bytes.min(block_limits::TRANSACTION_BYTES));
+        let fits = move |transaction: &&Transaction| {
+            let is_first = bytes == 0;
+            bytes += transaction.bytes().len();
+            is_first || bytes <= most
+        };
+        // Gathered only if some transaction has a rival, which is rare.
+        let mut taken = None;
+        let is_chosen = move |transaction: &&Transaction| {
+            let nonce = nonce(transaction);
+            if self.nonces.len() == self.waiting.len() || self.nonces.get(&nonce) == Some(&1) {
+                return admit(transaction);
+            }
+            let taken = taken.get_or_insert_with(|| self.pending_nonces());
+            !taken.contains(&nonce) && admit(transaction) && taken.insert(nonce)
+        };
+        self.queue.values().filter(is_chosen).take_while(fits).cloned()
+    }
+
+    fn pending_nonces(&self) -> HashSet<Nonce> {
+        let items = self.pending.iter().flat_map(|block| &block.items);
+        let held = items.filter_map(|item| self.waiting.get(&item.id()));
+        held.map(|waiting| waiting.nonce).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger_state::{Action, Verdict};
+    use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
+
+    use super::*;
+
+    fn deploy(account: u64, nonce: u64, size: usize) -> Transaction {
+        let (key, action) =
+            (SigningKey::from_seed([1; 32]), Action::Deploy { code: vec![0; size].into() });
+        Transaction::sign(
+            NetworkId::default(),
+            LedgerId(0),
+            AccountId(account),
+            nonce,
+            action,
+            &key,
+        )
+        .unwrap()
+    }
+
+    #[test]
+    fn fifty_accounts_that_send_all_they_can_leave_room_and_the_next_block_to_another() {
+        let mut pool = Transactions::default();
+        for (nonce, size) in (0..40).map(|nonce| (nonce, 200_000 >> (nonce / 10))) {
+            (0..50).for_each(|account| _ = pool.insert(deploy(account, nonce, size), 0));
+        }
+        assert!(pool.used.bytes > SHARE.bytes * 9 / 20);
+        let honest = deploy(50, 0, 200);
+        assert!(pool.insert(honest.clone(), 0));
+        assert_eq!(pool.select(usize::MAX, |_| true).next(), Some(honest));
+    }
+
+    #[test]
+    fn accounts_that_each_take_what_is_left_leave_room_for_a_payment() {
+        let (mut pool, overhead) = (Transactions::default(), deploy(0, 0, 0).bytes().len());
+        let sizes = [1 << 20; (SHARE.bytes >> 20) - 1]
+            .into_iter()
+            .chain((8..20).rev().map(|power| 1 << power));
+        for (account, size) in (0..).zip(sizes) {
+            pool.insert(deploy(account, 0, size - overhead), 0);
+        }
+        assert!(pool.insert(deploy(500, 0, 200), 0));
+    }
+
+    #[test]
+    fn a_few_sponsors_who_fill_all_they_can_leave_room_for_a_message_of_the_largest_size() {
+        let mut pool = Transactions::default();
+        for (nonce, size) in (0..).zip([MAX_DATA; 4].into_iter().chain([100_000, 100_000, 10_000]))
+        {
+            for account in 0..20 {
+                pool.insert(deploy(account, nonce, size), 0);
+            }
+        }
+        assert!(pool.insert(deploy(50, 0, MAX_DATA), 0));
+    }
+
+    #[test]
+    fn of_the_transactions_that_share_a_nonce_only_one_gets_into_a_block() {
+        let mut pool = Transactions::default();
+        (1..=3).for_each(|size| _ = pool.insert(deploy(0, 0, size), 0));
+        let [chosen] = &Vec::from_iter(pool.select(usize::MAX, |_| true))[..] else { panic!() };
+        let block = Block { items: vec![chosen.clone().into()], ..Block::default() };
+        pool.set_pending(&[Arc::new(block)]);
+        assert_eq!(pool.select(usize::MAX, |_| true).count(), 0);
+        let (id, verdict) = (chosen.id(), Verdict::Deployed(AccountId(1)));
+        pool.remove(&[id]);
+        pool.remove_rivals(&[LedgerEvent::Transaction {
+            account: AccountId(0),
+            nonce: 0,
+            id,
+            verdict,
+        }]);
+        assert_eq!(pool.len(), 0);
+    }
+
+    #[test]
+    fn the_accounts_that_one_sponsor_opens_share_its_place() {
+        let mut pool = Transactions { sponsors: Sponsors::new(2), ..Transactions::default() };
+        for account in 2..400 {
+            pool.sponsors.push(AccountId(0));
+            pool.insert(deploy(account, 0, 0), 0);
+            pool.insert(deploy(account, 1, 100_000), 0);
+        }
+        let honest = deploy(1, 0, 100_000);
+        assert!(pool.insert(honest.clone(), 0));
+        assert!(pool.select(usize::MAX, |_| true).take(3).any(|it| it == honest));
+    }
+
+    #[test]
+    fn a_draft_leaves_out_what_pending_blocks_hold_until_they_are_abandoned() {
+        let (mut pool, all) = (Transactions::default(), [0, 1, 2].map(|it| deploy(0, it, 1)));
+        all.iter().for_each(|it| _ = pool.insert(it.clone(), 0));
+        let block =
+            |it: Transaction| Arc::new(Block { items: vec![it.into()], ..Block::default() });
+        let blocks = all.map(block);
+        let mut selected = |pending| {
+            pool.set_pending(pending);
+            Vec::from_iter(pool.select(usize::MAX, |_| true).map(|it| it.nonce()))
+        };
+        assert_eq!(selected(&blocks[..1]), [1, 2]);
+        assert_eq!(selected(&blocks[..2]), [2]);
+        assert_eq!(selected(&blocks[2..]), [0, 1]);
+    }
+
+    #[test]
+    fn the_pool_takes_no_more_than_the_ledger_has_recently_executed() {
+        let (mut pool, ms) = (Transactions::default(), Duration::from_millis);
+        (0..10).for_each(|block| pool.on_drained(5000, ms(200), ms(50 * block)));
+        assert_eq!(pool.room(), 25_000);
+        pool.on_drained(0, ms(200), ms(1000));
+        assert_eq!(pool.room(), LEAST_SHARE);
+    }
+
+    #[test]
+    fn one_sponsor_gets_a_clients_least_credit_and_fifty_leave_room_for_a_payment() {
+        let mut pool = Transactions::default();
+        assert!((0..8192).all(|nonce| pool.insert(deploy(0, nonce, 0), 0)));
+        for account in 1..50 {
+            (0..).take_while(|nonce| pool.insert(deploy(account, *nonce, 0), 0)).count();
+        }
+        assert!(pool.insert(deploy(50, 0, 200), 0));
+    }
+
+    #[test]
+    fn when_blocks_shrink_the_pool_holds_only_a_few_of_them() {
+        let mut pool = Transactions { block_bytes: 100_000, ..Transactions::default() };
+        (0..1000).for_each(|account| _ = pool.insert(deploy(account, 0, 1000), 0));
+        assert!((300_000..302_000).contains(&pool.used.bytes));
+        let selected: usize = pool.select(100_000, |_| true).map(|it| it.bytes().len()).sum();
+        assert!((98_000..=100_000).contains(&selected));
+    }
+}

@@ -1,0 +1,182 @@
+//! The other replicas of the ledger: telling them, asking them, and what they last said.
+//!
+//! Links authenticate their sender and may lose any frame. What one peer says is only a hint;
+//! what f + 1 say is true of at least one honest replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::Clock;
+use parking_lot::Mutex;
+use tidewater_ledger_state::Block;
+use tidewater_net::Class;
+use tidewater_protocol::{Encode, faults, quorum};
+use tokio::sync::oneshot;
+
+use crate::consensus::pacemaker::ViewEnd;
+use crate::ledger_time::median_offset_ms;
+use crate::p2p::message::{Answer, Frame, Question, Status};
+
+/// The most bytes that a vote may have to wait behind.
+const MAX_PASSENGER: usize = 64 << 10;
+
+/// Clocks that seem closer than this differ by how they were read.
+const NOISE_MS: u64 = 20;
+
+/// The way out to the ledger's other replicas: real sockets, or a simulation's.
+pub trait Links: Send + Sync + 'static {
+    /// Sends a frame or loses it. Never blocks.
+    fn send(&self, peer: u16, class: Class, frame: Bytes);
+
+    /// Drops this frame from the queues in which it still waits.
+    fn withdraw(&self, _frame: &Bytes) {}
+
+    /// Is shown each block that this replica is about to propose. An honest replica changes nothing.
+    fn before_proposing(&self, _block: &mut Block, _parent_time_ms: u64) {}
+}
+
+/// A peer's newest status, and how its clock differs from ours.
+#[derive(Clone)]
+pub struct Heard {
+    pub status: Status,
+    pub ahead_ms: i64,
+    pub round_trip: Duration,
+}
+
+#[derive(Default)]
+struct Memory {
+    next_question: u64,
+    awaited: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
+    heard: BTreeMap<u16, Heard>,
+    /// Our proposal for the current view.
+    proposal: Option<Bytes>,
+}
+
+#[derive(Clone)]
+pub struct Peers {
+    links: Arc<dyn Links>,
+    me: u16,
+    replicas: u16,
+    memory: Arc<Mutex<Memory>>,
+}
+
+impl Peers {
+    /// Questions are numbered from the random `first_question`, so that an answer which was on its
+    /// way to this replica's previous life is not taken for a fresh one.
+    pub fn new(links: Arc<dyn Links>, me: u16, replicas: u16, first_question: u64) -> Self {
+        let memory = Memory { next_question: first_question, ..Memory::default() };
+        Self { links, me, replicas, memory: Arc::new(Mutex::new(memory)) }
+    }
+
+    pub fn me(&self) -> u16 {
+        self.me
+    }
+
+    pub fn others(&self) -> impl Iterator<Item = u16> + Clone + use<> {
+        let (me, replicas) = (self.me, self.replicas);
+        (me + 1..replicas).chain(0..me)
+    }
+
+    pub fn faults(&self) -> usize {
+        faults(self.replicas.into())
+    }
+
+    pub fn quorum(&self) -> usize {
+        quorum(self.replicas.into())
+    }
+
+    pub fn send(&self, to: impl IntoIterator<Item = u16>, frame: &Frame) {
+        let (class, bytes) = (frame.class(), frame.to_bytes());
+        for peer in to.into_iter().filter(|&peer| peer != self.me) {
+            self.links.send(peer, class, bytes.clone());
+        }
+    }
+
+    pub fn broadcast(&self, frame: &Frame) {
+        self.send(self.others(), frame);
+    }
+
+    pub fn before_proposing(&self, block: &mut Block, parent_time_ms: u64) {
+        self.links.before_proposing(block, parent_time_ms);
+    }
+
+    /// Broadcasts a proposal, which our vote follows at once. A small one shares that vote's write.
+    pub fn broadcast_proposal(&self, frame: &Frame) {
+        let bytes = frame.to_bytes();
+        let class = if bytes.len() <= MAX_PASSENGER { Class::Passenger } else { frame.class() };
+        self.others().for_each(|peer| self.links.send(peer, class, bytes.clone()));
+        self.memory.lock().proposal = Some(bytes);
+    }
+
+    /// A view has ended. If it failed, then our proposal for it must not delay the next leader's.
+    pub fn on_view_end(&self, end: ViewEnd) {
+        let proposal = self.memory.lock().proposal.take();
+        if let (Some(proposal), ViewEnd::NoBlock) = (proposal, end) {
+            self.links.withdraw(&proposal);
+        }
+    }
+
+    pub async fn ask(
+        &self,
+        clock: &impl Clock,
+        peer: u16,
+        question: Question,
+        patience: Duration,
+    ) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        let number = {
+            let mut memory = self.memory.lock();
+            let number = memory.next_question.wrapping_add(1);
+            memory.next_question = number;
+            memory.awaited.retain(|_, reply| !reply.is_closed());
+            memory.awaited.insert((peer, number), reply);
+            number
+        };
+        self.send([peer], &Frame::Ask(number, question));
+        clock.timeout(patience, answer).await.ok()?.ok()
+    }
+
+    pub fn on_answer(&self, peer: u16, number: u64, answer: Answer) {
+        if let Some(reply) = self.memory.lock().awaited.remove(&(peer, number)) {
+            let _ = reply.send(answer);
+        }
+    }
+
+    /// Records a peer's status, or with `None` that it has fallen silent.
+    pub fn note(&self, peer: u16, heard: Option<Heard>) {
+        match heard {
+            Some(heard) => self.memory.lock().heard.insert(peer, heard),
+            None => self.memory.lock().heard.remove(&peer),
+        };
+    }
+
+    /// The newest status of each peer that answers.
+    pub fn statuses(&self) -> Vec<(u16, Status)> {
+        self.memory.lock().heard.iter().map(|(&peer, heard)| (peer, heard.status.clone())).collect()
+    }
+
+    /// The greatest value that f + 1 peers reach, and so at least one honest peer.
+    pub fn vouched<T: Ord>(&self, value: impl Fn(&Status) -> T) -> Option<T> {
+        let mut values: Vec<T> =
+            self.memory.lock().heard.values().map(|h| value(&h.status)).collect();
+        values.sort_unstable();
+        values.into_iter().rev().nth(self.faults())
+    }
+
+    /// The time in which enough peers answer to make a quorum with us, as far as any do.
+    pub fn round_trip(&self) -> Duration {
+        let mut times = Vec::from_iter(self.memory.lock().heard.values().map(|h| h.round_trip));
+        times.sort_unstable();
+        times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
+    }
+
+    /// How far the median of the replicas' clocks is ahead of this machine's, when ours counts as
+    /// `own_ms` ahead. So a replica whose clock is wrong makes and accepts the same blocks as the others.
+    pub fn ahead_ms(&self, own_ms: i64) -> i64 {
+        let ahead = self.memory.lock().heard.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
+        let median = median_offset_ms(ahead, self.replicas.into());
+        median.filter(|median| median.abs_diff(own_ms) > NOISE_MS).unwrap_or(own_ms)
+    }
+}

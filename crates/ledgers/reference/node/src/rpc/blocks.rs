@@ -1,0 +1,120 @@
+//! `Follow`: every final block's outcomes, with no gap. One who keeps up gets the shared frames,
+//! one who is behind is served from the disk, and one who stops reading is dropped.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_ledger_state::LedgerEvent;
+use tidewater_ledger_store::Lookup;
+use tidewater_net::pb;
+use tidewater_protocol::{Encode, Height, SignedHeader};
+use tokio::sync::broadcast;
+use tokio_stream::StreamExt;
+
+use super::connection::reply_queue;
+use super::live::{SLACK, live};
+use super::{Answer, Connection, Frames, RpcState, here};
+use crate::Sealed;
+use crate::timing::TIMERS;
+
+type Frame = (Height, Option<Arc<pb::FinalBlock>>);
+
+pub struct Blocks(broadcast::Sender<Frame>);
+
+impl Default for Blocks {
+    fn default() -> Self {
+        Self(broadcast::Sender::new(SLACK))
+    }
+}
+
+impl Blocks {
+    pub fn publish(&self, sealed: &Sealed) {
+        if self.0.receiver_count() > 0 {
+            let frame = encode(sealed.finality.proof(), &sealed.executed.entries);
+            _ = self.0.send((sealed.block.height, Some(Arc::new(frame))));
+        }
+    }
+}
+
+/// All of a block's entries share one buffer.
+fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
+    let mut all = Vec::with_capacity(entries.len() * 80);
+    let spans = Vec::from_iter(entries.iter().map(|entry| {
+        let start = all.len();
+        entry.encode(&mut all);
+        start..all.len()
+    }));
+    let all = Bytes::from(all);
+    let entries = spans.into_iter().map(|span| all.slice(span)).collect();
+    pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() }
+}
+
+/// About the memory that a frame holds.
+fn size(frame: &pb::FinalBlock) -> usize {
+    let parts = frame.entries.iter().chain([&frame.finality, &frame.block]);
+    parts.map(|part| part.len() + size_of::<Bytes>()).sum()
+}
+
+impl RpcState {
+    pub(super) fn follow(
+        self: Arc<Self>,
+        visitor: Arc<Connection>,
+        request: pb::FollowRequest,
+    ) -> Answer<Frames<pb::FinalBlock>> {
+        let room = visitor.stream()?;
+        let later = self.blocks.0.subscribe();
+        let tip = self.tip()?.block.height;
+        let mut next = if request.from_height == 0 { tip } else { Height(request.from_height) };
+        if next < self.replica.store().oldest() {
+            return here(Lookup::Pruned);
+        }
+        let mut sealed = live(Some((tip, None)), later, |(height, _)| height.0);
+        let (frames, sent) = reply_queue(1);
+        visitor.quota.clone().spawn(async move {
+            let _room = room;
+            while let Some((height, mut shared)) = tokio::select! {
+                newer = sealed.next() => newer,
+                () = frames.closed() => None,
+            } {
+                while next <= height {
+                    let Ok(Ok(slot)) =
+                        tokio::time::timeout(TIMERS.slow_reader_timeout, frames.reserve()).await
+                    else {
+                        return;
+                    };
+                    let frame = match shared.take_if(|_| next == height && !request.with_blocks) {
+                        Some(frame) => Ok(Arc::unwrap_or_clone(frame)),
+                        None => self.read_block(&visitor, next, request.with_blocks).await,
+                    };
+                    let has_failed = frame.is_err();
+                    slot.send(frame.map(|frame| {
+                        let charge = visitor.quota.charge(size(&frame));
+                        (frame, charge)
+                    }));
+                    if has_failed {
+                        return;
+                    }
+                    next = next.next();
+                }
+            }
+        });
+        Ok(sent)
+    }
+
+    async fn read_block(
+        self: &Arc<Self>,
+        visitor: &Connection,
+        height: Height,
+        with_items: bool,
+    ) -> Answer<pb::FinalBlock> {
+        let read = self.query(visitor, move |parts| {
+            let (finality, entries) = here(parts.outcomes(height)?)?;
+            let mut frame = encode(&finality, &entries);
+            if with_items {
+                frame.block = here(parts.stored(|store| store.block_at(height))?)?.to_bytes();
+            }
+            Ok(frame)
+        });
+        read.await?
+    }
+}

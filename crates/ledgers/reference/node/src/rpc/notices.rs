@@ -1,0 +1,76 @@
+//! An account's notices. Their bodies are read from the blocks that applied them, so they last as
+//! long as those do.
+
+use std::sync::Arc;
+
+use tidewater_ledger_state::{AccountId, LedgerEvent};
+use tidewater_ledger_store::Notice;
+use tidewater_net::pb;
+use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
+
+use super::history::Subject;
+use super::{Answer, Connection, RpcState};
+
+const NOTICES: usize = 256;
+/// A reply ends with the notice that takes it past so many bytes, or so many blocks read.
+const NOTICE_BYTES: usize = 1 << 20;
+const NOTICE_BLOCKS: usize = 32;
+
+impl RpcState {
+    pub(super) async fn notices(
+        self: &Arc<Self>,
+        visitor: &Connection,
+        request: pb::NoticesRequest,
+    ) -> Answer<pb::NoticesReply> {
+        let (tip, destination) = (self.tip()?.block.height, self.replica.charter().ledger);
+        let after = request.after.map(|place| {
+            let source = LedgerId(place.source.try_into().unwrap_or(u16::MAX));
+            let id = MessageId {
+                lane: Lane { source, destination },
+                sequence: Sequence(place.sequence),
+            };
+            Notice { height: Height(place.height), id }
+        });
+        let (account, limit) = (AccountId(request.account), NOTICES.min(request.limit as usize));
+        let read = self.query(visitor, move |parts| {
+            let mut found = parts.stored(|store| store.notices(account, after, limit))?.notices;
+            found.retain(|notice| notice.height <= tip);
+            Ok(pb::NoticesReply { height: tip.0, notices: parts.bodies(&found)? })
+        });
+        read.await?
+    }
+
+    fn bodies(&self, found: &[Notice]) -> Answer<Vec<pb::Notice>> {
+        let (mut notices, mut bytes) = (Vec::new(), 0);
+        for of_block in found.chunk_by(|a, b| a.height == b.height).take(NOTICE_BLOCKS) {
+            let height = of_block[0].height;
+            let block = self.stored(|store| store.block_at(height))?.here();
+            let Some((block, (_, entries))) = block.zip(self.outcomes(height)?.here()) else {
+                continue;
+            };
+            for MessageId { lane, sequence } in of_block.iter().map(|notice| notice.id) {
+                let entry = entries
+                    .iter()
+                    .rfind(|entry| Subject::Message(lane.source, sequence).is_in(entry));
+                let Some(LedgerEvent::Applied(applied)) = entry else { continue };
+                let delivery =
+                    block.deliveries().find(|it| applied.is_carried_by(it, lane.destination));
+                let message = delivery.and_then(|delivery| {
+                    delivery.excerpt.run.iter().find(|(at, _)| *at == sequence)
+                });
+                let Some((_, body)) = message else { continue };
+                let place = pb::NoticePlace {
+                    height: height.0,
+                    source: lane.source.0.into(),
+                    sequence: sequence.0,
+                };
+                notices.push(pb::Notice { place: Some(place), body: body.to_vec().into() });
+                bytes += body.len();
+                if bytes > NOTICE_BYTES {
+                    return Ok(notices);
+                }
+            }
+        }
+        Ok(notices)
+    }
+}

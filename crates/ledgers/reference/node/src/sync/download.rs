@@ -1,0 +1,175 @@
+//! Schedules the download of consecutive blocks from several peers at once. No I/O.
+//!
+//! Each peer has one request open, for the lowest heights that nobody else is asked for, so a quick
+//! peer serves more than a slow one. A peer with nothing new to serve repeats the request that all
+//! else waits for, as in BitTorrent's endgame mode. So one silent peer delays nothing.
+//! Once more than f peers have failed, the rest may be faulty and slow on purpose. The download then ends
+//! as soon as it has gained a block, so that the next one asks everybody again.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use tidewater_ledger_store::state_sync::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
+
+/// With so many bytes waiting, only the next block is asked for.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// Of a longer answer, the later blocks are dropped and asked for again.
+const MAX_ANSWER_BYTES: usize = 3 * RESPONSE_BYTES;
+/// How many heights a request covers until the size of the blocks is known.
+const FIRST_SPAN: usize = 16;
+
+pub struct Download<T> {
+    /// The height at which it began.
+    first: u64,
+    /// How many peers may be faulty.
+    faults: usize,
+    /// The height to hand on next.
+    next: u64,
+    /// Verified blocks from `next` on, each with its size.
+    buffered: BTreeMap<u64, (T, usize)>,
+    /// By peer, the heights of its open request.
+    requests: BTreeMap<u16, Range<u64>>,
+    /// By peer, the height that it failed to supply. It is asked only for lower ones.
+    failed_at: BTreeMap<u16, u64>,
+    /// The mean size of the blocks in the last answer.
+    block_bytes: Option<usize>,
+}
+
+impl<T> Download<T> {
+    pub fn new(next: u64, faults: usize) -> Self {
+        let (buffered, requests, failed_at) = Default::default();
+        Self { first: next, faults, next, buffered, requests, failed_at, block_bytes: None }
+    }
+
+    /// The height to hand on next.
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    /// The blocks below `height` are no longer needed.
+    pub fn skip_to(&mut self, height: u64) {
+        self.next = self.next.max(height);
+        self.buffered = self.buffered.split_off(&self.next);
+    }
+
+    /// What to ask now of a peer that claims to have the blocks up to `newest`.
+    pub fn request(&mut self, peer: u16, newest: u64) -> Option<Range<u64>> {
+        let failed = self.failed_at.values().filter(|height| **height <= self.next).count();
+        if self.requests.contains_key(&peer) || (failed > self.faults && self.next > self.first) {
+            return None;
+        }
+        let failed_at = self.failed_at.get(&peer).copied().unwrap_or(u64::MAX);
+        let may_have = |height: &u64| *height <= newest && *height < failed_at;
+        let buffered_bytes: usize = self.buffered.values().map(|(_, bytes)| bytes).sum();
+        let unrequested = (self.next..)
+            .find(|height| !self.buffered.contains_key(height) && self.askers(*height) == 0)
+            .filter(|_| buffered_bytes < MAX_BUFFERED_BYTES);
+        let awaited = (!self.is_ready() && self.askers(self.next) < 2).then_some(self.next);
+        let start = unrequested.filter(may_have).or(awaited.filter(may_have))?;
+
+        // Half a response, so that blocks larger than the mean seldom cut one short.
+        let span = self.block_bytes.map_or(FIRST_SPAN, |bytes| RESPONSE_BYTES / 2 / bytes.max(1));
+        let requested = self.requests.values().map(|heights| heights.start);
+        let taken = requested.chain(self.buffered.keys().copied()).filter(|&it| it > start);
+        let end = taken.fold(start + span.clamp(1, RESPONSE_HEIGHTS) as u64, u64::min);
+        self.requests.insert(peer, start..end);
+        Some(start..end)
+    }
+
+    /// Takes the verified blocks, with their sizes, from the start of a peer's request on.
+    pub fn on_answer(&mut self, peer: u16, mut blocks: Vec<(T, usize)>) {
+        let Some(heights) = self.requests.remove(&peer) else { return };
+        let mut total = 0;
+        blocks.retain(|(_, bytes)| {
+            let is_first = total == 0;
+            total += bytes;
+            is_first || total <= MAX_ANSWER_BYTES
+        });
+        match blocks.iter().map(|(_, bytes)| bytes).sum::<usize>().checked_div(blocks.len()) {
+            Some(mean) => self.block_bytes = Some(mean),
+            None => _ = self.failed_at.insert(peer, heights.start),
+        }
+        self.buffered.extend(heights.zip(blocks).filter(|(height, _)| *height >= self.next));
+    }
+
+    /// Whether the next block has arrived.
+    pub fn is_ready(&self) -> bool {
+        self.buffered.contains_key(&self.next)
+    }
+
+    /// Whether the next block has not arrived, and no request that could still be of use is open.
+    pub fn is_over(&self) -> bool {
+        !self.is_ready() && self.requests.values().all(|heights| heights.end <= self.next)
+    }
+
+    /// The next block, if it has arrived.
+    pub fn pop(&mut self) -> Option<T> {
+        let (block, _) = self.buffered.remove(&self.next)?;
+        self.next += 1;
+        Some(block)
+    }
+
+    /// About how many bytes the blocks below `height` will take, going by the last answer.
+    pub fn bytes_below(&self, height: u64) -> u64 {
+        height.saturating_sub(self.next).saturating_mul(self.block_bytes.unwrap_or(0) as u64)
+    }
+
+    fn askers(&self, height: u64) -> usize {
+        self.requests.values().filter(|heights| heights.contains(&height)).count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Downloads heights 1 to 500 in rounds. In each, every peer with a request answers it with at
+    /// most so many blocks, or with `None` stays silent. Returns the rounds and the most bytes buffered.
+    fn download(block_bytes: usize, answers: [Option<usize>; 3]) -> (usize, usize) {
+        let (mut download, mut got, mut most_bytes) = (Download::new(1, 1), Vec::new(), 0);
+        for round in 0..1000 {
+            let requests = [0, 1, 2].map(|peer| download.request(peer, 500));
+            if got.len() == 500 {
+                assert!(got.iter().copied().eq(1..=500));
+                return (round, most_bytes);
+            }
+            assert!(!download.is_over());
+            for ((peer, heights), most) in (0..).zip(requests).zip(answers) {
+                if let Some((heights, most)) = heights.zip(most) {
+                    let held = heights.filter(|&height| height <= 500).take(most);
+                    download.on_answer(peer, held.map(|height| (height, block_bytes)).collect());
+                }
+            }
+            most_bytes = most_bytes.max(download.buffered.len() * block_bytes);
+            got.extend(std::iter::from_fn(|| download.pop()));
+        }
+        panic!("the download stalled at {}", got.len());
+    }
+
+    #[test]
+    fn three_peers_supply_heavy_blocks_three_times_as_fast_as_one() {
+        assert!(download(12 << 20, [Some(1); 3]).0 <= 500 / 3 + 2);
+    }
+
+    #[test]
+    fn a_peer_that_is_silent_or_has_nothing_or_gives_little_stalls_nothing() {
+        for bad in [None, Some(0), Some(1)] {
+            for place in 0..3 {
+                let mut answers = [Some(usize::MAX); 3];
+                answers[place] = bad;
+                assert!(download(100 << 10, answers).0 <= 16, "{answers:?}");
+                assert!(download(12 << 20, answers).1 <= MAX_BUFFERED_BYTES + 3 * (12 << 20));
+            }
+        }
+    }
+
+    #[test]
+    fn a_peer_that_lacks_a_later_block_is_still_asked_for_the_next() {
+        let mut download = Download::<()>::new(1, 1);
+        assert_eq!([0, 1].map(|peer| download.request(peer, 99)), [Some(1..17), Some(17..33)]);
+        [0, 1].into_iter().for_each(|peer| download.on_answer(peer, Vec::new()));
+        assert_eq!([0, 1].map(|peer| download.request(peer, 99)), [None, Some(1..17)]);
+        download.on_answer(1, Vec::new());
+        assert!(download.request(1, 99).is_none() && download.is_over());
+    }
+}

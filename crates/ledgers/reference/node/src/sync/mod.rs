@@ -1,0 +1,5 @@
+//! Brings a replica that has restarted or fallen behind back into consensus.
+
+pub mod catch_up;
+pub mod download;
+pub mod rejoin;

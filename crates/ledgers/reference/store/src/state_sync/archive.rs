@@ -1,0 +1,71 @@
+//! Fetches the nodes for consistency proofs from before a restored snapshot, newest first, so that a
+//! validator can return after every replica has lost its disk in turn.
+//!
+//! Each chunk must hash to the tree at which the lane's own nodes begin, so no peer can supply a false
+//! node. A Byzantine peer can supply fewer than it should. This replica then lacks some proofs, and
+//! validators get those from another.
+
+use tidewater_protocol::{Frontier, Genesis, LedgerId};
+
+use super::peer_set::PeerSet;
+use super::{ArchiveChunk, Peers, Request, Response};
+use crate::outbox::CHUNK_PAGES;
+use crate::{Lookup, Result, Store};
+
+/// Extends each lane's archive backwards until no peer of replica `me` has more. What was fetched
+/// stays if it is interrupted. It asks nothing about a lane whose archive is complete or old.
+pub async fn backfill_archive(
+    store: &Store,
+    peers: &impl Peers,
+    genesis: &Genesis,
+    me: u16,
+    now_ms: u64,
+) -> Result<()> {
+    // Waiting for the full time would fetch again what has just expired here.
+    let old_ms = store.horizon_ms(now_ms).saturating_sub(store.options.proof_retention_ms / 2);
+    for destination in genesis.ledger_ids() {
+        if store.current().lanes[destination.index()].is_archived_back_to(old_ms) {
+            continue;
+        }
+        let suppliers = PeerSet::new(store, peers, genesis, me);
+        while let Lookup::Found(mut chunk) =
+            store.ask_lane(destination, |lane| lane.archive_start().map(Lookup::Found))?
+        {
+            // Small answers are joined, so that no peer can fill the folder with small files.
+            let mut pruned_ms = None;
+            while chunk.pages().count() < CHUNK_PAGES as usize
+                && let Some(older) = fetch(&suppliers, destination, &chunk).await
+            {
+                pruned_ms = pruned_ms.max(Some(older.pruned_ms));
+                chunk.subtrees.splice(..0, older.subtrees);
+                chunk.before = older.before;
+            }
+            let Some(pruned_ms) = pruned_ms else { break };
+            chunk.pruned_ms = pruned_ms.min(store.horizon_ms(now_ms));
+            let _background = store.background.lock();
+            if !store.current().lanes[destination.index()].prepend_to_archive(&chunk)? {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A verified chunk that ends where `newer` begins.
+async fn fetch(
+    suppliers: &PeerSet<'_, impl Peers>,
+    destination: LedgerId,
+    newer: &ArchiveChunk,
+) -> Option<ArchiveChunk> {
+    let end = Some(newer.pages().start).filter(|&end| end > 0)?;
+    let verify = |response| match response {
+        Response::Archive(chunk) if leads_to(&chunk, &newer.before) => Some(chunk),
+        _ => None,
+    };
+    suppliers.fetch(Request::Archive { destination, end }, verify).await
+}
+
+fn leads_to(chunk: &ArchiveChunk, tree: &Frontier) -> bool {
+    (1..=CHUNK_PAGES as usize).contains(&chunk.pages().count())
+        && chunk.expand().is_some_and(|nodes| nodes.after == *tree)
+}

@@ -1,0 +1,68 @@
+//! Fetches the history from before a restored snapshot, newest first, so that receipts and
+//! notices outlive the loss of every replica's disk in turn.
+//!
+//! Each header must be the parent of the one above it, so one honest peer is enough.
+//! Acknowledged messages are not fetched: only their transactions and entries are.
+
+use tidewater_protocol::{Encode, Genesis, Header, Height};
+
+use super::message::RESPONSE_HEIGHTS;
+use super::peer_set::PeerSet;
+use super::{Peers, Request, Response};
+use crate::history::Fetched;
+use crate::{Lookup, Result, Store};
+
+/// Extends the history downwards until it is as old as the retention, or no peer of replica `me`
+/// has more, and tells the oldest height held. What was fetched stays if it is interrupted.
+/// It asks nothing when nothing is missing.
+pub async fn backfill(
+    store: &Store,
+    peers: &impl Peers,
+    genesis: &Genesis,
+    me: u16,
+    now_ms: u64,
+) -> Result<Height> {
+    let horizon_ms = store.horizon_ms(now_ms);
+    let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
+    let suppliers = PeerSet::new(store, peers, genesis, me);
+    while let Lookup::Found(mut oldest) = store.header(store.oldest())? {
+        let (mut segment, mut bytes) = (Vec::new(), 0);
+        while !is_enough(&oldest) && bytes < store.options.segment_bytes {
+            let Some(heights) = below(&suppliers, &oldest, genesis).await else { break };
+            for fetched in heights {
+                bytes +=
+                    (&fetched.finality, &fetched.block, &fetched.outcomes).to_bytes().len() as u64;
+                oldest = fetched.finality.header.clone();
+                segment.push(fetched);
+            }
+        }
+        if segment.is_empty() {
+            break;
+        }
+        segment.reverse();
+        let _background = store.background.lock();
+        if !store.current().history.prepend(&segment)? {
+            break;
+        }
+    }
+    Ok(store.oldest())
+}
+
+/// One or more of the heights just below a header, going down.
+async fn below(
+    suppliers: &PeerSet<'_, impl Peers>,
+    above: &Header,
+    genesis: &Genesis,
+) -> Option<Vec<Fetched>> {
+    let verify = |response| {
+        let Response::History(heights) = response else { return None };
+        let mut awaited = above.parent;
+        let verified = heights.into_iter().take(RESPONSE_HEIGHTS).map(|past| {
+            let fetched = past.verify(&awaited, genesis)?;
+            awaited = fetched.finality.header.parent;
+            Some(fetched)
+        });
+        verified.collect::<Option<Vec<_>>>().filter(|heights| !heights.is_empty())
+    };
+    suppliers.fetch(Request::History { from: Height(above.height.0 - 1) }, verify).await
+}

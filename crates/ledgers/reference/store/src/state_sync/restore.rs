@@ -1,0 +1,136 @@
+//! Replaces a store's state with a snapshot that its peers vouch for.
+//!
+//! The new state is built beside the old, which is still served, and takes its place in one step:
+//! a crash or a failure on the way changes nothing. Kept blocks stay. The old history does not
+//! join the snapshot, so it goes, and [`super::backfill`] fetches it again.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_protocol::{
+    BatchWithProof, Digest, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY,
+};
+use tidewater_protocol::{Sequence, TreeHead};
+
+use super::message::RESPONSE_BYTES;
+use super::peer_set::PeerSet;
+use super::{Manifest, Peers, Request, Response};
+use crate::history::{Fetched, History};
+use crate::outbox::{self, Boundaries, LaneLog, Mark};
+use crate::snapshots::{Pace, Snapshots, check_version};
+use crate::volume::Volume;
+use crate::{Result, Store};
+
+/// How many chunks, or lanes, are fetched at once. It is fewer than one peer serves at once.
+const IN_PARALLEL: usize = 5;
+
+/// Installs the newest snapshot that f + 1 of the peers of replica `me` offer, with its block, its
+/// finality proof and every message that was unacknowledged at it, and tells its height.
+///
+/// `None` leaves the store as it was: either nothing newer than its own state is vouched for, or
+/// the peers fell silent or moved on. Asking again later may then succeed.
+pub async fn restore(
+    store: &Store,
+    peers: &impl Peers,
+    genesis: &Genesis,
+    me: u16,
+) -> Result<Option<Height>> {
+    let _restoring = store.restoring.lock().await;
+    let source = store.options.ledger;
+    let mut suppliers = PeerSet::new(store, peers, genesis, me);
+    let manifest = suppliers.vouched_manifest().await;
+    let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
+        return Ok(None);
+    };
+    let Some(tip) = tip(&suppliers, &manifest, genesis).await else { return Ok(None) };
+    let Some(books) = books(&suppliers, &manifest).await else { return Ok(None) };
+    check_version(&books)?;
+
+    let volume = store.next_generation()?;
+    let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
+    let refills = Vec::from_iter(lanes.zip(0..).map(|((head, &acknowledged), destination)| {
+        let lane = Lane { source, destination: LedgerId(destination) };
+        refill(&suppliers, store, &volume, lane, acknowledged, head)
+    }));
+    let marks: Vec<_> = stream::iter(refills).buffered(IN_PARALLEL).try_collect().await?;
+    let Some(marks) = marks.into_iter().collect::<Option<Vec<_>>>() else {
+        return store.next_generation().map(|_| None);
+    };
+    History::write_segment(&volume, &[tip])?;
+    Snapshots::open(volume.clone())?.save(&manifest, &books, &marks, Pace::Hurried)?;
+    store.install(volume)
+}
+
+async fn tip(
+    suppliers: &PeerSet<'_, impl Peers>,
+    manifest: &Manifest,
+    genesis: &Genesis,
+) -> Option<Fetched> {
+    let verify = |response| match response {
+        Response::History(heights) => heights.into_iter().next()?.verify(&manifest.header, genesis),
+        _ => None,
+    };
+    let tip = suppliers.fetch(Request::History { from: manifest.height }, verify).await?;
+    Some(Fetched { acknowledged: manifest.acknowledged.clone(), ..tip })
+}
+
+async fn books(suppliers: &PeerSet<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
+    let fetches = Vec::from_iter(manifest.chunks.iter().zip(0..).map(|(digest, index)| {
+        let verify = move |response| match response {
+            Response::Chunk(chunk) if Digest::of(&chunk) == *digest => Some(chunk),
+            _ => None,
+        };
+        suppliers.fetch(Request::Chunk { height: manifest.height, index }, verify)
+    }));
+    let (mut chunks, mut books) = (stream::iter(fetches).buffered(IN_PARALLEL), Vec::new());
+    while let Some(chunk) = chunks.next().await {
+        books.extend_from_slice(&chunk?);
+    }
+    Some(books)
+}
+
+/// Fetches and syncs all that a lane must hold.
+async fn refill(
+    suppliers: &PeerSet<'_, impl Peers>,
+    store: &Store,
+    volume: &Volume,
+    lane: Lane,
+    acknowledged: u64,
+    head: &TreeHead,
+) -> Result<Option<Mark>> {
+    let mut next = outbox::first_needed(acknowledged, head.size);
+    let (mut log, mut mark) = (None, Mark::at(lane, Frontier::new()));
+    while next < head.size {
+        let Some((before, excerpt)) = excerpt(suppliers, lane, next, head).await else {
+            return Ok(None);
+        };
+        let log = match &mut log {
+            Some(log) => log,
+            None => {
+                let start = Mark::at(lane, before);
+                log.insert(LaneLog::open(volume.clone(), store.options.segment_bytes, start)?)
+            }
+        };
+        log.append(&excerpt.run, Boundaries::Unknown)?;
+        (next, mark) = (excerpt.run.end().0, log.sync()?);
+    }
+    Ok(Some(mark))
+}
+
+/// The messages from `first` on, and the tree before them.
+async fn excerpt(
+    suppliers: &PeerSet<'_, impl Peers>,
+    lane: Lane,
+    first: u64,
+    head: &TreeHead,
+) -> Option<(Frontier, BatchWithProof)> {
+    let verify = |response| {
+        let Response::Excerpt(excerpt) = response else { return None };
+        let run = &excerpt.run;
+        // A peer that doles out true messages a few at a time is no help either.
+        let is_full =
+            run.end().0 == head.size || run.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
+        let fits = is_full && run.lane() == lane && run.first().0 == first;
+        (fits && excerpt.verify(head).is_ok()).then_some((excerpt.proof.frontier(first)?, excerpt))
+    };
+    let range = Sequence(first)..Sequence(head.size);
+    suppliers.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
+}

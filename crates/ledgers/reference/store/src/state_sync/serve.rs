@@ -1,0 +1,120 @@
+//! Answers a peer. The work for one request is bounded; limiting their rate is up to the caller.
+
+use tidewater_protocol::{Encode, Height};
+
+use super::message::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
+use super::{HistoricBlock, Manifest, Request, Response};
+use crate::snapshots::KEPT;
+use crate::{Lookup, Result, Store};
+
+/// What this store has to say. An error is this replica's own trouble, and never the asker's doing.
+/// During a repair, what the new store lacks comes from the quarantined ones.
+pub fn serve(store: &Store, request: &Request) -> Result<Response> {
+    Ok(match answer(store, request)? {
+        response if store.salvageable().is_none() => response,
+        Response::Manifests(manifests) => newest_manifests(store, manifests),
+        Response::Pruned | Response::NotYet => serve_quarantined(store, request),
+        response => response,
+    })
+}
+
+/// What the quarantined stores alone have to say.
+pub fn serve_quarantined(store: &Store, request: &Request) -> Response {
+    if *request == Request::Manifests {
+        return newest_manifests(store, Vec::new());
+    }
+    let quarantined = store.quarantined.read().clone();
+    let mut answers =
+        quarantined.iter().flat_map(|it| &it.store).flat_map(|it| answer(it, request));
+    answers
+        .find(|it| !matches!(it, Response::Pruned | Response::NotYet))
+        .unwrap_or(Response::Damaged)
+}
+
+/// The newest of `manifests` and of the quarantined stores' own.
+fn newest_manifests(store: &Store, mut manifests: Vec<Manifest>) -> Response {
+    for old in store.quarantined.read().iter().flat_map(|it| &it.store) {
+        manifests.extend(old.current().snapshots.kept().into_iter().map(|it| it.manifest));
+    }
+    manifests.sort_by_key(|manifest| manifest.height);
+    manifests.dedup();
+    Response::Manifests(manifests.split_off(manifests.len().saturating_sub(KEPT + 1)))
+}
+
+fn answer(store: &Store, request: &Request) -> Result<Response> {
+    let answer = match *request {
+        Request::Manifests => {
+            let kept = store.current().snapshots.kept().into_iter();
+            Lookup::Found(Response::Manifests(kept.map(|snapshot| snapshot.manifest).collect()))
+        }
+        Request::Chunk { height, index } => store.root.read(|| {
+            let kept = store.current().snapshots.kept();
+            let snapshot = kept.iter().find(|snapshot| snapshot.manifest.height == height);
+            let chunk = snapshot.map(|snapshot| snapshot.chunk(index)).transpose()?.flatten();
+            Ok(chunk.map_or(Lookup::Pruned, |chunk| Lookup::Found(Response::Chunk(chunk))))
+        })?,
+        Request::Excerpt { destination, ref range } => store
+            .excerpt(destination, range.clone(), range.end.0, RESPONSE_BYTES)?
+            .map(Response::Excerpt),
+        Request::Blocks { ref heights } => {
+            let sealed = |height| {
+                // They only save the asker work, so damage to them must not withhold the block.
+                let record = store.record(height).ok().and_then(Lookup::here);
+                // Nor must their size, so they get a third of a frame at most.
+                let entries = record.map(|record| record.entries);
+                let entries =
+                    entries.filter(|it| it.to_bytes().len() <= 20 << 20).unwrap_or_default();
+                store.finality(height)?.and_then(|finality| {
+                    Ok(store.block_at(height)?.map(|block| HistoricBlock {
+                        finality,
+                        entries,
+                        block,
+                    }))
+                })
+            };
+            gather(heights.start.0..heights.end.0, sealed)?.map(Response::Blocks)
+        }
+        Request::History { from } => {
+            gather((0..=from.0).rev(), |height| past(store, height))?.map(Response::History)
+        }
+        Request::Archive { destination, end } => {
+            store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
+        }
+    };
+    Ok(match answer {
+        Lookup::Found(response) => response,
+        Lookup::Pruned => Response::Pruned,
+        Lookup::NotYet => Response::NotYet,
+    })
+}
+
+fn past(store: &Store, height: Height) -> Result<Lookup<HistoricBlock>> {
+    store.record(height)?.and_then(|record| {
+        let (Some(finality), entries) = (record.finality, record.entries) else {
+            return Ok(Lookup::NotYet);
+        };
+        Ok(store.block_at(height)?.map(|block| HistoricBlock { finality, entries, block }))
+    })
+}
+
+/// As many of the first heights as are held and fit, or the reason that the very first is not.
+fn gather<T: Encode>(
+    heights: impl Iterator<Item = u64>,
+    read: impl Fn(Height) -> Result<Lookup<T>>,
+) -> Result<Lookup<Vec<T>>> {
+    let (mut gathered, mut bytes) = (Vec::new(), 0);
+    for height in heights.take(RESPONSE_HEIGHTS) {
+        match read(Height(height)) {
+            Ok(Lookup::Found(one)) => {
+                bytes += one.to_bytes().len();
+                gathered.push(one);
+            }
+            absent if gathered.is_empty() => return Ok(absent?.map(|one| vec![one])),
+            _ => break,
+        }
+        if bytes >= RESPONSE_BYTES {
+            break;
+        }
+    }
+    Ok(Lookup::Found(gathered))
+}

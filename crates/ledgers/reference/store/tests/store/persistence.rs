@@ -1,0 +1,117 @@
+//! What goes in comes out.
+
+use std::sync::Arc;
+
+use tidewater_ledger_state::{AccountId, Block};
+use tidewater_ledger_store::{Error, Folder, Lookup, MemoryDisk, Options, Store};
+use tidewater_protocol::{Digest, Height, LedgerId, NetworkId, Sequence};
+
+use crate::audit::audit;
+use crate::chain::*;
+
+#[test]
+fn all_that_was_committed_is_found_before_and_after_a_restart() {
+    let (disk, store) = played(HEIGHTS - 3);
+    assert!(!store.notices(AccountId(0), None, 1).unwrap().notices.is_empty());
+    assert_eq!(store.find_transaction(AccountId(0), 999).unwrap(), Lookup::NotYet);
+    assert_eq!(store.find_applied(PARTNER, Sequence(u64::MAX)).unwrap(), Lookup::NotYet);
+    audit(&store).unwrap();
+    disk.crash(0);
+    audit(&start(&disk).unwrap()).unwrap();
+}
+
+#[test]
+fn recent_blocks_are_found_by_digest_after_a_restart_whichever_file_they_are_in() {
+    let store = start(&played(20).0).unwrap();
+    for Step { block, .. } in (1..=20).map(step) {
+        assert_eq!(store.block(&block.digest()).unwrap().as_ref(), Some(block));
+    }
+}
+
+#[test]
+fn a_real_folder_keeps_it_too_and_admits_one_process() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("data/store");
+    let open = || Store::open(Arc::new(Folder::open(&path)?), options());
+    let store = open().unwrap();
+    play(&store, 20).unwrap();
+    assert!(matches!(open(), Err(Error::Locked { .. })));
+    drop(store);
+    audit(&open().unwrap()).unwrap();
+}
+
+#[test]
+fn another_networks_or_ledgers_folder_is_refused_untouched() {
+    let (disk, _) = played(3);
+    let before = disk.operations();
+    let network = NetworkId(Digest::of(b"other"));
+    for options in [Options { network, ..options() }, Options { ledger: PARTNER, ..options() }] {
+        let refusal = Store::open(Arc::new(disk.clone()), options).err();
+        assert!(matches!(refusal, Some(Error::Foreign { ledger: LedgerId(0), .. })));
+    }
+    assert_eq!(disk.operations(), before);
+}
+
+#[test]
+fn blocks_that_never_became_final_wait_until_their_height_is_settled() {
+    let (disk, store) = played(5);
+    let rivals: Vec<_> = (1..40).map(|view| Block { view, ..step(6).block.clone() }).collect();
+    rivals.iter().for_each(|rival| store.keep_block(rival).unwrap());
+    disk.crash(0);
+    let store = start(&disk).unwrap();
+    assert_eq!(store.unsettled_blocks().unwrap().len(), rivals.len());
+    assert_eq!(store.block(&rivals[0].digest()).unwrap().as_ref(), rivals.first());
+    play(&store, 6).unwrap();
+    assert_eq!(store.unsettled_blocks().unwrap(), []);
+    audit(&store).unwrap();
+}
+
+#[test]
+fn a_block_and_a_commit_cost_one_write_and_one_sync_each_and_a_second_keep_none() {
+    let disk = MemoryDisk::new();
+    let roomy = Options::new(GENESIS.network, LedgerId(0), 3);
+    let store = Store::open(Arc::new(disk.clone()), roomy).unwrap();
+    play(&store, 4).unwrap();
+    let before = disk.operations();
+    store.keep_blocks((5..9).map(|height| &step(height).block)).unwrap();
+    store.keep_block(&step(5).block).unwrap();
+    assert_eq!(disk.operations(), before + 2);
+    let mut quiet = step(5).executed.clone();
+    quiet.sent.clear();
+    store.commit(&quiet).unwrap();
+    assert_eq!(disk.operations(), before + 4);
+}
+
+#[test]
+fn a_commit_needs_its_block_its_parent_and_its_replay() {
+    let (disk, store) = played(12);
+    let is_early =
+        |height| matches!(store.commit(&step(height).executed), Err(Error::OutOfOrder { .. }));
+    store.keep_block(&step(14).block).unwrap();
+    assert!(is_early(13) && is_early(14));
+    assert!(matches!(store.seal(&step(13).finality), Err(Error::OutOfOrder { .. })));
+    let mut other = step(12).executed.clone();
+    other.header.time_ms += 1;
+    assert!(matches!(store.commit(&other), Err(Error::Diverged { .. })));
+
+    disk.restart();
+    let store = Store::open(Arc::new(disk), options()).unwrap();
+    assert!(matches!(store.commit(&step(12).executed), Err(Error::OutOfOrder { .. })));
+}
+
+#[test]
+fn seals_may_come_late_and_in_any_order() {
+    let disk = MemoryDisk::new();
+    let store = start(&disk).unwrap();
+    store.keep_blocks((1..=9).map(|height| &step(height).block)).unwrap();
+    store.commit_all((1..=4).map(|height| &step(height).executed), &Default::default()).unwrap();
+    store.commit_all((3..=8).map(|height| &step(height).executed), &Default::default()).unwrap();
+    [8, 2, 1, 4, 2].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());
+    store.commit(&step(9).executed).unwrap();
+    disk.crash(0);
+    let store = Store::open(Arc::new(disk), options()).unwrap();
+    assert_eq!(store.first_unsealed(), Height(3));
+    assert_eq!(store.finality(Height(3)).unwrap(), Lookup::NotYet);
+    store.seal(&step(3).finality).unwrap();
+    assert_eq!(store.first_unsealed(), Height(5));
+}

@@ -1,0 +1,163 @@
+//! A replica with an empty or old disk recovers from peers that have pruned, and may lie.
+
+use bytes::Bytes;
+use futures::executor::block_on;
+use tidewater_ledger_state::SNAPSHOT_VERSION;
+use tidewater_ledger_store::state_sync::{Request, Response, backfill, restore, serve};
+use tidewater_ledger_store::{Disk, Fault, Result, Store};
+use tidewater_protocol::Height;
+
+use crate::audit::audit;
+use crate::chain::*;
+use crate::peers::Conduct::*;
+use crate::peers::Three;
+
+/// At height 55, with snapshots at 40 and 50, and no history from before 20 or so.
+fn veteran() -> Store {
+    let (_, store) = played(55);
+    store.prune(RETENTION_MS + 22_000).unwrap();
+    store
+}
+
+fn recover(store: &Store, peers: &Three) -> Result<Option<Height>> {
+    let restored = block_on(restore(store, peers, &GENESIS, 0))?;
+    audit(store)?;
+    block_on(backfill(store, peers, &GENESIS, 0, 0))?;
+    Ok(restored)
+}
+
+#[test]
+fn one_bad_peer_in_any_place_neither_stops_nor_misleads_a_restore() {
+    let veteran = veteran();
+    let villains = [Honest, Silent, Boaster, Nibbler, BodySnatcher, Censor];
+    for villain in villains.into_iter().chain((0..24).map(Tamperer)) {
+        for place in 0..3 {
+            let mut conduct = [Honest; 3];
+            conduct[place] = villain;
+            let ((_, store), peers) = (played(0), Three::new(&veteran, conduct));
+            assert_eq!(recover(&store, &peers).unwrap(), Some(Height(50)), "{conduct:?}");
+            assert_eq!(store.oldest(), veteran.oldest());
+            assert!(peers.asked.get() < 20);
+            play(&store, HEIGHTS).and_then(|()| audit(&store)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn one_peers_word_is_not_enough_and_no_store_goes_backwards() {
+    let veteran = veteran();
+    let (_, store) = played(5);
+    assert_eq!(recover(&store, &Three::new(&veteran, [Honest, Boaster, Silent])).unwrap(), None);
+    assert_eq!(store.committed(), Height(5));
+    let (_, store) = played(52);
+    assert_eq!(recover(&store, &Three::new(&veteran, [Honest; 3])).unwrap(), None);
+}
+
+#[test]
+fn peers_that_only_nibble_are_given_up_on() {
+    let (veteran, (_, store)) = (veteran(), played(0));
+    let peers = Three::new(&veteran, [Nibbler; 3]);
+    assert_eq!(recover(&store, &peers).unwrap(), None);
+    assert!(peers.asked.get() < 10);
+}
+
+#[test]
+fn peers_a_snapshot_apart_agree_on_the_one_they_share() {
+    let (behind, ahead, (_, store)) = (veteran(), played(HEIGHTS).1, played(0));
+    let peers = [(&behind, Honest), (&ahead, Honest), (&ahead, Silent)];
+    assert_eq!(recover(&store, &Three { peers, asked: 0.into() }).unwrap(), Some(Height(50)));
+}
+
+#[test]
+fn a_restore_keeps_unsettled_blocks_and_clears_the_old_state_away() {
+    let (veteran, (disk, store)) = (veteran(), played(15));
+    store.keep_block(&step(51).block).unwrap();
+    recover(&store, &Three::new(&veteran, [Honest; 3])).unwrap();
+    (0..30).for_each(|_| store.prune(0).unwrap());
+    assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("history-1-")));
+    disk.crash(0);
+    let store = start(&disk).unwrap();
+    assert_eq!(store.unsettled_blocks().unwrap(), [step(51).block.clone()]);
+    assert_eq!(store.block(&step(50).block.digest()).unwrap(), Some(step(50).block.clone()));
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_restore_leaves_the_old_state_or_the_new() {
+    let (veteran, (old, _)) = (veteran(), played(15));
+    let peers = Three::new(&veteran, [Honest; 3]);
+    for (at, seed) in (0..).flat_map(|at| [(at, at), (at, !at)]) {
+        let disk = old.copy();
+        let store = start(&disk).unwrap();
+        disk.fail_after(at, Fault::Crash);
+        if recover(&store, &peers).and_then(|_| store.prune(0)).is_ok() {
+            return;
+        }
+        disk.crash(seed);
+        let store = start(&disk).unwrap();
+        assert!(matches!(store.committed().0, 15 | 50));
+        audit(&store).unwrap();
+        recover(&store, &peers).unwrap();
+        assert_eq!((store.committed(), store.oldest()), (Height(50), veteran.oldest()));
+        audit(&store).unwrap();
+    }
+}
+
+#[test]
+fn receipts_and_notices_survive_the_loss_of_every_disk_in_turn() {
+    let mut replicas: Vec<_> = (0..4).map(|_| played(55).1).collect();
+    for _ in 0..4 {
+        replicas.remove(0);
+        let peers = [0, 1, 2].map(|n| (&replicas[n], Honest));
+        let (_, store) = played(0);
+        recover(&store, &Three { peers, asked: 0.into() }).unwrap();
+        play(&store, 55).unwrap();
+        replicas.push(store);
+    }
+    for store in &replicas {
+        assert_eq!(store.oldest(), Height(1));
+        audit(store).unwrap();
+    }
+}
+
+#[test]
+fn backfill_asks_nothing_once_it_has_reached_the_retention() {
+    let (veteran, (_, store)) = (veteran(), played(0));
+    let peers = Three::new(&veteran, [Honest; 3]);
+    block_on(restore(&store, &peers, &GENESIS, 0)).unwrap();
+    let asked = peers.asked.get();
+    let oldest = block_on(backfill(&store, &peers, &GENESIS, 0, 50_000 + RETENTION_MS));
+    assert_eq!((oldest.unwrap(), peers.asked.get()), (Height(50), asked));
+}
+
+#[test]
+fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
+    let veteran = veteran();
+    veteran.keep_block(&step(56).block).and(veteran.commit(&step(56).executed)).unwrap();
+    let ask = |request| serve(&veteran, &request).unwrap();
+    let ask_blocks = |start, end| ask(Request::Blocks { heights: Height(start)..Height(end) });
+    assert!(matches!(ask_blocks(53, 55), Response::Blocks(blocks) if blocks.len() == 2));
+    let Response::Blocks(blocks) = ask_blocks(53, u64::MAX) else { panic!() };
+    assert!(blocks.iter().zip(53..).all(|(past, h)| past.entries == step(h).executed.entries));
+    let blocks = Vec::from_iter(blocks.into_iter().map(|past| (past.finality, past.block)));
+    assert_eq!(blocks, [53, 54, 55].map(|h| (step(h).finality.clone(), step(h).block.clone())));
+    assert!(matches!(ask_blocks(0, u64::MAX), Response::Pruned));
+    assert!(matches!(ask_blocks(u64::MAX - 1, u64::MAX), Response::NotYet));
+    assert!(matches!(ask(Request::History { from: Height(u64::MAX) }), Response::NotYet));
+    assert!(matches!(
+        ask(Request::Chunk { height: Height(50), index: u32::MAX }),
+        Response::Pruned
+    ));
+}
+
+#[test]
+fn a_snapshot_of_many_chunks_is_read_and_transferred_whole() {
+    for length in [0, 512 << 10, (512 << 10) + 1] {
+        let ((disk, store), (_, empty)) = (played(5), played(0));
+        let books: Bytes = (0..length).map(|n: u32| (n % 251) as u8 ^ SNAPSHOT_VERSION).collect();
+        store.save_snapshot(Height(5), books.clone()).unwrap();
+        disk.crash(0);
+        let store = start(&disk).unwrap();
+        block_on(restore(&empty, &Three::new(&store, [Honest; 3]), &GENESIS, 0)).unwrap();
+        assert!(empty.latest_snapshot().unwrap() == Some((Height(5), books)));
+    }
+}
