@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
-use tidewater_gateway::{Charge, Observer};
+use tidewater_gateway::{EvidenceSummary, Observer};
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Offence, OfflineEvidence};
 
@@ -70,14 +70,14 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
     let record = record?;
     let heading = ["id", "ledger", "epoch", "height", "offence", "guilty", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
-    for charge in &record.charges {
+    for charge in &record.summaries {
         let is_overtaken = rosters[charge.source.index()].iter().any(|it| charge.is_overtaken(it));
         let effect = match charge {
-            Charge { freezes: true, .. } if is_overtaken => "recovered",
-            Charge { freezes: true, .. } => "freezes",
+            EvidenceSummary { freezes: true, .. } if is_overtaken => "recovered",
+            EvidenceSummary { freezes: true, .. } => "freezes",
             _ => "recorded",
         };
-        let Charge { id, source, epoch, height, offence, held_by, .. } = charge;
+        let EvidenceSummary { id, source, epoch, height, offence, held_by, .. } = charge;
         let place =
             [format!("{id:.16}"), source.to_string(), epoch.to_string(), height.to_string()];
         table.row(place.into_iter().chain([
@@ -90,10 +90,10 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
         row["effect"] = json!(effect);
         rows.push(row);
     }
-    let mut text = match record.charges.first() {
+    let mut text = match record.summaries.first() {
         None if !record.unchecked.is_empty() => "No evidence on record has been checked.".into(),
         None => "There is no evidence on record.".to_owned(),
-        Some(Charge { id, .. }) => {
+        Some(EvidenceSummary { id, .. }) => {
             let export = place.suggest(&format!("evidence export {id:.16}"));
             format!("{table}\nTo have a piece that anyone can check:\n  {export}")
         }
@@ -111,7 +111,7 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
     out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
 }
 
-fn guilty(charge: &Charge) -> String {
+fn guilty(charge: &EvidenceSummary) -> String {
     match &charge.validators {
         _ if charge.offence == Offence::Dispute => "nobody".into(),
         many if many.len() > NAMED => format!("{} validators", many.len()),
@@ -127,7 +127,7 @@ async fn export(
     out: Output,
 ) -> Result<()> {
     let record = observer.evidence().await?;
-    let ids = record.charges.iter().map(|charge| &charge.id).chain(record.unchecked.keys());
+    let ids = record.summaries.iter().map(|charge| &charge.id).chain(record.unchecked.keys());
     let id = match Vec::from_iter(ids.filter(|it| it.to_string().starts_with(id)))[..] {
         [&id] => id,
         [] => bail!("no evidence on record begins with {id}: see `tidewater evidence list`"),
@@ -135,7 +135,7 @@ async fn export(
     };
     let charge = match record.unchecked.get(&id) {
         Some(&holder) => observer.check_evidence(holder, id).await?,
-        None => record.charges.iter().find(|charge| charge.id == id).cloned(),
+        None => record.summaries.iter().find(|charge| charge.id == id).cloned(),
     };
     let bytes = &charge.with_context(|| format!("{id:.16} proves nothing"))?.evidence;
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
@@ -154,15 +154,16 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
         let evidence = OfflineEvidence::from_bytes(bytes.into())
             .with_context(|| format!("{file} is not evidence"))?;
-        Charge::new(&evidence, network.genesis()).with_context(|| format!("{file} proves nothing"))
+        EvidenceSummary::new(&evidence, network.genesis())
+            .with_context(|| format!("{file} proves nothing"))
     };
-    let charges = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
-    let text = Vec::from_iter(charges.iter().map(in_words)).join("\n");
-    out.result(&json!({ "valid": true, "evidence": charges }), text)
+    let summaries = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
+    let text = Vec::from_iter(summaries.iter().map(in_words)).join("\n");
+    out.result(&json!({ "valid": true, "evidence": summaries }), text)
 }
 
-fn in_words(charge: &Charge) -> String {
-    let Charge { id, source, epoch, height, kind, clash, .. } = charge;
+fn in_words(charge: &EvidenceSummary) -> String {
+    let EvidenceSummary { id, source, epoch, height, kind, clash, .. } = charge;
     let mut text = format!(
         "Evidence {id:.16} is valid: {kind} contradict each other.\n\
          They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"

@@ -1,5 +1,5 @@
-//! Proves a message with one BLS aggregate, for a verifier to whom a list of signatures is too large
-//! or too costly. The gateway and `tidewater proof --aggregate` both use this.
+//! Message proofs under one BLS aggregate, for verifiers that cannot afford a list of signatures.
+//! The gateway and `tidewater proof --aggregate` both use this module.
 
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
@@ -10,8 +10,8 @@ use tidewater_validator::request_aggregate;
 use crate::{Observer, observer::sent};
 
 impl Observer {
-    /// A verified proof that the source sent the message with this id, under an aggregate of votes that
-    /// it asks the validators for. It works until the source prunes the message.
+    /// Asks the validators for BLS votes, and returns a verified proof that the source sent message
+    /// `id`. This works until the source prunes the message.
     pub async fn prove_with_aggregate(&self, id: MessageId) -> Result<OutcomeProof, Error> {
         let (genesis, to) = (self.network.genesis(), id.lane.destination);
         let tip = self.client.tip_including(id).await?;
@@ -21,7 +21,7 @@ impl Observer {
         let unusable = |why: &str| Error::from(LedgerError::Unavailable(why.into()));
         let roster = self.roster(id.lane.source, Some(tip.header())).await;
         let validators = roster.validators(roster.epoch());
-        let validators = Vec::from_iter(validators.iter().map(|it| self.roll.channel(it)));
+        let validators = Vec::from_iter(validators.iter().map(|it| self.validators.channel(it)));
         let source = &*self.ledgers[id.lane.source.index()].chain.source;
         let includes = |header: &Header| sent(header, to) > id.sequence.0;
         let sitting = (roster.epoch(), roster.sitting());

@@ -1,14 +1,14 @@
-//! What a message says, as JSON. Its sender chose the data, so that travels only as hex.
+//! The JSON form of a message's body. The sender chooses the data, so it is only ever shown as hex.
 
 use serde::Serialize;
 use tidewater_ledger_state::{Body, Content};
 use tidewater_protocol::{Lane, MessageId};
 use utoipa::ToSchema;
 
-/// What a message does.
+/// The kind of a message.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the books' `Content` explains them")]
+#[expect(missing_docs, reason = "`Content` explains them")]
 pub enum Kind {
     Transfer,
     Notice,
@@ -21,13 +21,13 @@ pub enum Kind {
 /// A message's body.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct MessageBody {
-    /// What it does.
+    /// The kind of message.
     pub kind: Kind,
     /// The sender, on the lane's source.
     pub from: u64,
     /// The recipient, on the lane's destination.
     pub to: u64,
-    /// The last block time at which it may take effect.
+    /// The last block time at which the message may take effect.
     pub expires_ms: Option<u64>,
     /// For a transfer or a refund.
     pub asset: Option<u16>,
@@ -42,13 +42,13 @@ pub struct MessageBody {
     pub data: Vec<u8>,
 }
 
-/// A message's name, and what it says.
+/// A message's id and body.
 #[derive(Serialize, ToSchema)]
 pub struct Contents {
-    /// Its name.
+    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`.
     #[schema(value_type = String)]
     pub message: MessageId,
-    /// Null for bytes that no ledger can read.
+    /// The body, or null if the bytes are not a valid body.
     pub body: Option<MessageBody>,
 }
 
@@ -60,7 +60,7 @@ impl Contents {
 }
 
 impl MessageBody {
-    /// None for bytes that no ledger can read.
+    /// Parses a body. Returns `None` if the bytes are not a valid body.
     pub(crate) fn parse(lane: Lane, bytes: &[u8]) -> Option<Self> {
         let Body { from, to, expires_ms, content } = Body::parse(bytes)?;
         let (kind, value, of) = match content {

@@ -1,7 +1,8 @@
-//! The evidence that the ledgers have on record, each piece verified from genesis.
+//! Reads the evidence that the ledgers have recorded, and verifies each piece from genesis.
 //!
-//! A ledger keeps a piece without a chain, and a captured one can invent committees. So a piece is
-//! left out unless its source, or a ledger that holds it, shows a valid chain to its committee.
+//! A ledger stores evidence without a chain of handovers, and a captured ledger can invent
+//! committees. So a piece is left out unless its source, or a ledger that holds it, shows a valid
+//! chain to the accused committee.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -22,16 +23,17 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{Charge, Observer};
+use crate::{EvidenceSummary, Observer};
 
-/// How long the pieces of one ledger may take to check. Of the rest, only the ids are shown.
+/// How long the evidence of one ledger may take to verify. For pieces not verified by then, only
+/// the ids are shown.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// All the ledgers' evidence.
 #[derive(Default)]
-pub struct Record {
-    /// Each piece once, in the order in which the ledgers recorded them.
-    pub charges: Vec<Charge>,
+pub struct RecordedEvidence {
+    /// The verified pieces, without duplicates, in the order in which the ledgers recorded them.
+    pub summaries: Vec<EvidenceSummary>,
     /// The ledgers that did not answer, or whose evidence could not all be checked.
     pub silent: Vec<LedgerId>,
     /// The ids of the pieces that could not be checked in time, each with a ledger that holds it.
@@ -39,30 +41,30 @@ pub struct Record {
     pub unchecked: BTreeMap<Digest, LedgerId>,
 }
 
-/// By holder, the pieces of its last answer that were found valid.
-pub(crate) type Verified = Mutex<BTreeMap<LedgerId, BTreeMap<Digest, Charge>>>;
+/// For each ledger, the pieces in its last reply that were found valid.
+pub(crate) type VerifiedCache = Mutex<BTreeMap<LedgerId, BTreeMap<Digest, EvidenceSummary>>>;
 
 impl Observer {
-    /// Fails if no ledger answers.
-    pub async fn evidence(&self) -> Result<Arc<Record>, Error> {
+    /// Returns the evidence of all ledgers. Fails if no ledger answers.
+    pub async fn evidence(&self) -> Result<Arc<RecordedEvidence>, Error> {
         let fetch = async {
             let ledgers = self.network.genesis().ledger_ids();
             let held =
-                join_all(ledgers.map(async |it| (it, self.charges_of(it, CHECK_TIMEOUT).await)))
+                join_all(ledgers.map(async |it| (it, self.summaries_of(it, CHECK_TIMEOUT).await)))
                     .await;
             if held.iter().all(|(_, held)| held.is_none()) {
                 return Err(LedgerError::Unavailable("no ledger answers".into()).into());
             }
-            let (mut record, mut places) = (Record::default(), BTreeMap::new());
+            let (mut record, mut places) = (RecordedEvidence::default(), BTreeMap::new());
             for (ledger, held) in held {
                 let is_whole = held.as_ref().is_some_and(|(_, unchecked)| unchecked.is_empty());
                 record.silent.extend((!is_whole).then_some(ledger));
-                let (charges, unchecked) = held.unwrap_or_default();
+                let (summaries, unchecked) = held.unwrap_or_default();
                 record.unchecked.extend(unchecked.into_iter().map(|id| (id, ledger)));
-                for charge in charges {
-                    let place = *places.entry(charge.id).or_insert(record.charges.len());
-                    record.charges.extend((place == record.charges.len()).then_some(charge));
-                    record.charges[place].held_by.push(ledger);
+                for summary in summaries {
+                    let place = *places.entry(summary.id).or_insert(record.summaries.len());
+                    record.summaries.extend((place == record.summaries.len()).then_some(summary));
+                    record.summaries[place].held_by.push(ledger);
                 }
             }
             record.unchecked.retain(|id, _| !places.contains_key(id));
@@ -71,25 +73,25 @@ impl Observer {
         self.evidence.or(fetch).await
     }
 
-    /// Checks one piece that `holder` has, however long that takes: a guilty quorum chooses the length
-    /// of its chain. `None` if there is no such piece, or it is invalid.
+    /// Verifies one piece that `holder` has, with no timeout, since a guilty quorum chooses the
+    /// length of its chain. Returns `None` if the piece is absent or invalid.
     pub async fn check_evidence(
         &self,
         holder: LedgerId,
         id: Digest,
-    ) -> Result<Option<Charge>, Error> {
+    ) -> Result<Option<EvidenceSummary>, Error> {
         let pieces = self.ledgers[holder.index()].destination.evidence().await?;
         let Some(piece) = pieces.into_iter().find(|it| it.id() == id) else { return Ok(None) };
         let Some(chain) = self.chain_for(&piece, holder).await? else { return Ok(None) };
-        Ok(self.charge(piece, chain).await)
+        Ok(self.summary(piece, chain).await)
     }
 
     /// The valid pieces that `holder` has, and the ids of those that could not be checked within `limit`.
-    pub(crate) async fn charges_of(
+    pub(crate) async fn summaries_of(
         &self,
         holder: LedgerId,
         limit: Duration,
-    ) -> Option<(Vec<Charge>, BTreeSet<Digest>)> {
+    ) -> Option<(Vec<EvidenceSummary>, BTreeSet<Digest>)> {
         let (deadline, ledger) = (Instant::now() + limit, &self.ledgers[holder.index()]);
         let mut pieces = timeout_at(deadline, ledger.destination.evidence()).await.ok()?.ok()?;
         let ids = Vec::from_iter(pieces.iter().map(Evidence::id));
@@ -108,23 +110,26 @@ impl Observer {
                 };
                 let (id, Ok(chain)) = (piece.id(), chain) else { continue };
                 if let Some(chain) = chain {
-                    known.extend(self.charge(piece, chain).await.map(|charge| (id, charge)));
+                    known.extend(self.summary(piece, chain).await.map(|summary| (id, summary)));
                 }
                 unchecked.remove(&id);
             }
         };
         timeout_at(deadline, check_all).await.ok();
-        let charges = Vec::from_iter(ids.iter().filter_map(|id| known.remove(id)));
-        self.verified.lock().insert(holder, charges.iter().map(|it| (it.id, it.clone())).collect());
-        Some((charges, unchecked))
+        let summaries = Vec::from_iter(ids.iter().filter_map(|id| known.remove(id)));
+        self.verified
+            .lock()
+            .insert(holder, summaries.iter().map(|it| (it.id, it.clone())).collect());
+        Some((summaries, unchecked))
     }
 
-    async fn charge(&self, piece: Evidence, chain: Chain) -> Option<Charge> {
+    async fn summary(&self, piece: Evidence, chain: Chain) -> Option<EvidenceSummary> {
         let genesis = self.network.genesis().clone();
-        verify(move || Charge::new(&OfflineEvidence::new(piece, chain), &genesis)).await
+        verify(move || EvidenceSummary::new(&OfflineEvidence::new(piece, chain), &genesis)).await
     }
 
-    /// The chain that `evidence` needs, as its `holder` shows it, or else its source.
+    /// Fetches the chain of handovers that `evidence` needs from its `holder`, or else from its
+    /// source.
     async fn chain_for(
         &self,
         evidence: &Evidence,
@@ -139,8 +144,8 @@ impl Observer {
         }
     }
 
-    /// The chain by which `ledger` came to the committee that `evidence` accuses, if it has a valid
-    /// one. Each link is verified before the next is asked for.
+    /// Fetches the chain by which `ledger` reached the accused committee, if it has a valid one.
+    /// Each handover is verified before the next is requested.
     async fn chain_to(
         &self,
         evidence: &Evidence,

@@ -1,4 +1,5 @@
-//! Why a lane is frozen: the gravest offence that the recorded evidence shows against its source.
+//! The cause of a lane's freeze: the most serious offence that the recorded evidence shows against
+//! its source.
 
 use std::time::Duration;
 
@@ -6,23 +7,23 @@ use serde::Serialize;
 use tidewater_protocol::{Digest, Era, Lane, Offence};
 use utoipa::ToSchema;
 
-use crate::{Charge, Observer};
+use crate::{EvidenceSummary, Observer};
 
 /// The cause of a freeze.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Freeze {
-    /// `dispute`, `fork` or `guilty-committee`.
+    /// The offence: `dispute`, `fork` or `guilty-committee`.
     #[schema(value_type = String)]
     pub offence: Offence,
-    /// The id of the evidence that shows it.
+    /// The id of the evidence that proves the offence.
     #[schema(value_type = String)]
     pub evidence: Digest,
-    /// The same in words, such as "a fork of ledger 0, whose replicas signed two histories".
+    /// The offence in words, such as "a fork of ledger 0, whose replicas signed two histories".
     pub cause: String,
 }
 
 impl Freeze {
-    fn of(Charge { id, source, offence, validators, .. }: &Charge) -> Self {
+    fn of(EvidenceSummary { id, source, offence, validators, .. }: &EvidenceSummary) -> Self {
         let cause = match offence {
             Offence::Fork => {
                 format!("a fork of ledger {source}, whose replicas signed two histories")
@@ -43,9 +44,10 @@ impl Observer {
     /// Why `lane` is frozen in `era`, if its destination's evidence can be read. No third ledger is asked.
     pub(crate) async fn freeze(&self, lane: Lane, era: Era, limit: Duration) -> Option<Freeze> {
         let Lane { source, destination } = lane;
-        let read = async { self.charges_of(destination, limit).await.unwrap_or_default().0.into() };
-        let charges = self.ledger(destination).ok()?.charges.or(read).await;
-        let grave = charges.iter().filter(|it| it.freezes);
+        let read =
+            async { self.summaries_of(destination, limit).await.unwrap_or_default().0.into() };
+        let summaries = self.ledger(destination).ok()?.summaries.or(read).await;
+        let grave = summaries.iter().filter(|it| it.freezes);
         let current = grave.filter(|it| (it.source, it.era) == (source, era.0));
         current.min_by_key(|it| std::cmp::Reverse(it.offence)).map(Freeze::of)
     }

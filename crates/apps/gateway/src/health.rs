@@ -1,5 +1,5 @@
-//! The whole network at one moment: its ledgers, its lanes, and the margin to the quorum.
-//! A validator's lag is its own word, so a liar can look healthy.
+//! The network's health: its ledgers, its lanes, and how many more validators it can lose.
+//! Validators report their own lag, so a Byzantine validator can look healthy.
 
 use std::sync::Arc;
 
@@ -13,74 +13,75 @@ use utoipa::ToSchema;
 
 use crate::{
     LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
-    chain::Chain,
-    observer::{STALE_MS, SURVEY_SEARCH, now_ms},
-    roll::Answer,
+    header_cache::HeaderCache,
+    observer::{HEALTH_SEARCH_TIMEOUT, STALE_MS, now_ms},
+    validator_status::ValidatorReply,
 };
 
 /// The network's state.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Health {
-    /// When it was read.
+    /// The time of this reading.
     pub time_ms: u64,
-    /// The epoch of the committee that answers for the most ledgers.
+    /// The epoch that most ledgers are in.
     pub epoch: u64,
     /// How many validators must sign.
     pub quorum: usize,
     /// How many more validators the network can lose. Below zero, every lane stands still.
     pub margin: i64,
-    /// By id.
+    /// The ledgers, indexed by id.
     pub ledgers: Vec<LedgerHealth>,
-    /// By source, and then by destination.
+    /// The lanes, ordered by source and then by destination.
     pub lanes: Vec<LaneHealth>,
     /// The recoveries that governors have ordered, and whose delay has not passed.
     pub pending_recoveries: Vec<PendingRecovery>,
-    /// By seat.
+    /// The validators, in committee order.
     pub validators: Vec<ValidatorHealth>,
     /// The replicas that report lost blocks, damage or a wrong clock.
     pub conditions: Vec<ReplicaCondition>,
 }
 
-/// One member of the committee, by its own account.
+/// One validator's status, as it reports it.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ValidatorHealth {
-    /// Its name.
+    /// The validator's name.
     pub name: String,
-    /// The age of the oldest block that it has yet to sign for, on the ledger where that is second
-    /// greatest; null if it is silent.
+    /// The age of the oldest block that the validator has not yet signed, on the ledger where it
+    /// lags second most. Null if the validator does not answer.
     pub lag_ms: Option<u64>,
-    /// Whether it answers and keeps up, and so counts towards the margin.
+    /// Whether the validator answers and keeps up, and so counts towards the margin.
     pub voting: bool,
 }
 
 impl Observer {
-    /// The network's state, less than a second ago.
+    /// Returns the network's health, as read less than a second ago.
     pub async fn health(&self) -> Arc<Health> {
-        self.health.or(self.survey()).await
+        self.health.or(self.read_health()).await
     }
 
-    async fn survey(&self) -> Arc<Health> {
-        let (standings, pending_recoveries, conditions) =
-            join3(self.standings(), self.pending_recoveries(), self.conditions.read()).await;
+    async fn read_health(&self) -> Arc<Health> {
+        let (snapshots, pending_recoveries, conditions) =
+            join3(self.snapshots(), self.pending_recoveries(), self.conditions.read()).await;
         let time_ms = now_ms();
-        let tips = self.network.ledgers().zip(standings.iter());
+        let tips = self.network.ledgers().zip(snapshots.iter());
         let rosters =
             join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
         let roster = CommitteeHistory::prevailing(&rosters).expect("a network has a ledger");
         let committee = roster.sitting();
         let members = roster.sitting_validators();
-        let roll_call = async {
-            let answers = self.roll.call(&members, None).await;
-            let lags = standings.iter().flatten().map(|it| self.lags(&it.tip, &answers));
+        let poll_validators = async {
+            let answers = self.validators.call(&members, None).await;
+            let lags = snapshots.iter().flatten().map(|it| self.lags(&it.tip, &answers));
             let lags = join_all(lags).await;
             (answers, lags)
         };
         let (Lanes { ledgers, lanes }, (answers, lags)) =
-            join(self.lanes_between(&standings), roll_call).await;
+            join(self.lanes_between(&snapshots), poll_validators).await;
         let validator = |(seat, member): (usize, &ValidatorEntry)| {
             let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[seat]));
             lags.sort_unstable();
-            // One ledger can show us blocks that it shows to no validator, so it takes two.
+            // A captured ledger can show the gateway blocks that it shows to no validator, so the
+            // largest lag is ignored.
             let second = lags.into_iter().nth_back(1).unwrap_or_default();
             let lag_ms = answers[seat].as_ref().map(|_| second);
             let voting = lag_ms.is_some_and(|lag| lag < STALE_MS);
@@ -105,10 +106,10 @@ impl Observer {
         Arc::new(health)
     }
 
-    /// How far each seat is behind one ledger, by that ledger's clock.
-    async fn lags(&self, tip: &Arc<Header>, answers: &[Option<Answer>]) -> Vec<u64> {
+    /// Returns how far each validator is behind one ledger, by that ledger's clock.
+    async fn lags(&self, tip: &Arc<Header>, answers: &[Option<ValidatorReply>]) -> Vec<u64> {
         let (chain, mut lags) = (&self.ledgers[tip.ledger.index()].chain, Vec::new());
-        let deadline = Instant::now() + SURVEY_SEARCH;
+        let deadline = Instant::now() + HEALTH_SEARCH_TIMEOUT;
         for answer in answers {
             let signed = answer.as_ref().map_or(tip.height, |it| it.signed(tip.ledger));
             let found = timeout_at(deadline, lag(chain, tip, signed)).await;
@@ -118,8 +119,9 @@ impl Observer {
     }
 }
 
-/// A block that moves no lane needs no vote, so an idle ledger leaves nobody behind.
-async fn lag(chain: &Chain, tip: &Arc<Header>, signed: Height) -> Option<u64> {
+/// Returns the age of the oldest block above `signed` that needs a vote. A block that changes no
+/// lane needs none, so an idle ledger causes no lag.
+async fn lag(chain: &HeaderCache, tip: &Arc<Header>, signed: Height) -> Option<u64> {
     let last = match signed {
         _ if signed >= tip.height => return None,
         Height(0) => None,

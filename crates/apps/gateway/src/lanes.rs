@@ -1,7 +1,7 @@
-//! Where every ledger and lane stands, from the ledgers' final headers.
+//! The health of each ledger and lane, derived from the ledgers' final headers.
 //!
-//! The two ends of a lane are read at slightly different moments, so a backlog is approximate while
-//! it flows. Ages compare the ledgers' clocks with ours.
+//! The two ends of a lane are read at slightly different times, so a backlog is approximate while
+//! messages flow. Ages compare the ledgers' clocks with this machine's.
 
 use std::time::Duration;
 
@@ -13,37 +13,38 @@ use utoipa::ToSchema;
 
 use crate::{
     Freeze, Observer, Paused,
-    observer::{STALE_MS, SURVEY_SEARCH, Standing, applied, sent},
+    observer::{HEALTH_SEARCH_TIMEOUT, LedgerSnapshot, STALE_MS, applied, sent},
 };
 
-/// Rates are measured over so many blocks: a second's worth under load.
+/// Rates are measured over this many blocks, which is about a second under load.
 const RATE_BLOCKS: u64 = 20;
 
 /// The ledgers and their lanes, at one moment.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Lanes {
-    /// By id.
+    /// The ledgers, indexed by id.
     pub ledgers: Vec<LedgerHealth>,
-    /// By source, and then by destination.
+    /// The lanes, ordered by source and then by destination.
     pub lanes: Vec<LaneHealth>,
 }
 
-/// One ledger.
+/// One ledger's health.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct LedgerHealth {
-    /// Its id.
+    /// The ledger's id.
     pub ledger: u16,
-    /// Its newest final block, if it answers.
+    /// The height of the ledger's newest final block, or null if it does not answer.
     pub height: Option<u64>,
-    /// Whether it answers, and makes blocks.
+    /// Whether the ledger answers and makes blocks.
     pub live: bool,
-    /// The replicas that are silent, cut off from their peers or far behind, by their own word.
+    /// The replicas that do not answer, or report that they are cut off from their peers or far
+    /// behind.
     pub not_ready: Vec<u16>,
-    /// How many more replicas it can lose. At zero it has no spare.
+    /// How many more replicas the ledger can lose.
     pub margin: i64,
 }
 
-/// One lane. What a silent ledger would have said is null.
+/// One lane's health. A field is null if the ledger that knows it does not answer.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct LaneHealth {
     /// The ledger that sends.
@@ -56,39 +57,41 @@ pub struct LaneHealth {
     pub applied: Option<u64>,
     /// Messages that the source knows to be applied or refused.
     pub acknowledged: Option<u64>,
-    /// Messages that wait. If the destination is silent, those that it has not acknowledged.
+    /// Messages that are final and not yet applied. If the destination does not answer, messages
+    /// that it has not acknowledged.
     pub backlog: Option<u64>,
-    /// How long ago the block that sent the oldest of them was proposed.
+    /// The age of the oldest message in the backlog, from the proposal of the block that sent it.
     pub oldest_ms: Option<u64>,
-    /// Messages applied a second.
+    /// Messages applied per second.
     pub rate: Option<f64>,
-    /// From the block that sent to the block that applied, for the newest message, if it is recent.
+    /// The time from the sending block to the applying block, for the newest message, if that is
+    /// recent.
     pub latency_ms: Option<u64>,
-    /// An era that its source has begun, and that its destination's governors have yet to adopt.
+    /// An era that the source has begun and that the destination's governors have not yet adopted.
     pub unadopted_era: Option<u64>,
-    /// Whether evidence has frozen it.
+    /// Whether evidence has frozen the lane.
     pub frozen: bool,
-    /// Why it is frozen.
+    /// Why the lane is frozen.
     pub freeze: Option<Freeze>,
-    /// Why its destination takes none of its messages for now, if it does not.
+    /// Why the destination has paused the lane, if it has.
     pub paused: Option<Paused>,
 }
 
 impl Observer {
-    /// The part of the network's health for which no validator is asked.
+    /// Returns the health of the ledgers and lanes, without asking any validator.
     pub async fn lanes(&self) -> Lanes {
-        self.lanes_between(&self.standings().await).await
+        self.lanes_between(&self.snapshots().await).await
     }
 
-    pub(crate) async fn lanes_between(&self, standings: &[Option<Standing>]) -> Lanes {
+    pub(crate) async fn lanes_between(&self, snapshots: &[Option<LedgerSnapshot>]) -> Lanes {
         let ids = self.network.ledgers();
-        let of = |ledger: LedgerId| standings[ledger.index()].as_ref();
+        let of = |ledger: LedgerId| snapshots[ledger.index()].as_ref();
         let lanes = ids.clone().flat_map(|source| {
             let destinations = ids.clone().filter(move |it| *it != source);
             destinations.map(move |destination| Lane { source, destination })
         });
         let lanes = Vec::from_iter(
-            lanes.map(|it| self.lane(it, of(it.source), of(it.destination), SURVEY_SEARCH)),
+            lanes.map(|it| self.lane(it, of(it.source), of(it.destination), HEALTH_SEARCH_TIMEOUT)),
         );
         let ledger = async |ledger: LedgerId| {
             let readiness = self.client.readiness(ledger).await.unwrap_or_default();
@@ -106,12 +109,12 @@ impl Observer {
         Lanes { ledgers, lanes }
     }
 
-    /// What is not found within `limit` is left out.
+    /// Returns one lane's health. Values that are not found within `limit` are left out.
     pub(crate) async fn lane(
         &self,
         lane: Lane,
-        from: Option<&Standing>,
-        to: Option<&Standing>,
+        from: Option<&LedgerSnapshot>,
+        to: Option<&LedgerSnapshot>,
         limit: Duration,
     ) -> LaneHealth {
         let Lane { source, destination } = lane;

@@ -1,37 +1,37 @@
-//! A network as people see it: why a message is stuck, the HTTP API, and the explorer.
+//! The HTTP gateway and the web explorer, and the read-only view of a network behind them.
 //!
-//! An [`Observer`] reads the network's [`Health`] and a message's [`Status`], for the command line
-//! and for [`serve`] alike. Nothing runs in the background: a network that nobody looks at is asked
-//! nothing, and any number of onlookers cost as much as one.
+//! An [`Observer`] reads the network's [`Health`] and a message's [`Status`], for the commands and
+//! for [`serve`] alike. Nothing runs in the background, and readings are cached briefly: an
+//! unwatched network is asked nothing, and many readers cost as much as one.
 
 mod aggregate_proof;
 mod body;
-mod chain;
-mod charge;
-mod conditions;
+mod cache;
+mod diagnosis;
 mod evidence;
+mod evidence_summary;
 mod freeze;
+mod header_cache;
 mod health;
-mod history;
 mod http;
 mod lanes;
 mod limits;
 mod observer;
+mod outcome;
 mod receipts;
-mod recent;
 mod recovery;
-mod roll;
-mod settlement;
+mod replica_problems;
 mod status;
+mod time_series;
 mod timeline;
 mod transaction;
-mod votes;
-mod waiting;
+mod validator_status;
+mod vote_count;
 
 pub use body::{Contents, Kind, MessageBody};
-pub use charge::{Charge, Guilty};
-pub use conditions::ReplicaCondition;
-pub use evidence::Record;
+pub use diagnosis::{Cause, Waiting};
+pub use evidence::RecordedEvidence;
+pub use evidence_summary::{EvidenceSummary, Guilty};
 pub use freeze::Freeze;
 pub use health::{Health, ValidatorHealth};
 pub use http::serve;
@@ -40,7 +40,7 @@ pub use limits::{AssetLimits, LaneLimits, Limits, Paused};
 pub use observer::Observer;
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};
 pub use recovery::PendingRecovery;
+pub use replica_problems::ReplicaCondition;
 pub use status::Status;
 pub use timeline::{Clock, Stage, Step};
 pub use transaction::TransactionStatus;
-pub use waiting::{Cause, Waiting};

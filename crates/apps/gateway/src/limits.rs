@@ -1,4 +1,5 @@
-//! Budgets, positions, caps and suspense accounts, as JSON. They are the word of f + 1 replicas.
+//! The JSON form of budgets, positions, caps and suspense accounts. Each value is one on which f +
+//! 1 replicas agree.
 
 use std::sync::Arc;
 
@@ -10,14 +11,15 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::Observer;
-use crate::observer::PATIENCE;
+use crate::observer::REPLY_TIMEOUT;
 
 /// Every lane's limits.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct Limits {
-    /// By destination, and then by source.
+    /// The lanes, ordered by destination and then by source.
     pub lanes: Vec<LaneLimits>,
-    /// By ledger, the limits on its own users, as a lane from itself that has no assets.
+    /// Each ledger's limits on its own users, shown as a lane from the ledger to itself that has no
+    /// assets.
     pub users: Vec<LaneLimits>,
     /// The ledgers that did not answer, whose inbound lanes are left out.
     pub silent: Vec<u16>,
@@ -34,11 +36,12 @@ pub struct LaneLimits {
     pub paused: Option<Paused>,
     /// The number that the governors' next order must have.
     pub next_order: u64,
-    /// The bytes that the destination takes from the source each second, as messages cost them.
+    /// The budget in bytes: how much the destination takes from the source each second, by the cost
+    /// function.
     pub bytes_per_s: u64,
-    /// The fuel that it takes each second.
+    /// The budget in contract fuel for each second.
     pub fuel_per_s: u64,
-    /// By asset.
+    /// The position and limits of each asset, indexed by asset.
     pub assets: Vec<AssetLimits>,
 }
 
@@ -58,9 +61,9 @@ pub struct AssetLimits {
 /// Why a lane is paused.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
-    /// For a program: `governors`, `unacknowledged_refunds` or `over_budget`.
+    /// The cause as a code: `governors`, `unacknowledged_refunds` or `over_budget`.
     pub cause: &'static str,
-    /// For a person.
+    /// The cause as a sentence.
     pub reason: String,
 }
 
@@ -96,10 +99,10 @@ impl LaneLimits {
 }
 
 impl Observer {
-    /// Every lane's limits, less than a second ago.
+    /// Returns every lane's limits, as read less than a second ago.
     pub async fn limits(&self) -> Arc<Limits> {
         let read = async {
-            let ask = |ledger| timeout(PATIENCE, self.client.limits(ledger));
+            let ask = |ledger| timeout(REPLY_TIMEOUT, self.client.limits(ledger));
             let answers = join_all(self.network.ledgers().map(ask)).await;
             let mut limits = Limits::default();
             for (ledger, answer) in self.network.ledgers().zip(answers) {

@@ -1,5 +1,6 @@
-//! The connections, and the little that is remembered, behind every answer about a network.
-//! What a ledger says is verified, or agreed by f + 1 replicas. A silent one is never guessed at.
+//! The [`Observer`]: the connections and caches behind every answer about a network. What a ledger
+//! says is verified, or agreed by f + 1 replicas. Nothing is assumed about a ledger that does not
+//! answer.
 
 use std::{
     sync::Arc,
@@ -15,61 +16,62 @@ use tidewater_validator::{CommitteeHistory, SharedChain};
 use tokio::time::timeout;
 
 use crate::{
-    Charge, Health, Limits,
-    chain::Chain,
-    conditions::Conditions,
-    evidence::{Record, Verified},
-    history::History,
-    recent::Recent,
-    roll::Roll,
+    EvidenceSummary, Health, Limits,
+    cache::Cached,
+    evidence::{RecordedEvidence, VerifiedCache},
+    header_cache::HeaderCache,
+    replica_problems::ReplicaDiagnostics,
+    time_series::TimeSeries,
+    validator_status::ValidatorPoller,
 };
 
-/// A ledger with no block for this long has stalled, and a validator this far behind is no help.
+/// A ledger that has made no block for this long counts as stalled, and a validator this far behind
+/// does not count towards the quorum.
 pub const STALE_MS: u64 = 5000;
-/// How long a ledger may take to say where it stands.
-pub const PATIENCE: Duration = Duration::from_secs(2);
-/// How long a report on the whole network waits for any one search. What was found by then is
-/// remembered for the next, and no ledger can keep the others from being reported.
-pub const SURVEY_SEARCH: Duration = Duration::from_secs(3);
-const TIP_LASTS: Duration = Duration::from_millis(40);
-const HEALTH_LASTS: Duration = Duration::from_millis(800);
-const EVIDENCE_LASTS: Duration = Duration::from_secs(2);
+/// How long a ledger may take to report its state.
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a health report waits for any one search of headers, so that no ledger delays the
+/// report on the others. Headers found by then are cached for the next report.
+pub const HEALTH_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
+const TIP_TTL: Duration = Duration::from_millis(40);
+const HEALTH_TTL: Duration = Duration::from_millis(800);
+const EVIDENCE_TTL: Duration = Duration::from_secs(2);
 
-/// Looks at a network when asked to. It holds no key.
+/// A read-only client of a whole network. It holds no account key and reads only on demand.
 pub struct Observer {
     pub(crate) network: Network,
     pub(crate) client: Client,
     committees: SharedChain,
     pub(crate) ledgers: Vec<Ledger>,
-    pub(crate) roll: Roll,
-    pub(crate) conditions: Conditions,
-    pub(crate) health: Recent<Arc<Health>>,
-    pub(crate) limits: Recent<Arc<Limits>>,
-    pub(crate) evidence: Recent<Result<Arc<Record>, Error>>,
-    pub(crate) verified: Verified,
-    pub(crate) history: History,
+    pub(crate) validators: ValidatorPoller,
+    pub(crate) conditions: ReplicaDiagnostics,
+    pub(crate) health: Cached<Arc<Health>>,
+    pub(crate) limits: Cached<Arc<Limits>>,
+    pub(crate) evidence: Cached<Result<Arc<RecordedEvidence>, Error>>,
+    pub(crate) verified: VerifiedCache,
+    pub(crate) history: TimeSeries,
 }
 
 pub struct Ledger {
-    pub chain: Chain,
+    pub chain: HeaderCache,
     pub destination: Arc<dyn Destination>,
-    /// With the time at which it was asked for.
-    tip: Recent<Result<(Arc<Header>, u64), Error>>,
-    /// Its own evidence, which says why its lanes are frozen.
-    pub charges: Recent<Arc<[Charge]>>,
+    /// The newest header, with the time at which it was requested.
+    tip: Cached<Result<(Arc<Header>, u64), Error>>,
+    /// The ledger's own evidence, which explains why its inbound lanes are frozen.
+    pub summaries: Cached<Arc<[EvidenceSummary]>>,
     roster: Mutex<CommitteeHistory>,
-    roster_read: Recent<()>,
+    roster_read: Cached<()>,
 }
 
-/// Where a ledger stands.
-pub struct Standing {
+/// A ledger's newest header and the state of its inbound lanes.
+pub struct LedgerSnapshot {
     pub tip: Arc<Header>,
-    /// When the tip was asked for. It was the newest then, however long the answer took.
+    /// When the header was requested. It was the newest at that time, however long the reply took.
     pub read_ms: u64,
     inbound: Vec<InboundLane>,
 }
 
-impl Standing {
+impl LedgerSnapshot {
     pub fn block_age_ms(&self) -> u64 {
         self.read_ms.saturating_sub(self.tip.time_ms)
     }
@@ -80,16 +82,16 @@ impl Standing {
 }
 
 impl Observer {
-    /// Nothing is dialled until it is needed.
+    /// Creates an observer. Connections are made on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
         let (sources, destinations) = stand_ins(network, dialer, rand::random());
         let ledger = |((source, destination), id)| Ledger {
-            chain: Chain::new(source),
+            chain: HeaderCache::new(source),
             destination,
-            tip: Recent::lasting(TIP_LASTS),
-            charges: Recent::lasting(EVIDENCE_LASTS),
+            tip: Cached::with_ttl(TIP_TTL),
+            summaries: Cached::with_ttl(EVIDENCE_TTL),
             roster: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
-            roster_read: Recent::lasting(TIP_LASTS),
+            roster_read: Cached::with_ttl(TIP_TTL),
         };
         Self {
             network: network.clone(),
@@ -101,13 +103,13 @@ impl Observer {
                 .zip(network.ledgers())
                 .map(ledger)
                 .collect(),
-            conditions: Conditions::new(network, dialer),
-            roll: Roll::new(dialer.clone()),
-            health: Recent::lasting(HEALTH_LASTS),
-            limits: Recent::lasting(HEALTH_LASTS),
-            evidence: Recent::lasting(EVIDENCE_LASTS),
-            verified: Verified::default(),
-            history: History::default(),
+            conditions: ReplicaDiagnostics::new(network, dialer),
+            validators: ValidatorPoller::new(dialer.clone()),
+            health: Cached::with_ttl(HEALTH_TTL),
+            limits: Cached::with_ttl(HEALTH_TTL),
+            evidence: Cached::with_ttl(EVIDENCE_TTL),
+            verified: VerifiedCache::default(),
+            history: TimeSeries::default(),
         }
     }
 
@@ -115,8 +117,8 @@ impl Observer {
         self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
     }
 
-    /// The chains at a lane's source and at its destination.
-    pub(crate) fn ends(&self, lane: Lane) -> Result<(&Chain, &Chain), Error> {
+    /// Returns the header caches of a lane's source and destination.
+    pub(crate) fn ends(&self, lane: Lane) -> Result<(&HeaderCache, &HeaderCache), Error> {
         Ok((&self.ledger(lane.source)?.chain, &self.ledger(lane.destination)?.chain))
     }
 
@@ -124,7 +126,7 @@ impl Observer {
         Ok(self.dated_tip(ledger).await?.0)
     }
 
-    /// The tip, if one has just been read. This asks nobody.
+    /// Returns a ledger's newest header if it is cached, without asking the ledger.
     pub(crate) fn last_tip(&self, ledger: LedgerId) -> Option<Arc<Header>> {
         Some(self.ledger(ledger).ok()?.tip.peek()?.ok()?.0)
     }
@@ -139,19 +141,19 @@ impl Observer {
         self.ledger(ledger)?.tip.or(fetch).await
     }
 
-    pub(crate) async fn standing(&self, ledger: LedgerId) -> Option<Standing> {
+    pub(crate) async fn snapshot(&self, ledger: LedgerId) -> Option<LedgerSnapshot> {
         let both = try_join(self.dated_tip(ledger), self.client.inbound(ledger));
-        let ((tip, read_ms), inbound) = timeout(PATIENCE, both).await.ok()?.ok()?;
-        Some(Standing { tip, read_ms, inbound })
+        let ((tip, read_ms), inbound) = timeout(REPLY_TIMEOUT, both).await.ok()?.ok()?;
+        Some(LedgerSnapshot { tip, read_ms, inbound })
     }
 
-    /// By ledger.
-    pub(crate) async fn standings(&self) -> Vec<Option<Standing>> {
-        join_all(self.network.ledgers().map(|ledger| self.standing(ledger))).await
+    /// Reads the state of every ledger, indexed by id.
+    pub(crate) async fn snapshots(&self) -> Vec<Option<LedgerSnapshot>> {
+        join_all(self.network.ledgers().map(|ledger| self.snapshot(ledger))).await
     }
 
-    /// A ledger's committees on the gateway's own chain. They are read again only if its `tip` shows
-    /// that they have changed, and then once for all who ask.
+    /// Returns a ledger's committees, as far as they are on the gateway's own chain. They are
+    /// fetched again only if `tip` shows a change, and then once for all callers.
     pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> CommitteeHistory {
         let Ledger { chain, roster, roster_read, .. } = &self.ledgers[ledger.index()];
         let known = roster.lock().clone();

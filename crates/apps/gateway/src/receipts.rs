@@ -1,4 +1,5 @@
-//! Receipts as JSON. Each carries its canonical bytes, so its reader need believe nothing else in it.
+//! The JSON form of receipts. Each includes its canonical bytes, so a client can verify it and need
+//! not trust the other fields.
 
 use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
@@ -6,24 +7,25 @@ use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt, Refused, Verdic
 use tidewater_protocol::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
 
-/// Consecutive messages that one block applied. All that are not refused succeeded.
+/// The receipt for consecutive messages that one block applied. Every message that is not listed as
+/// failed took effect.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct MessageReceipt {
-    /// The ledger that sent them.
+    /// The source ledger.
     pub source: u16,
-    /// The ledger that applied them.
+    /// The destination ledger.
     pub destination: u16,
-    /// The first one's number.
+    /// The sequence number of the first message.
     pub start: u64,
-    /// The number after the last one's.
+    /// The sequence number after the last message.
     pub end: u64,
-    /// The destination's block.
+    /// The height of the destination's block.
     pub height: u64,
     /// That block's time.
     pub time_ms: u64,
-    /// Those that had no effect.
+    /// The messages that failed on the destination.
     pub refusals: Vec<RefusedMessage>,
-    /// The calls that their contracts answered.
+    /// The calls to which a contract replied.
     pub replies: Vec<Reply>,
     /// The fuel that each successful call burned. A budget is charged what a call grants, so grant little more.
     pub burned: Vec<BurnedFuel>,
@@ -34,12 +36,12 @@ pub struct MessageReceipt {
     pub excerpt: Option<String>,
 }
 
-/// A message that took its number and had no effect.
+/// A message that failed on the destination: it used its sequence number and had no effect.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct RefusedMessage {
-    /// Its number.
+    /// The message's sequence number.
     pub sequence: u64,
-    /// Why.
+    /// Why the message failed.
     pub reason: String,
     /// For a transfer, the message that returns its value.
     #[schema(value_type = Option<String>)]
@@ -59,24 +61,24 @@ impl RefusedMessage {
 /// A call that made its contract send a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Reply {
-    /// The call's number.
+    /// The call's sequence number.
     pub sequence: u64,
-    /// The message.
+    /// The id of the message that the contract sent.
     #[schema(value_type = String)]
     pub reply: MessageId,
 }
 
-/// What a call burned.
+/// The fuel that one call used.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct BurnedFuel {
-    /// The call's number.
+    /// The call's sequence number.
     pub sequence: u64,
-    /// The fuel.
+    /// The amount of fuel.
     pub fuel: u32,
 }
 
 impl MessageReceipt {
-    /// None if the receipt is of something else.
+    /// Converts a receipt. Returns `None` if it proves another kind of event.
     pub fn of(receipt: &Receipt) -> Option<Self> {
         let (LedgerEvent::Applied(applied), header) = (&receipt.entry, &receipt.finality.header)
         else {
@@ -101,12 +103,12 @@ impl MessageReceipt {
         })
     }
 
-    /// The same, with the message that it is bound to.
+    /// Converts a receipt, together with the proof of the message that it is about.
     pub fn bound(BoundReceipt { excerpt, receipt }: &BoundReceipt) -> Option<Self> {
         Some(Self { excerpt: Some(hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
     }
 
-    /// Why message `sequence` was refused, if it was.
+    /// Returns why message `sequence` failed, if it did.
     pub fn refusal(&self, sequence: Sequence) -> Option<&RefusedMessage> {
         self.refusals.iter().find(|refusal| refusal.sequence == sequence.0)
     }
@@ -115,20 +117,20 @@ impl MessageReceipt {
 /// A transaction that is final.
 #[derive(Serialize, ToSchema)]
 pub struct TransactionReceipt {
-    /// `LEDGER/HASH`.
+    /// The transaction's id, as `LEDGER/HASH`.
     id: String,
-    /// The ledger that executed it.
+    /// The ledger that executed the transaction.
     pub ledger: u16,
     account: u64,
     nonce: u64,
     height: u64,
     time_ms: u64,
     outcome: Outcome,
-    /// The numbers that its messages got.
+    /// The sequence numbers that the transaction's messages were given.
     pub spans: Vec<Span>,
-    /// The number of the contract or account that it made.
+    /// The number of the contract or account that the transaction created.
     pub created: Option<u64>,
-    /// Why it was rejected.
+    /// Why the transaction failed, if it did.
     pub reason: Option<String>,
     /// The `Receipt` that proves all this, in hex.
     receipt: String,
@@ -144,7 +146,8 @@ enum Outcome {
     Rejected,
 }
 
-/// The numbers from `start` up to `end`, which go to the orders for one destination in turn.
+/// The sequence numbers from `start` up to `end`, which were given in order to a transaction's
+/// messages for one destination.
 #[derive(Serialize, ToSchema)]
 pub struct Span {
     /// The destination.
@@ -156,7 +159,7 @@ pub struct Span {
 }
 
 impl TransactionReceipt {
-    /// None if the receipt is of something else.
+    /// Converts a receipt. Returns `None` if it proves another kind of event.
     pub fn of(receipt: &Receipt) -> Option<Self> {
         let LedgerEvent::Transaction { account, nonce, verdict, .. } = &receipt.entry else {
             return None;

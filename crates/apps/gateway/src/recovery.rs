@@ -1,4 +1,4 @@
-//! The recoveries that ledgers' governors have ordered, while their delay runs.
+//! Governance recoveries that have been ordered and whose delay has not yet passed.
 
 use futures::future::join_all;
 use serde::Serialize;
@@ -7,29 +7,29 @@ use tidewater_protocol::{Digest, LedgerId};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use crate::{Observer, observer::PATIENCE};
+use crate::{Observer, observer::REPLY_TIMEOUT};
 
 /// A recovery that will replace a ledger's committee, unless its governors order another.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct PendingRecovery {
     /// The ledger.
     pub ledger: u16,
-    /// The era that it will begin.
+    /// The era that the recovery will begin.
     pub era: u64,
     /// That era's first epoch.
     pub epoch: u64,
     /// The digest of that epoch's committee.
     #[schema(value_type = String)]
     pub committee: Digest,
-    /// When it takes effect, by the ledger's clock.
+    /// When the recovery takes effect, by the ledger's clock.
     pub due_ms: u64,
 }
 
 impl Observer {
-    /// Those of the ledgers that answer.
+    /// Returns the pending recovery of each ledger that answers and has one.
     pub(crate) async fn pending_recoveries(&self) -> Vec<PendingRecovery> {
         let ask = async |ledger: LedgerId| {
-            let answer = timeout(PATIENCE, self.client.scheduled_recovery(ledger)).await;
+            let answer = timeout(REPLY_TIMEOUT, self.client.scheduled_recovery(ledger)).await;
             let ScheduledRecovery { era, epoch, committee, due_ms } = answer.ok()?.ok()??;
             Some(PendingRecovery {
                 ledger: ledger.0,

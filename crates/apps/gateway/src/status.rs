@@ -1,8 +1,9 @@
-//! How far a message has come, and what it waits for.
+//! A message's status: the stage that it has reached, and what it is waiting for.
 //!
-//! An outcome rests on a verified receipt of the message's own bytes. That there is none is the word
-//! of a quorum of the destination's replicas, or else the stage is unknown.
-//! `certified` and the reason for waiting are advice: they rest on what validators say of themselves.
+//! An outcome rests on a verified receipt of the message's own bytes. "Not applied" needs a quorum
+//! of the destination's replicas, and without one the stage is unknown. The stage `certified` and
+//! the reason for waiting are only advice, because they rest on what validators report about
+//! themselves.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,33 +17,36 @@ use utoipa::ToSchema;
 
 use crate::{
     Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
-    observer::{Standing, now_ms, sent},
-    settlement::Settlement,
-    waiting::Signs,
+    diagnosis::Observations,
+    observer::{LedgerSnapshot, now_ms, sent},
+    outcome::Resolution,
 };
 
-/// A lane's first search asks some forty questions in a row, of replicas that may be far or busy.
+/// The timeout for a search of headers. A lane's first search makes about forty requests in a row,
+/// to replicas that may be distant or busy.
 const SEARCH: Duration = Duration::from_secs(10);
 
 /// All that is known of a message.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Status {
-    /// Its name.
+    /// The message's id, as `SOURCE/DESTINATION/SEQUENCE`.
     #[schema(value_type = String)]
     pub message: MessageId,
-    /// The transaction that sent it, unless that is pruned or out of reach. A refund or a reply has none.
+    /// The transaction that sent the message, unless that is pruned or its ledger does not answer.
+    /// A refund or a reply has none.
     pub transaction: Option<String>,
-    /// How far it has come.
+    /// The furthest stage that the message has reached.
     pub stage: Stage,
-    /// Whether its source knows that it is settled. Null if the source does not answer.
+    /// Whether the source has received the destination's acknowledgement. Null if the source does
+    /// not answer.
     pub acknowledged: Option<bool>,
-    /// The stages that it is known to have reached.
+    /// The stages that are known to have been reached, in order.
     pub timeline: Vec<Step>,
-    /// Why it has not been applied yet, or why its stage is unknown.
+    /// Why the message has not been applied yet, or why its stage is unknown.
     pub waiting: Option<Waiting>,
-    /// What it says, unless that is pruned, out of reach or unreadable.
+    /// The message's body, unless it is pruned, unavailable or invalid.
     pub body: Option<MessageBody>,
-    /// The receipt that covers it.
+    /// The destination's receipt for the message.
     pub receipt: Option<MessageReceipt>,
 }
 
@@ -70,7 +74,7 @@ impl Status {
         self.body = bound.excerpt.run.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
     }
 
-    /// What had happened by some time, had also by the time of any later step.
+    /// Lowers each time that is only an upper bound to the time of the following step.
     fn tighten(&mut self) {
         let mut later_ms = u64::MAX;
         for step in self.timeline.iter_mut().rev() {
@@ -90,16 +94,16 @@ fn stage_of(outcome: Outcome) -> Stage {
 }
 
 impl Observer {
-    /// Fails with "not yet" if there is no such message so far.
+    /// Returns a message's status. Fails with "not yet" if the source has not sent such a message.
     pub async fn status(&self, message: MessageId) -> Result<Status, Error> {
         let MessageId { lane, sequence } = message;
         self.ends(lane)?;
-        let (from, to) = (self.standing(lane.source), self.standing(lane.destination));
-        let (from, to, found) = join3(from, to, self.settlement(message)).await;
-        let is_settled = matches!(found, Ok(Settlement::Applied(_) | Settlement::Pruned));
-        let is_displaced = matches!(found, Ok(Settlement::Displaced));
+        let (from, to) = (self.snapshot(lane.source), self.snapshot(lane.destination));
+        let (from, to, found) = join3(from, to, self.resolution(message)).await;
+        let is_settled = matches!(found, Ok(Resolution::Applied(_) | Resolution::Pruned));
+        let is_displaced = matches!(found, Ok(Resolution::Displaced));
         let tip = match &from {
-            // A tip is shared for a moment, and the asker may have sent the message since.
+            // The cached header may be older than the message, so ask the source again.
             Some(from) if sent(&from.tip, lane.destination) <= sequence.0 => {
                 match self.client.tip_including(message).await {
                     Ok(tip) => Some(Arc::new(tip.header().clone())),
@@ -122,21 +126,28 @@ impl Observer {
             Some((id.to_string(), self.submitted(id, block).await))
         };
         let voting = async { self.certified_ms(block?, tip.as_deref()?).await };
-        // It waits only if a quorum of its destination says so, and its source shows that it exists.
-        let is_waiting = is_displaced || tip.is_some() && matches!(found, Ok(Settlement::Pending));
-        let signs = async {
-            Some(is_waiting.then(|| self.signs(message, block, from.as_ref(), to.as_ref()))?.await)
+        // A message is known to be waiting only if a quorum of its destination says so and its
+        // source shows that it exists.
+        let is_waiting = is_displaced || tip.is_some() && matches!(found, Ok(Resolution::Pending));
+        let observations = async {
+            Some(
+                is_waiting
+                    .then(|| self.observations(message, block, from.as_ref(), to.as_ref()))?
+                    .await,
+            )
         };
-        let (submission, certified_ms, signs) = join3(submission, voting, signs).await;
+        let (submission, certified_ms, observations) =
+            join3(submission, voting, observations).await;
 
         let (transaction, submitted) = submission.unzip();
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
-        let waiting = signs.as_ref().map(|signs| signs.explain(message));
+        let waiting = observations.as_ref().map(|observations| observations.explain(message));
         let mut status = Status {
             message,
             transaction,
             stage: Stage::Unknown,
-            // What was acknowledged under a waiting message's number was a forgery.
+            // If the message still waits, any acknowledgement of its sequence number was for a
+            // forgery.
             acknowledged: reverse.map(|it| !is_waiting && it.acknowledged > sequence.0),
             timeline: Vec::from_iter(submitted),
             waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
@@ -149,14 +160,15 @@ impl Observer {
             status.reach(step.unwrap_or(by_now(Stage::Final, lane.source)));
         }
         match found {
-            Ok(Settlement::Applied(bound)) => status.settle(&bound, certified_ms),
-            Ok(Settlement::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
-            Ok(Settlement::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
+            Ok(Resolution::Applied(bound)) => status.settle(&bound, certified_ms),
+            Ok(Resolution::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
+            Ok(Resolution::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
             _ if tip.is_none() => {
                 status.cannot_tell(Waiting::unknown("was sent", Cause::Source, lane.source, None));
             }
             Err(_) => {
-                let (cause, age_ms) = (Cause::Destination, to.as_ref().map(Standing::block_age_ms));
+                let (cause, age_ms) =
+                    (Cause::Destination, to.as_ref().map(LedgerSnapshot::block_age_ms));
                 status.cannot_tell(Waiting::unknown(
                     "was applied",
                     cause,
@@ -164,8 +176,11 @@ impl Observer {
                     age_ms,
                 ));
             }
-            _ if block.is_some() && signs.is_some_and(|it| it.shortfall.is_none()) => status
-                .reach(by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms)),
+            _ if block.is_some() && observations.is_some_and(|it| it.missing_votes.is_none()) => {
+                status.reach(
+                    by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms),
+                )
+            }
             _ => {}
         }
         self.follow_back(&mut status, tip.as_ref()).await;
@@ -186,8 +201,8 @@ impl Observer {
             )));
         }
         let Some(refund) = refund else { return };
-        match self.settlement(refund).await {
-            Ok(Settlement::Applied(bound)) => {
+        match self.resolution(refund).await {
+            Ok(Resolution::Applied(bound)) => {
                 let stage = match bound.outcome() {
                     Ok((_, Outcome::Delivered)) => Stage::Refunded,
                     Ok((_, Outcome::Failed(it))) if it.reason == MessageError::Suspended => {
@@ -197,7 +212,7 @@ impl Observer {
                 };
                 status.reach(Step::at(stage, &bound.receipt.finality.header));
             }
-            Ok(Settlement::Pruned) => status.stage = Stage::Pruned,
+            Ok(Resolution::Pruned) => status.stage = Stage::Pruned,
             Ok(_) => {}
             Err(_) => {
                 let (source, age_ms) = (message.lane.source, tip.map(|_| 0));
@@ -206,7 +221,8 @@ impl Observer {
         }
     }
 
-    /// The block that sent a message, and what it says. Where that block is pruned, so is the body.
+    /// Finds the block that sent a message, and the message's body. If the block is pruned, so is
+    /// the body.
     async fn origin(
         &self,
         MessageId { lane, sequence }: MessageId,
@@ -226,26 +242,29 @@ impl Observer {
         join(block, body).await
     }
 
-    async fn signs(
+    async fn observations(
         &self,
         MessageId { lane, .. }: MessageId,
         block: Option<&Header>,
-        from: Option<&Standing>,
-        to: Option<&Standing>,
-    ) -> Signs {
-        let block_age_ms = to.map(Standing::block_age_ms);
-        let mut signs = Signs {
+        from: Option<&LedgerSnapshot>,
+        to: Option<&LedgerSnapshot>,
+    ) -> Observations {
+        let block_age_ms = to.map(LedgerSnapshot::block_age_ms);
+        let mut observations = Observations {
             lane: self.lane(lane, from, to, SEARCH).await,
             block_age_ms,
-            ..Signs::default()
+            ..Observations::default()
         };
         if let Some(from) = from {
-            signs.is_off_chain = !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
-            signs.shortfall = self.shortfall(block.unwrap_or(&from.tip), &from.tip).await;
+            observations.is_off_chain =
+                !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
+            observations.missing_votes =
+                self.missing_votes(block.unwrap_or(&from.tip), &from.tip).await;
         }
         let lead_ms =
             from.zip(to).map(|(from, to)| from.tip.time_ms.saturating_sub(to.tip.time_ms));
-        signs.clock_lead_ms = lead_ms.filter(|&ms| ms > self.network.genesis().max_clock_skew_ms);
-        signs
+        observations.clock_lead_ms =
+            lead_ms.filter(|&ms| ms > self.network.genesis().max_clock_skew_ms);
+        observations
     }
 }

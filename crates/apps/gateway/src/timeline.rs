@@ -1,7 +1,8 @@
-//! When a message reached each stage, and on whose word.
+//! A message's timeline: when it reached each stage, and where each time comes from.
 //!
-//! Blocks are signed, and kept for the retention. Arrivals and votes are remembered by nodes, in
-//! memory. Where they have forgotten, a step has the earliest time by which it had surely happened.
+//! Block times are signed, and kept for the retention period. Nodes remember arrival and vote times
+//! only in memory. Where they have forgotten, a step has the earliest time by which it had
+//! certainly happened.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,34 +17,40 @@ use crate::{MessageReceipt, Observer};
 
 /// How long to search for an acknowledgement. It is nearly always a block or two away.
 const SEARCH: Duration = Duration::from_secs(2);
-/// The search starts so long before the message was applied, since each ledger has its own clock.
+/// The search starts this long before the message was applied, because the two ledgers' clocks may
+/// differ.
 const SKEW_MS: u64 = 1000;
 
-/// A point on a message's way.
+/// A stage of a message's delivery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// Its transaction has reached a replica of its source.
+    /// The message's transaction has reached a replica of the source.
     Submitted,
-    /// It is in a final block of its source.
+    /// The message is in a final block of the source.
     Final,
-    /// A quorum of validators has voted for it.
+    /// A quorum of validators has voted for a checkpoint that covers the message.
     Certified,
-    /// It has taken effect on its destination.
+    /// The message has taken effect on the destination.
     Applied,
-    /// It has taken its number there, and had no effect.
+    /// The message failed on the destination: it used its sequence number and had no effect.
     Refused,
-    /// Its destination applied other bytes under its number, so it has had no effect.
+    /// The destination applied other bytes under the message's sequence number, so the message has
+    /// had no effect.
     Displaced,
-    /// Too old to know: its number was applied so long ago that the receipt is gone.
+    /// The sequence number was applied so long ago that the receipt has been pruned, so the outcome
+    /// is unknown.
     Pruned,
-    /// Its source knows that it is settled. Only a timeline has this.
+    /// The source has received the destination's acknowledgement. This stage appears only in a
+    /// timeline.
     Acknowledged,
-    /// It was refused, and its value is back with its sender.
+    /// The message failed on the destination, and its value is back with the sender.
     Refunded,
-    /// It was refused, and its refund went to its source's suspense account, which governors pay out.
+    /// The message failed on the destination, and its refund went to the source's suspense account,
+    /// which governors pay out.
     Suspended,
-    /// A ledger that would know does not answer. It may have reached any stage after those of its timeline.
+    /// A ledger that would know the stage does not answer. The message may have reached any stage
+    /// after those in its timeline.
     Unknown,
 }
 
@@ -51,26 +58,26 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Clock {
-    /// A final block's signed header: when the block was proposed.
+    /// The signed header of a final block gives the time at which the block was proposed.
     Block,
-    /// A replica's word for when the transaction reached it.
+    /// A replica reports when the transaction reached it.
     Replica,
-    /// The validators' word for when they voted: the time of the vote that made a quorum.
+    /// The validators report when they voted. The time is that of the vote that completed a quorum.
     Votes,
-    /// Nobody who answers remembers. It had happened by this time.
+    /// No node that answers remembers the time, so this is an upper bound.
     Bound,
 }
 
 /// A stage that has been reached.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Step {
-    /// Which.
+    /// The stage.
     pub stage: Stage,
-    /// The ledger that it concerns.
+    /// The ledger on which the stage was reached.
     pub ledger: u16,
-    /// That ledger's block, if there is one and it is known.
+    /// The height of that ledger's block, if there is one and it is known.
     pub height: Option<u64>,
-    /// When it was reached.
+    /// When the stage was reached.
     pub time_ms: u64,
     /// Where that time comes from.
     pub clock: Clock,
@@ -86,7 +93,7 @@ impl Step {
         Self { stage, ledger: ledger.0, height: None, time_ms, clock: Clock::Bound }
     }
 
-    /// Takes a node's word for the time, unless that is later than what is certain.
+    /// Uses the time that a node reports, unless it is later than the known upper bound.
     pub(crate) fn refined(self, clock: Clock, said_ms: Option<u64>) -> Self {
         match said_ms {
             Some(time_ms) if time_ms <= self.time_ms => Self { time_ms, clock, ..self },
@@ -96,13 +103,14 @@ impl Step {
 }
 
 impl Observer {
-    /// Of a transaction that is final in `block`.
+    /// Returns the `submitted` step of a transaction that is final in `block`.
     pub(crate) async fn submitted(&self, id: TransactionId, block: &Header) -> Step {
         let arrived_ms = self.client.arrived_ms(id).await;
         Step::by(Stage::Submitted, block.ledger, block.time_ms).refined(Clock::Replica, arrived_ms)
     }
 
-    /// Of a message that its source is known to have had acknowledged, as of `tip` or just after.
+    /// Finds the `acknowledged` step of a message whose acknowledgement the source received by
+    /// `tip`, or just after.
     pub(crate) async fn acknowledged(
         &self,
         message: MessageId,
@@ -116,7 +124,8 @@ impl Observer {
             let mut first = first.map_or(tip.height, |it| it.height);
             loop {
                 let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;
-                // One from before the message was applied is of a forgery that had its number.
+                // An acknowledgement from before the message was applied is for a forgery under the
+                // same sequence number.
                 if matches!(receipt.entry, LedgerEvent::Acknowledged { certified, .. } if certified.0 >= applied.height)
                 {
                     return Some(receipt);

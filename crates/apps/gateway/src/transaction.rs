@@ -1,5 +1,5 @@
-//! How far a transaction has come. Its messages have no numbers until it is final.
-//! That it waits is no promise: its sender must send it until it is final.
+//! A transaction's status. Its messages get sequence numbers only when it is final. A transaction
+//! that is seen waiting can still be dropped, so its sender must resend it until it is final.
 
 use serde::Serialize;
 use tidewater_ledger_client::{Error, TransactionId};
@@ -11,15 +11,15 @@ use crate::{Cause, Clock, Observer, Stage, Step, TransactionReceipt, Waiting, ob
 /// All that is known of a transaction.
 #[derive(Serialize, ToSchema)]
 pub struct TransactionStatus {
-    /// Its id, as `LEDGER/HASH`.
+    /// The transaction's id, as `LEDGER/HASH`.
     pub transaction: String,
-    /// Whether it is `submitted` or `final`, or that this is `unknown`.
+    /// The stage: `submitted`, `final` or `unknown`.
     pub stage: Stage,
-    /// The stages that it is known to have reached.
+    /// The stages that are known to have been reached, in order.
     pub timeline: Vec<Step>,
-    /// Why it is not final yet, or why that is unknown.
+    /// Why the transaction is not final yet, or why its stage is unknown.
     pub waiting: Option<Waiting>,
-    /// How it ended, and the numbers that its messages got.
+    /// The transaction's outcome, and the sequence numbers of its messages.
     pub receipt: Option<TransactionReceipt>,
 }
 
@@ -27,7 +27,8 @@ impl Observer {
     /// Fails as [`Client::transaction_by_id`](tidewater_ledger_client::Client::transaction_by_id) does,
     /// unless the transaction is known to have reached its ledger.
     pub async fn transaction_status(&self, id: TransactionId) -> Result<TransactionStatus, Error> {
-        // In this order, so that one is found that becomes final meanwhile.
+        // The mempool is asked before the blocks, so that a transaction that becomes final in
+        // between is still found.
         let (ledger, arrived_ms) = (id.ledger, self.client.surely_arrived_ms(id).await);
         let (stage, timeline, waiting, receipt) = match self.client.transaction_by_id(id).await {
             Ok(receipt) => {
@@ -39,7 +40,7 @@ impl Observer {
                 return Err(error);
             }
             Err(error) => {
-                let age_ms = self.standing(ledger).await.map(|it| it.block_age_ms());
+                let age_ms = self.snapshot(ledger).await.map(|it| it.block_age_ms());
                 let step = Step::by(Stage::Submitted, ledger, now_ms());
                 let (stage, waiting) = match error == LedgerError::NotYet.into() {
                     true => (Stage::Submitted, Waiting::for_a_block(ledger, age_ms)),

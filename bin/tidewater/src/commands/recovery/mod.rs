@@ -171,7 +171,7 @@ async fn propose(
 /// Fails if evidence names one of `members`. Returns how many pieces could not be checked.
 async fn check_innocence(members: &[ValidatorEntry], site: &NetworkDir) -> Result<usize> {
     let record = Observer::new(site.network(), site.dialer()).evidence().await?;
-    let culprits = || record.charges.iter().flat_map(|charge| &charge.validators);
+    let culprits = || record.summaries.iter().flat_map(|charge| &charge.validators);
     let guilty =
         members.iter().filter(|it| culprits().any(|named| named.key == it.member.key.to_string()));
     let guilty = listed(guilty.map(|member| &member.name));

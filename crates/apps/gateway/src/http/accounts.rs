@@ -8,9 +8,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared,
-    input::{AccountPath, Path, Query, unhex},
-    page::{Page, Paging},
-    problem::Answer,
+    extractors::{AccountPath, Path, Query, unhex},
+    paging::{Page, Paging},
+    problem::HttpResult,
 };
 
 /// An account or a contract.
@@ -18,11 +18,11 @@ use super::{
 pub struct Account {
     ledger: u16,
     account: u64,
-    /// The Ed25519 key that signs for it; a contract has none.
+    /// The account's Ed25519 key. A contract has none.
     key: Option<String>,
-    /// By asset.
+    /// The balances, indexed by asset.
     balances: Vec<u64>,
-    /// A nonce above all that it has used.
+    /// A nonce above all that the account has used.
     next_nonce: u64,
 }
 
@@ -36,7 +36,7 @@ pub struct Account {
 pub async fn account(
     Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
-) -> Answer<Json<Account>> {
+) -> HttpResult<Json<Account>> {
     let (ledger, account) = path.ids();
     let found = gateway.observer.client.account(ledger, account).await?;
     Ok(Json(Account {
@@ -51,13 +51,13 @@ pub async fn account(
 /// A notice, or a contract's reply.
 #[derive(Serialize, ToSchema)]
 pub struct Notice {
-    /// The message that carried it.
+    /// The message that carried the notice.
     message: String,
-    /// The block that applied it.
+    /// The height of the block that applied the message.
     height: u64,
-    /// Its sender, on the message's source.
+    /// The sending account, on the message's source.
     from: u64,
-    /// What it says, in hex.
+    /// The notice's text, in hex.
     data: String,
 }
 
@@ -72,7 +72,7 @@ pub async fn notices(
     Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
     Query(paging): Query<Paging>,
-) -> Answer<Json<Page<Notice>>> {
+) -> HttpResult<Json<Page<Notice>>> {
     let (ledger, account) = path.ids();
     let after = paging.after(|cursor| {
         let (height, id) = cursor.split_once('-')?;
@@ -99,7 +99,7 @@ pub struct Slot {
 /// What a contract has stored.
 #[derive(Serialize, ToSchema)]
 pub struct Stored {
-    /// In hex; null if nothing is stored under the key.
+    /// The value in hex, or null if nothing is stored under the key.
     value: Option<String>,
 }
 
@@ -114,7 +114,7 @@ pub async fn storage(
     Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
     Query(slot): Query<Slot>,
-) -> Answer<Json<Stored>> {
+) -> HttpResult<Json<Stored>> {
     let ((ledger, contract), key) = (path.ids(), unhex("key", &slot.key)?);
     let value = gateway.observer.client.storage(ledger, contract, key).await?;
     Ok(Json(Stored { value: value.map(hex::encode) }))

@@ -1,8 +1,8 @@
-//! Routes that spend a local network's genesis accounts, for trying it out.
+//! The faucet: routes that spend a local network's genesis accounts, for trying it out.
 //!
-//! Anybody on this machine may use them, but no foreign web page: a browser lets none post JSON here,
-//! and one that has pointed its own name at this address is known by its `Host`. A request that
-//! a proxy says it has forwarded is refused whatever its `Host`, which its sender chose.
+//! Any program on this machine may use them, but no web page from another origin: browsers block
+//! cross-origin JSON posts, and DNS rebinding is detected by the `Host` header. A request that a
+//! proxy has forwarded is always refused, because its sender chose the `Host`.
 
 use std::net::IpAddr;
 
@@ -20,30 +20,32 @@ use utoipa::ToSchema;
 
 use super::{
     Gateway, Shared,
-    budgets::Budget,
-    input::{Body, LanePath},
-    problem::{Answer, Kind},
+    bulkheads::Bulkhead,
+    extractors::{Body, LanePath},
+    problem::{HttpResult, ProblemKind},
 };
 use crate::TransactionReceipt;
 
 /// What a new account gets, of asset 0.
-const GIFT: u64 = 1_000_000;
+const INITIAL_BALANCE: u64 = 1_000_000;
 
 /// How many transactions the faucet has in flight on one ledger, each for another account.
 const SIGNERS: usize = 16;
-/// Headers by which proxies make themselves known, besides all that begin with `x-forwarded-`.
+/// Headers that show that a proxy forwarded the request, besides those that begin with
+/// `x-forwarded-`.
 const PROXY_HEADERS: [&str; 5] =
     ["forwarded", "via", "x-real-ip", "cf-connecting-ip", "true-client-ip"];
 
-pub struct Tap {
+pub struct FaucetState {
     faucet: Faucet,
-    /// By ledger. An account's requests take turns, so that each gets the account's next nonce.
-    turns: Vec<[Mutex<()>; SIGNERS]>,
+    /// Locks, indexed by ledger, that serialize each account's requests so that each gets the next
+    /// nonce.
+    nonce_locks: Vec<[Mutex<()>; SIGNERS]>,
 }
 
-impl Tap {
+impl FaucetState {
     pub fn new(faucet: Faucet, ledgers: usize) -> Self {
-        Self { faucet, turns: (0..ledgers).map(|_| Default::default()).collect() }
+        Self { faucet, nonce_locks: (0..ledgers).map(|_| Default::default()).collect() }
     }
 }
 
@@ -53,22 +55,26 @@ impl Gateway {
         headers: &HeaderMap,
         (ledger, account): (LedgerId, u64),
         action: Action,
-    ) -> Answer<TransactionReceipt> {
-        let tap = self
-            .tap
+    ) -> HttpResult<TransactionReceipt> {
+        let faucet_state = self
+            .faucet_state
             .as_ref()
             .filter(|_| is_addressed_to_loopback(headers) && !is_forwarded(headers));
-        let tap = tap.ok_or_else(|| {
-            Kind::Forbidden.because("only a local network has a faucet, and not through a proxy")
+        let faucet_state = faucet_state.ok_or_else(|| {
+            ProblemKind::Forbidden
+                .because("only a local network has a faucet, and not through a proxy")
         })?;
         let network = &self.observer.network;
         let funded = network.ledger(ledger).ok_or(Error::UnknownLedger(ledger))?.accounts;
         if account >= funded {
-            return Err(Kind::NotFound.because(format!("the faucet's accounts are below {funded}")));
+            return Err(
+                ProblemKind::NotFound.because(format!("the faucet's accounts are below {funded}"))
+            );
         }
-        let _place = self.budgets.take(Budget::Faucet(ledger), 1)?;
-        let _turn = tap.turns[ledger.index()][account as usize % SIGNERS].lock().await;
-        let (client, key) = (&self.observer.client, tap.faucet.key(ledger, account));
+        let _permit = self.bulkheads.take(Bulkhead::Faucet(ledger), 1)?;
+        let _nonce_lock =
+            faucet_state.nonce_locks[ledger.index()][account as usize % SIGNERS].lock().await;
+        let (client, key) = (&self.observer.client, faucet_state.faucet.key(ledger, account));
         let (network, account) = (network.id(), AccountId(account));
         let nonce = client.unseen_nonce(ledger, account).await?;
         let mut wallet = Wallet { network, ledger, account, key, nonce };
@@ -76,7 +82,7 @@ impl Gateway {
         loop {
             let transaction = wallet.sign(action.clone())?;
             match self.send(transaction.clone()).await {
-                Err(problem) if problem.is(Kind::NonceUsed) => {
+                Err(problem) if problem.is(ProblemKind::NonceUsed) => {
                     client.rival(&transaction).await?.ok_or(problem)?;
                     losses += 1;
                     client.skip_taken_nonces(&mut wallet, losses).await?;
@@ -119,7 +125,7 @@ pub struct Transfer {
     #[schema(maximum = 65535)]
     asset: u16,
     amount: u64,
-    /// Text.
+    /// The transfer's memo.
     #[serde(default)]
     memo: String,
 }
@@ -135,15 +141,15 @@ pub async fn transfer(
     Extension(gateway): Shared,
     headers: HeaderMap,
     Body(Transfer { source, from, destination, to, asset, amount, memo }): Body<Transfer>,
-) -> Answer<Json<TransactionReceipt>> {
+) -> HttpResult<Json<TransactionReceipt>> {
     let lane = LanePath { source, destination }.on(&gateway.observer.network)?;
     let action = payment(lane, to, asset, amount, memo);
     gateway.spend(&headers, (lane.source, from), action).await.map(Json)
 }
 
-/// A key that wants an account.
+/// A request to open an account.
 #[derive(Deserialize, ToSchema)]
-pub struct Applicant {
+pub struct OpenAccount {
     #[schema(maximum = 65535)]
     ledger: u16,
     /// An Ed25519 public key.
@@ -162,33 +168,33 @@ pub struct Opened {
 #[utoipa::path(
     post,
     path = "/v1/faucet/accounts",
-    request_body = Applicant,
+    request_body = OpenAccount,
     responses((status = OK, body = Opened))
 )]
 pub async fn open_account(
     Extension(gateway): Shared,
     headers: HeaderMap,
-    Body(Applicant { ledger, key }): Body<Applicant>,
-) -> Answer<Json<Opened>> {
+    Body(OpenAccount { ledger, key }): Body<OpenAccount>,
+) -> HttpResult<Json<Opened>> {
     // Every transfer crosses a lane, so the gift comes from another ledger.
     let path = LanePath { source: u16::from(ledger == 0), destination: ledger };
     let lane = path.on(&gateway.observer.network)?;
     let rejected = |it: &TransactionReceipt| {
-        Kind::TurnedAway.because(it.reason.as_deref().unwrap_or_default())
+        ProblemKind::TurnedAway.because(it.reason.as_deref().unwrap_or_default())
     };
     let opened = gateway.spend(&headers, (lane.destination, 0), Action::Open { key }).await?;
     let account = opened.created.ok_or_else(|| rejected(&opened))?;
-    let gift = payment(lane, account, 0, GIFT, String::new());
-    let paid = gateway.spend(&headers, (lane.source, 0), gift).await?;
+    let funding = payment(lane, account, 0, INITIAL_BALANCE, String::new());
+    let paid = gateway.spend(&headers, (lane.source, 0), funding).await?;
     let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
     let id = MessageId { lane, sequence };
-    let _place = gateway.budgets.take(Budget::Waiting(lane.destination), 1)?;
+    let _permit = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
     let receipt =
-        gateway.once_applied(id, Budget::Wakeups, None, || gateway.receipt(id, false)).await?;
+        gateway.once_applied(id, Bulkhead::Wakeups, None, || gateway.receipt(id, false)).await?;
     if let Some(refusal) = receipt.refusal(sequence) {
         let why =
             format!("account {account} is open, but its funds were refused: {}", refusal.reason);
-        return Err(Kind::Unavailable.because(why));
+        return Err(ProblemKind::Unavailable.because(why));
     }
     Ok(Json(Opened { ledger, account }))
 }

@@ -1,8 +1,8 @@
-//! Routes about a lane: what was sent on it, and the stream of its receipts.
+//! Routes about a lane: its messages, and the stream of its receipts.
 //!
-//! A stream reads many receipts in one round trip, so it catches up however far the ledger is.
-//! Its only state is its cursor, so it resumes on any gateway, and a slow reader holds nothing
-//! up. It does not go back if governors recover the lane to an earlier number.
+//! A stream reads many receipts in one round trip, so it catches up even with a distant ledger. Its
+//! only state is its cursor, so it can resume on any gateway, and a slow reader delays nobody. It
+//! does not rewind if a governance recovery moves the lane's cursor back.
 
 use std::iter;
 
@@ -23,10 +23,10 @@ use utoipa::IntoParams;
 
 use super::{
     Shared,
-    budgets::Budget,
-    input::{LanePath, Path, Query},
-    page::{Page, Paging},
-    problem::{Answer, Kind, Problem},
+    bulkheads::Bulkhead,
+    extractors::{LanePath, Path, Query},
+    paging::{Page, Paging},
+    problem::{HttpResult, Problem, ProblemKind},
 };
 use crate::{Contents, MessageReceipt, observer::applied};
 
@@ -43,7 +43,7 @@ pub async fn messages(
     Extension(gateway): Shared,
     Path(path): Path<LanePath>,
     Query(paging): Query<Paging>,
-) -> Answer<Json<Page<Contents>>> {
+) -> HttpResult<Json<Page<Contents>>> {
     let lane = path.on(&gateway.observer.network)?;
     let first = paging.after(|text| text.parse().ok())?.map_or(Sequence(0), Sequence::next);
     let tip = gateway.observer.client.tip_including(MessageId { lane, sequence: first }).await;
@@ -82,22 +82,24 @@ pub async fn receipts(
     Path(path): Path<LanePath>,
     Query(Start { from }): Query<Start>,
     headers: HeaderMap,
-) -> Answer<impl IntoResponse> {
+) -> HttpResult<impl IntoResponse> {
     let lane = path.on(&gateway.observer.network)?;
     let resumed = headers.get("last-event-id").map(|id| {
         let cursor = id.to_str().ok().and_then(|text| text.parse().ok());
-        cursor.ok_or_else(|| Kind::Malformed.because("`Last-Event-ID` is not a sequence number"))
+        cursor.ok_or_else(|| {
+            ProblemKind::Malformed.because("`Last-Event-ID` is not a sequence number")
+        })
     });
     let first = match resumed.transpose()?.or(from) {
         Some(first) => first,
         None => applied(&*gateway.observer.tip(lane.destination).await?, lane.source),
     };
-    let place = gateway.budgets.take(Budget::Waiting(lane.destination), 1)?;
+    let place = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
         let id = MessageId { lane, sequence: Sequence(next) };
         let found =
-            gateway.once_applied(id, Budget::Streams, None, || gateway.lane_receipts(id)).await;
+            gateway.once_applied(id, Bulkhead::Streams, None, || gateway.lane_receipts(id)).await;
         Some(match found.map_err(Problem::from) {
             Ok(receipts) => {
                 let event = |it: &MessageReceipt| {

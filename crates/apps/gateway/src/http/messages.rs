@@ -17,13 +17,13 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
-    budgets::{Budget, LONGEST_QUEUEING, before},
-    input::{MessagePath, Path, Query},
-    problem::{Answer, Kind, Problem},
+    bulkheads::{Bulkhead, LONGEST_QUEUEING, before},
+    extractors::{MessagePath, Path, Query},
+    problem::{HttpResult, Problem, ProblemKind},
 };
-use crate::{MessageReceipt, Status, observer::applied, settlement::Settlement};
+use crate::{MessageReceipt, Status, observer::applied, outcome::Resolution};
 
-/// How often one who waits looks again.
+/// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);
 const LONGEST_WAIT_MS: u64 = 30_000;
 
@@ -37,7 +37,7 @@ const LONGEST_WAIT_MS: u64 = 30_000;
 pub async fn status(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
-) -> Answer<Json<Status>> {
+) -> HttpResult<Json<Status>> {
     let id = path.on(&gateway.observer.network)?;
     let absent = format!("there is no message {id} yet");
     gateway.observer.status(id).await.map(Json).map_err(Problem::not_yet(absent))
@@ -49,8 +49,9 @@ pub struct Wait {
     /// How long to wait for the message to be applied.
     #[param(maximum = 30000)]
     wait_ms: Option<u64>,
-    /// Give the receipt of whichever bytes took the number, without asking the source what it sent.
-    /// For a sender that compares the `excerpt` with its own message.
+    /// Return the receipt of whichever bytes were applied under this sequence number, without
+    /// asking the source what it sent. This is for a sender that compares the proved bytes with its
+    /// own message.
     any_bytes: Option<bool>,
 }
 
@@ -65,30 +66,34 @@ pub async fn receipt(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
     Query(Wait { wait_ms, any_bytes }): Query<Wait>,
-) -> Answer<Json<MessageReceipt>> {
+) -> HttpResult<Json<MessageReceipt>> {
     let id = path.on(&gateway.observer.network)?;
     let wait = match wait_ms.unwrap_or_default() {
         wait_ms @ ..=LONGEST_WAIT_MS => Duration::from_millis(wait_ms),
-        _ => return Err(Kind::Malformed.because(format!("`wait_ms` is at most {LONGEST_WAIT_MS}"))),
+        _ => {
+            return Err(
+                ProblemKind::Malformed.because(format!("`wait_ms` is at most {LONGEST_WAIT_MS}"))
+            );
+        }
     };
     let look = || gateway.receipt(id, any_bytes.unwrap_or_default());
     if wait.is_zero() {
-        let _place = gateway.budgets.take(Budget::Lane(id.lane), 1)?;
+        let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), 1)?;
         return Ok(Json(Box::pin(look()).await?));
     }
-    let _place = gateway.budgets.take(Budget::Waiting(id.lane.destination), 1)?;
-    Ok(Json(gateway.once_applied(id, Budget::Wakeups, Some(wait), look).await?))
+    let _permit = gateway.bulkheads.take(Bulkhead::Waiting(id.lane.destination), 1)?;
+    Ok(Json(gateway.once_applied(id, Bulkhead::Wakeups, Some(wait), look).await?))
 }
 
 impl Gateway {
     pub async fn receipt(&self, id: MessageId, any_bytes: bool) -> Result<MessageReceipt, Error> {
         let status = match any_bytes {
             true => self.observer.client.status(id).await?,
-            false => match self.observer.settlement(id).await? {
-                Settlement::Applied(bound) => MessageStatus::Applied(bound),
-                Settlement::Displaced => return Err(Error::Displaced(id)),
-                Settlement::Pending => MessageStatus::Pending,
-                Settlement::Pruned => MessageStatus::Pruned,
+            false => match self.observer.resolution(id).await? {
+                Resolution::Applied(bound) => MessageStatus::Applied(bound),
+                Resolution::Displaced => return Err(Error::Displaced(id)),
+                Resolution::Pending => MessageStatus::Pending,
+                Resolution::Pruned => MessageStatus::Pruned,
             },
         };
         shown(id, status, MessageReceipt::bound)
@@ -100,13 +105,13 @@ impl Gateway {
         shown(id, found, |receipts| receipts.iter().map(MessageReceipt::of).collect())
     }
 
-    /// Waits through any outage, for `wait` or for ever, until `look` gives a final answer. It looks only
-    /// once the number has been applied, or the wait is over. The caller holds a place in the
-    /// destination's [`Budget::Waiting`].
+    /// Calls `look` until it gives a final answer, through any outage, for `wait` or without limit.
+    /// The first call is made once the sequence number has been applied or the wait is over. The
+    /// caller holds a permit of the destination's [`Bulkhead::Waiting`].
     pub async fn once_applied<T, F: Future<Output = Result<T, Error>>>(
         self: &Arc<Self>,
         id: MessageId,
-        queue: fn(Lane) -> Budget,
+        queue: fn(Lane) -> Bulkhead,
         wait: Option<Duration>,
         look: impl Fn() -> F,
     ) -> Result<T, Error> {
@@ -120,7 +125,7 @@ impl Gateway {
             }
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
-            match self.budgets.queue(queue(id.lane), queue_until, lookup).await {
+            match self.bulkheads.queue(queue(id.lane), queue_until, lookup).await {
                 Err(Error::NotApplied(_) | Error::Unanswered(LedgerError::Unavailable(_)))
                     if until.is_none_or(|until| Instant::now() < until) => {}
                 answer => return answer,
@@ -155,7 +160,7 @@ pub struct Proof {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ProofQuery {
-    /// Prove only that it was sent, under one BLS aggregate of a quorum's votes.
+    /// Prove only that the message was sent, under one BLS aggregate of a quorum's votes.
     #[serde(default)]
     aggregate: bool,
 }
@@ -180,13 +185,13 @@ pub async fn proof(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
     Query(query): Query<ProofQuery>,
-) -> Answer<Json<Proof>> {
+) -> HttpResult<Json<Proof>> {
     let id = path.on(&gateway.observer.network)?;
     let proof = query.prove(&gateway, id).await?;
     Ok(Json(Proof { message: id.to_string(), proof: hex::encode(proof.to_bytes()) }))
 }
 
-/// The same, as the file that `tidewater verify` reads.
+/// The proof of a message, as the binary file that `tidewater verify` reads.
 #[utoipa::path(
     get,
     path = "/v1/messages/{source}/{destination}/{sequence}/proof.bin",
@@ -197,7 +202,7 @@ pub async fn proof_file(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
     Query(query): Query<ProofQuery>,
-) -> Answer<impl IntoResponse> {
+) -> HttpResult<impl IntoResponse> {
     let id = path.on(&gateway.observer.network)?;
     let bytes = query.prove(&gateway, id).await?.to_bytes();
     let file = format!("attachment; filename=\"{}.proof\"", id.to_string().replace('/', "-"));

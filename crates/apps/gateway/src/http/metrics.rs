@@ -1,5 +1,5 @@
-//! What no single node can know, for Prometheus: each lane's backlog and age, each validator's lag,
-//! and the margin to the quorum. It is read at each scrape, and what is unknown has no series.
+//! Prometheus metrics that no single node can know: each lane's backlog and age, each validator's
+//! lag, and the margin to the quorum. They are read at each scrape. An unknown value has no series.
 
 use std::sync::atomic::AtomicU64;
 
@@ -17,8 +17,8 @@ pub fn routes() -> Router {
 }
 
 async fn readiness(Extension(gateway): Shared) -> (StatusCode, &'static str) {
-    let standings = gateway.observer.standings().await;
-    match standings.iter().flatten().any(|it| it.block_age_ms() < STALE_MS) {
+    let snapshots = gateway.observer.snapshots().await;
+    match snapshots.iter().flatten().any(|it| it.block_age_ms() < STALE_MS) {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
     }

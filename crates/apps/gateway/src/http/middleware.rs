@@ -1,7 +1,9 @@
-//! Gives each request its budget, its deadline and the connections to the network. Those are closed
-//! when no request has come for a while, since even a quiet connection is pinged.
+//! Middleware that gives each request a concurrency permit, a deadline and connections to the
+//! network. The connections are closed when no request has come for a while, because even an idle
+//! connection is pinged.
 //!
-//! Each [`Class`] of request has connections and budgets of its own, so it waits behind no other class.
+//! Each [`Class`] of request has its own connections and bulkheads, so it never waits behind
+//! another class.
 
 use std::{
     sync::{
@@ -27,13 +29,13 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     Gateway, LARGEST_BODY,
-    budgets::{BYTES_A_PLACE, Budget, Budgets},
-    problem::{Answer, Kind},
+    bulkheads::{BYTES_PER_PERMIT, Bulkhead, Bulkheads},
+    problem::{HttpResult, ProblemKind},
 };
 
 const DEADLINE: Duration = Duration::from_secs(35);
-/// Longer than the usual pause between two scrapes.
-const LINGER: Duration = Duration::from_secs(20);
+/// How long idle connections stay open. It exceeds the usual interval between two scrapes.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 enum Class {
@@ -62,7 +64,7 @@ pub struct Connections {
     dialer: Dialer,
     faucet: Option<Faucet>,
     downloads: Handle,
-    /// By [`Class`].
+    /// The shared state of each [`Class`], while it is in use.
     gateways: [Mutex<Weak<Gateway>>; 3],
     was_used: [AtomicBool; 3],
 }
@@ -92,7 +94,7 @@ impl Connections {
     async fn keep(self: Arc<Self>, class: Class, gateway: Arc<Gateway>) {
         while self.was_used[class as usize].swap(false, Relaxed) || Arc::strong_count(&gateway) > 1
         {
-            sleep(LINGER).await;
+            sleep(IDLE_TIMEOUT).await;
         }
     }
 }
@@ -101,13 +103,13 @@ pub async fn admit(
     State(connections): State<Arc<Connections>>,
     request: Request,
     next: Next,
-) -> Answer<Response> {
+) -> HttpResult<Response> {
     let (class, downloads) = (Class::of(&request), connections.downloads.clone());
     let response = respond(connections, class, request, next);
     match class {
-        Class::Downloads => {
-            run_on(&downloads, response).await.map_err(|why| Kind::Unavailable.because(why))?
-        }
+        Class::Downloads => run_on(&downloads, response)
+            .await
+            .map_err(|why| ProblemKind::Unavailable.because(why))?,
         Class::Transactions | Class::Lookups => response.await,
     }
 }
@@ -117,35 +119,40 @@ async fn respond(
     class: Class,
     mut request: Request,
     next: Next,
-) -> Answer<Response> {
+) -> HttpResult<Response> {
     let gateway = connections.gateway(class);
     request.extensions_mut().insert(gateway.clone());
     let response = async {
         if request.method() == Method::POST {
-            // Only the body names the ledger, so the handler takes that ledger's budget.
+            // Only the body names the ledger, so the handler takes that ledger's permit.
             let (parts, body) = request.into_parts();
-            let body = receive(body, &gateway.budgets).await?;
+            let body = receive(body, &gateway.bulkheads).await?;
             return Ok(next.run(Request::from_parts(parts, body.into())).await);
         }
-        let budget = Budget::of_path(request.uri().path(), connections.network.ledgers().len());
-        let _place = budget.map(|budget| gateway.budgets.take(budget, 1)).transpose()?;
+        let bulkhead = Bulkhead::of_path(request.uri().path(), connections.network.ledgers().len());
+        let _permit = bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, 1)).transpose()?;
         Ok(next.run(request).await)
     };
     let response = timeout(DEADLINE, response).await;
-    response.map_err(|_| Kind::Unavailable.because("the network has not answered in time"))?
+    response
+        .map_err(|_| ProblemKind::Unavailable.because("the network has not answered in time"))?
 }
 
-/// Reads a body, and takes a place for each full [`BYTES_A_PLACE`] that has arrived. So a caller holds only
-/// what it has sent, and an ordinary payment needs no place.
-async fn receive(body: Body, budgets: &Budgets) -> Answer<Vec<u8>> {
-    let (mut chunks, mut received, mut places) = (body.into_data_stream(), Vec::new(), Vec::new());
-    while let Some(chunk) = chunks.try_next().await.map_err(|why| Kind::Malformed.because(why))? {
+/// Reads a request's body, and takes a permit for each full [`BYTES_PER_PERMIT`] that has arrived. So
+/// a caller holds permits only for bytes that it has sent, and an ordinary payment needs none.
+async fn receive(body: Body, bulkheads: &Bulkheads) -> HttpResult<Vec<u8>> {
+    let (mut chunks, mut received, mut permits) = (body.into_data_stream(), Vec::new(), Vec::new());
+    while let Some(chunk) =
+        chunks.try_next().await.map_err(|why| ProblemKind::Malformed.because(why))?
+    {
         let size = received.len() + chunk.len();
         if size > LARGEST_BODY {
-            return Err(Kind::Malformed.because(format!("a body has at most {LARGEST_BODY} bytes")));
+            return Err(
+                ProblemKind::Malformed.because(format!("a body has at most {LARGEST_BODY} bytes"))
+            );
         }
-        while places.len() < size / BYTES_A_PLACE {
-            places.push(budgets.take(Budget::Uploads, 1)?);
+        while permits.len() < size / BYTES_PER_PERMIT {
+            permits.push(bulkheads.take(Bulkhead::Uploads, 1)?);
         }
         received.extend_from_slice(&chunk);
     }

@@ -1,24 +1,24 @@
-//! The HTTP gateway: the API of `docs/http.md`, the explorer's files, and the network's metrics.
+//! The HTTP server: the API of `docs/http.md`, the explorer's files, and the network's metrics.
 //!
-//! It bounds the requests and streams in progress, and how long and how large each may be. It speaks
-//! no TLS and does not ration connections, so in public it belongs behind a reverse proxy.
+//! It bounds the number, duration and size of requests and streams. It has no TLS and does not
+//! limit connections, so a public gateway belongs behind a reverse proxy.
 
 mod accounts;
-mod budgets;
-mod counter;
+mod bulkheads;
+mod extractors;
 mod faucet;
-mod input;
 mod lanes;
 mod limits;
+mod long_poll;
 mod messages;
 mod metrics;
 mod middleware;
 mod network;
-mod page;
+mod paging;
 mod problem;
+mod session_pool;
+mod static_files;
 mod transactions;
-mod waiters;
-mod web;
 
 use std::{io, sync::Arc};
 
@@ -34,12 +34,12 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::{
-    budgets::Budgets,
-    counter::Counter,
-    faucet::Tap,
+    bulkheads::Bulkheads,
+    faucet::FaucetState,
+    long_poll::Waiters,
     middleware::{Connections, admit},
-    problem::{Kind, Problem},
-    waiters::Waiters,
+    problem::{Problem, ProblemKind},
+    session_pool::SessionPool,
 };
 use crate::Observer;
 
@@ -55,14 +55,14 @@ const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
     ),
     components(schemas(Problem))
 )]
-struct Description;
+struct ApiDocument;
 
-/// What the routes share, for as long as they are in use.
+/// The state that the routes share. It is dropped when no request has used it for a while.
 struct Gateway {
     observer: Observer,
-    counter: Counter,
-    tap: Option<Tap>,
-    budgets: Budgets,
+    sessions: SessionPool,
+    faucet_state: Option<FaucetState>,
+    bulkheads: Bulkheads,
     waiters: Waiters,
 }
 
@@ -72,9 +72,9 @@ impl Gateway {
     fn new(network: &Network, dialer: &Dialer, faucet: Option<Faucet>) -> Self {
         Self {
             observer: Observer::new(network, dialer),
-            counter: Counter::default(),
-            tap: faucet.map(|faucet| Tap::new(faucet, network.ledgers().len())),
-            budgets: Budgets::default(),
+            sessions: SessionPool::default(),
+            faucet_state: faucet.map(|faucet| FaucetState::new(faucet, network.ledgers().len())),
+            bulkheads: Bulkheads::default(),
             waiters: Waiters::default(),
         }
     }
@@ -95,9 +95,9 @@ pub async fn serve(
     let routes = api
         .route("/openapi.json", get(Json(description)))
         .merge(metrics::routes())
-        .merge(web::routes())
-        .fallback(async || Kind::NotFound.because("no such route: see /openapi.json"))
-        .method_not_allowed_fallback(async || Kind::Method.because("see /openapi.json"))
+        .merge(static_files::routes())
+        .fallback(async || ProblemKind::NotFound.because("no such route: see /openapi.json"))
+        .method_not_allowed_fallback(async || ProblemKind::Method.because("see /openapi.json"))
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
         .layer(from_fn_with_state(connections, admit));
     let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
@@ -106,7 +106,7 @@ pub async fn serve(
 }
 
 fn api() -> OpenApiRouter {
-    OpenApiRouter::with_openapi(Description::openapi())
+    OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(network::network))
         .routes(routes!(network::health))
         .routes(routes!(network::history))

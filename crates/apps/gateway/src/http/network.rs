@@ -7,18 +7,19 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared,
-    input::Query,
-    page::{Page, Paging},
-    problem::Answer,
+    extractors::Query,
+    paging::{Page, Paging},
+    problem::HttpResult,
 };
-use crate::{Charge, Health, history::Sample};
+use crate::{EvidenceSummary, Health, time_series::Sample};
 
-/// What never changes.
+/// The network's fixed parameters.
 #[derive(Serialize, ToSchema)]
 pub struct Network {
-    /// What every signature covers.
+    /// The network's id, which every signature covers.
     id: String,
-    /// The `Genesis`, in hex. A copy from the gateway cannot serve to check the gateway.
+    /// The `Genesis`, in hex. A client that wants to check this gateway must get its own copy
+    /// elsewhere.
     genesis: String,
     ledgers: usize,
     /// How many accounts each ledger opened with, which is also its example contract's number.
@@ -28,10 +29,10 @@ pub struct Network {
     faucet: bool,
 }
 
-/// The network's description.
+/// The network's id, genesis and size.
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = Network)))]
 pub async fn network(Extension(gateway): Shared) -> Json<Network> {
-    let (network, faucet) = (&gateway.observer.network, gateway.tap.is_some());
+    let (network, faucet) = (&gateway.observer.network, gateway.faucet_state.is_some());
     let description = network.description();
     Json(Network {
         id: network.id().to_string(),
@@ -64,14 +65,17 @@ pub async fn history(Extension(gateway): Shared, Query(since): Query<Since>) -> 
 }
 
 /// The evidence on the ledgers' records, in the order of its ids.
-#[utoipa::path(get, path = "/v1/evidence", params(Paging), responses((status = OK, body = Page<Charge>)))]
+#[utoipa::path(get, path = "/v1/evidence", params(Paging), responses((status = OK, body = Page<EvidenceSummary>)))]
 pub async fn evidence(
     Extension(gateway): Shared,
     Query(paging): Query<Paging>,
-) -> Answer<Json<Page<Charge>>> {
+) -> HttpResult<Json<Page<EvidenceSummary>>> {
     let after = paging.after(|text| text.parse::<Digest>().ok())?;
     let record = gateway.observer.evidence().await?;
-    let mut later = Vec::from_iter(record.charges.iter().filter(|charge| Some(charge.id) > after));
-    later.sort_by_key(|charge| charge.id);
-    paging.page(later.into_iter().map(|charge| (charge.id.to_string(), charge.clone()))).map(Json)
+    let mut later =
+        Vec::from_iter(record.summaries.iter().filter(|summary| Some(summary.id) > after));
+    later.sort_by_key(|summary| summary.id);
+    paging
+        .page(later.into_iter().map(|summary| (summary.id.to_string(), summary.clone())))
+        .map(Json)
 }

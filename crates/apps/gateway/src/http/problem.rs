@@ -1,4 +1,4 @@
-//! The one shape of every error, as RFC 9457 has it.
+//! HTTP errors, as the problem details of RFC 9457.
 
 use std::time::Duration;
 
@@ -20,10 +20,10 @@ use utoipa::{
 
 const MEDIA_TYPE: &str = "application/problem+json";
 
-pub type Answer<T> = Result<T, Problem>;
+pub type HttpResult<T> = Result<T, Problem>;
 
 #[derive(Clone, Copy)]
-pub enum Kind {
+pub enum ProblemKind {
     Malformed,
     Forbidden,
     NotFound,
@@ -36,7 +36,7 @@ pub enum Kind {
     Unavailable,
 }
 
-impl Kind {
+impl ProblemKind {
     pub fn because(self, detail: impl ToString) -> Problem {
         let (status, kind, title) = match self {
             Self::Malformed => (400, "/problems/malformed", "Malformed request"),
@@ -57,12 +57,12 @@ impl Kind {
 /// Why a request failed.
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Problem {
-    /// What a program should go by.
+    /// The kind of problem, for programs to match on.
     #[serde(rename = "type")]
     kind: &'static str,
     title: &'static str,
     status: u16,
-    /// The values that caused it, for a person.
+    /// An explanation with the values that caused the problem.
     detail: String,
     /// For the `Retry-After` header of a 503.
     #[serde(skip)]
@@ -70,47 +70,50 @@ pub struct Problem {
 }
 
 impl Problem {
-    pub fn is(&self, kind: Kind) -> bool {
+    pub fn is(&self, kind: ProblemKind) -> bool {
         self.kind == kind.because("").kind
     }
 
     pub fn full() -> Self {
-        Kind::Unavailable.because("the gateway is full: try again shortly")
+        ProblemKind::Unavailable.because("the gateway is full: try again shortly")
     }
 
-    /// The ledger will take a transaction only later. The time is one replica's word, so it is capped.
+    /// The problem for a transaction that the ledger has deferred. The delay comes from one
+    /// replica, so it is capped.
     pub fn limited(detail: String, retry_after: Duration) -> Self {
         let retry_after_s = retry_after.as_millis().div_ceil(1000).clamp(1, 60) as u64;
         let detail =
             format!("cannot tell how the transaction ends: it must wait, because {detail}");
-        Self { retry_after_s, ..Kind::Unavailable.because(detail) }
+        Self { retry_after_s, ..ProblemKind::Unavailable.because(detail) }
     }
 
-    /// Turns an error into its problem, with `detail` for what has not happened so far.
+    /// Converts a client error, with `detail` as the explanation if the error is "not yet".
     pub fn not_yet(detail: impl ToString) -> impl FnOnce(Error) -> Self {
         move |error| match error {
-            Error::Unanswered(LedgerError::NotYet) => Kind::NotYet.because(detail),
+            Error::Unanswered(LedgerError::NotYet) => ProblemKind::NotYet.because(detail),
             error => error.into(),
         }
     }
 
-    /// The ledger proved an entry, but of another kind than was asked for.
-    pub fn stray_receipt() -> Self {
-        Kind::Unavailable.because("the ledger's receipt is of something else")
+    /// The problem for a receipt that proves another kind of event than the one requested.
+    pub fn unexpected_receipt() -> Self {
+        ProblemKind::Unavailable.because("the ledger's receipt is of something else")
     }
 }
 
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let kind = match error {
-            Error::UnknownLedger(_) | Error::UnknownAccount(..) => Kind::NotFound,
-            Error::NotApplied(_) | Error::Unanswered(LedgerError::NotYet) => Kind::NotYet,
-            Error::Unanswered(LedgerError::Pruned) | Error::TooOld(_) => Kind::Pruned,
-            Error::Displaced(_) => Kind::Displaced,
-            Error::Unanswered(LedgerError::Unavailable(_)) => Kind::Unavailable,
-            Error::TurnedAway(Declined::NonceUsed, _) => Kind::NonceUsed,
-            Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => Kind::TurnedAway,
-            Error::Unsignable(_) => Kind::Malformed,
+            Error::UnknownLedger(_) | Error::UnknownAccount(..) => ProblemKind::NotFound,
+            Error::NotApplied(_) | Error::Unanswered(LedgerError::NotYet) => ProblemKind::NotYet,
+            Error::Unanswered(LedgerError::Pruned) | Error::TooOld(_) => ProblemKind::Pruned,
+            Error::Displaced(_) => ProblemKind::Displaced,
+            Error::Unanswered(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
+            Error::TurnedAway(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
+            Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => {
+                ProblemKind::TurnedAway
+            }
+            Error::Unsignable(_) => ProblemKind::Malformed,
         };
         kind.because(error)
     }
@@ -131,7 +134,7 @@ impl IntoResponse for Problem {
     }
 }
 
-/// Says of every operation that it may fail, and in which shape.
+/// Adds the error responses to every operation of the OpenAPI document.
 pub fn describe(description: &mut OpenApi) {
     let failures = [("4XX", "See `type`"), ("503", "Cannot tell, or no room: ask again")];
     let paths = description.paths.paths.values_mut();

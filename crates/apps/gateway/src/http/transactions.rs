@@ -12,15 +12,16 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
-    budgets::{BYTES_A_PLACE, Budget, LONGEST_QUEUEING},
-    input::{Body, Path, unhex},
+    bulkheads::{BYTES_PER_PERMIT, Bulkhead, LONGEST_QUEUEING},
+    extractors::{Body, Path, unhex},
     messages::POLL,
-    problem::{Answer, Kind, Problem},
+    problem::{HttpResult, Problem, ProblemKind},
 };
 use crate::{TransactionReceipt, TransactionStatus};
 
-/// Short of the deadline of every request, so that the answer can name the transaction.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a submission waits. It is shorter than the request's deadline, so that the error can
+/// name the transaction.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A transaction to be sent.
 #[derive(Deserialize, ToSchema)]
@@ -40,52 +41,55 @@ pub struct Signed {
 pub async fn submit(
     Extension(gateway): Shared,
     Body(signed): Body<Signed>,
-) -> Answer<Json<TransactionReceipt>> {
+) -> HttpResult<Json<TransactionReceipt>> {
     let transaction = Transaction::from_bytes(unhex("transaction", &signed.transaction)?);
     drop(signed);
-    let malformed = |why| Kind::Malformed.because(format!("this is no transaction: {why}"));
+    let malformed = |why| ProblemKind::Malformed.because(format!("this is no transaction: {why}"));
     let transaction = transaction.map_err(malformed)?;
-    // At a replica, a bad signature would use up the share of the key that all our clients have in common.
+    // The signature is checked here, because at a replica a bad one would count against the key
+    // that all of this gateway's clients share.
     transaction
         .verify(gateway.observer.network.id())
-        .map_err(|why| Kind::TurnedAway.because(why))?;
+        .map_err(|why| ProblemKind::TurnedAway.because(why))?;
     gateway.send(transaction).await.map(Json)
 }
 
 impl Gateway {
-    pub async fn send(&self, transaction: Transaction) -> Answer<TransactionReceipt> {
+    pub async fn send(&self, transaction: Transaction) -> HttpResult<TransactionReceipt> {
         let client = &self.observer.client;
         let (ledger, id) = (transaction.ledger(), TransactionId::of(&transaction));
         self.observer.ledger(ledger)?;
-        let places = 1 + transaction.bytes().len() / BYTES_A_PLACE;
-        let _places = self.budgets.take(Budget::Submissions(ledger), places)?;
+        let permits = 1 + transaction.bytes().len() / BYTES_PER_PERMIT;
+        let _permits = self.bulkheads.take(Bulkhead::Submissions(ledger), permits)?;
         let advice = match transaction.deadline_ms() {
             Some(_) => "send it again, which after its deadline gets a receipt either way",
             None => "send it again. It has no deadline, so it may take effect at any time",
         };
         let undecided = |_| {
-            Kind::Unavailable
+            ProblemKind::Unavailable
                 .because(format!("cannot tell whether transaction {id} is final: {advice}"))
         };
         let until = Instant::now() + LONGEST_QUEUEING;
-        timeout(PATIENCE, self.counter.hand_in(client, transaction)).await.map_err(undecided)??;
+        timeout(REPLY_TIMEOUT, self.sessions.submit(client, transaction))
+            .await
+            .map_err(undecided)??;
         loop {
             let lookup = async { Box::pin(client.transaction_by_id(id)).await };
-            match self.budgets.queue(Budget::Confirmations(ledger), Some(until), lookup).await {
+            match self.bulkheads.queue(Bulkhead::Confirmations(ledger), Some(until), lookup).await {
                 Ok(receipt) => return shown(&receipt),
                 Err(_) if Instant::now() < until => sleep(POLL).await,
                 Err(_) => {
                     let why =
                         format!("transaction {id} is final, but its receipt is late: ask again");
-                    return Err(Kind::Unavailable.because(why));
+                    return Err(ProblemKind::Unavailable.because(why));
                 }
             }
         }
     }
 }
 
-fn shown(receipt: &Receipt) -> Answer<TransactionReceipt> {
-    TransactionReceipt::of(receipt).ok_or_else(Problem::stray_receipt)
+fn shown(receipt: &Receipt) -> HttpResult<TransactionReceipt> {
+    TransactionReceipt::of(receipt).ok_or_else(Problem::unexpected_receipt)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -114,7 +118,7 @@ impl IdPath {
 pub async fn transaction_by_id(
     Extension(gateway): Shared,
     Path(path): Path<IdPath>,
-) -> Answer<Json<TransactionReceipt>> {
+) -> HttpResult<Json<TransactionReceipt>> {
     let absent = "its ledger has not finalized this transaction yet";
     let found = gateway.observer.client.transaction_by_id(path.id()).await;
     shown(&found.map_err(Problem::not_yet(absent))?).map(Json)
@@ -130,7 +134,7 @@ pub async fn transaction_by_id(
 pub async fn transaction_status(
     Extension(gateway): Shared,
     Path(path): Path<IdPath>,
-) -> Answer<Json<TransactionStatus>> {
+) -> HttpResult<Json<TransactionStatus>> {
     let absent = "its ledger has not finalized this transaction yet, and it is not seen waiting";
     gateway.observer.transaction_status(path.id()).await.map(Json).map_err(Problem::not_yet(absent))
 }
@@ -156,7 +160,7 @@ pub struct NoncePath {
 pub async fn transaction_by_nonce(
     Extension(gateway): Shared,
     Path(NoncePath { ledger, account, nonce }): Path<NoncePath>,
-) -> Answer<Json<TransactionReceipt>> {
+) -> HttpResult<Json<TransactionReceipt>> {
     let found = gateway.observer.client.transaction(LedgerId(ledger), AccountId(account), nonce);
     shown(&found.await?).map(Json)
 }

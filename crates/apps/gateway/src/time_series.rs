@@ -1,5 +1,5 @@
-//! Throughput and latency over time: one sample for each reading of the network's health.
-//! It has gaps wherever nobody looked.
+//! A time series of throughput and latency, with one sample for each reading of the network's
+//! health. It has gaps for periods in which nobody asked.
 
 use std::collections::VecDeque;
 
@@ -11,24 +11,24 @@ use crate::Health;
 
 const SAMPLES: usize = 600;
 
-/// All the lanes at one moment.
+/// The totals over all lanes at one moment.
 #[derive(Clone, Serialize, ToSchema)]
 pub struct Sample {
     time_ms: u64,
-    /// Messages applied a second.
+    /// Messages applied per second.
     rate: f64,
-    /// Messages that wait.
+    /// Messages that are final and not yet applied.
     backlog: u64,
     /// The median of the lanes' latencies.
     median_ms: Option<u64>,
-    /// The greatest of them.
+    /// The largest of the lanes' latencies.
     slowest_ms: Option<u64>,
 }
 
 #[derive(Default)]
-pub struct History(Mutex<VecDeque<Sample>>);
+pub struct TimeSeries(Mutex<VecDeque<Sample>>);
 
-impl History {
+impl TimeSeries {
     pub fn record(&self, Health { time_ms, lanes, .. }: &Health) {
         let mut latencies = Vec::from_iter(lanes.iter().filter_map(|lane| lane.latency_ms));
         latencies.sort_unstable();
@@ -45,7 +45,7 @@ impl History {
         });
     }
 
-    /// Those taken after a time, oldest first.
+    /// Returns the samples taken after `time_ms`, oldest first.
     pub fn since(&self, time_ms: u64) -> Vec<Sample> {
         self.0.lock().iter().filter(|sample| sample.time_ms > time_ms).cloned().collect()
     }

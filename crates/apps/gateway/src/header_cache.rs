@@ -1,7 +1,7 @@
-//! One ledger's final headers, and the block at which something first became true.
+//! A cache of one ledger's final headers, with a binary search over them.
 //!
-//! A header holds its time and its lanes' counts, so every age and rate comes from here, and no
-//! record is kept for any message. Sees nothing that the ledger has pruned.
+//! A header holds its time and its lanes' sizes, so every age and rate is derived from headers and
+//! nothing is stored for each message. Headers that the ledger has pruned are not found.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,20 +9,21 @@ use parking_lot::Mutex;
 use tidewater_net::Source;
 use tidewater_protocol::{Era, Header, Height};
 
-const REMEMBERED: usize = 2048;
+const CAPACITY: usize = 2048;
 
-pub struct Chain {
+pub struct HeaderCache {
     pub source: Arc<dyn Source>,
     headers: Mutex<BTreeMap<Height, Arc<Header>>>,
     era: Mutex<Era>,
 }
 
-impl Chain {
+impl HeaderCache {
     pub fn new(source: Arc<dyn Source>) -> Self {
         Self { source, headers: Mutex::default(), era: Mutex::default() }
     }
 
-    /// Forgets every header when a new era begins: the ledger may have lost or abandoned some.
+    /// Clears the cache when a new era begins, because the ledger may have lost or abandoned
+    /// blocks.
     pub fn on_tip(&self, tip: &Header) {
         let mut era = self.era.lock();
         if tip.era > *era {
@@ -37,15 +38,16 @@ impl Chain {
         }
         let header = Arc::new(self.source.final_at(height).await.ok()?.header().clone());
         let mut headers = self.headers.lock();
-        if headers.len() == REMEMBERED {
+        if headers.len() == CAPACITY {
             headers.clear();
         }
         headers.insert(height, header.clone());
         Some(header)
     }
 
-    /// The first block of which `holds`, if it does of `tip` and never ceases to once it has begun.
-    /// Where that block is pruned, the oldest that is not.
+    /// Finds the first header that satisfies `holds`, by exponential search back from `tip`. The
+    /// predicate must stay true once it is true. If that header is pruned, returns the oldest that
+    /// is not.
     pub async fn first(
         &self,
         tip: &Arc<Header>,

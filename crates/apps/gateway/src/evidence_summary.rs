@@ -1,4 +1,4 @@
-//! What a piece of evidence proves. It is made only by verifying.
+//! A summary of one piece of evidence. It can only be built by verifying the evidence.
 
 use serde::Serialize;
 use tidewater_net::NodeName;
@@ -11,33 +11,33 @@ use utoipa::ToSchema;
 
 /// One piece of evidence, and what it proves.
 #[derive(Clone, Serialize, ToSchema)]
-pub struct Charge {
+pub struct EvidenceSummary {
     /// The evidence's id.
     #[schema(value_type = String)]
     pub id: Digest,
-    /// The ledger whose checkpoints or headers it is about.
+    /// The ledger whose checkpoints or headers conflict.
     #[schema(value_type = u16)]
     pub source: LedgerId,
-    /// The source's era. It freezes only lanes that are still in that era.
+    /// The source's era. The evidence freezes only lanes that are still in that era.
     pub era: u64,
-    /// The epoch of the committee that it accuses.
+    /// The epoch of the accused committee.
     pub epoch: u64,
-    /// The height at which they clash.
+    /// The height of the conflict.
     pub height: u64,
     /// What happened: `equivocation`, `dispute`, `fork` or `guilty-committee`.
     #[schema(value_type = String)]
     pub offence: Offence,
-    /// What contradicts what.
+    /// The two kinds of signed statement that conflict, such as "two certificates".
     pub kind: &'static str,
-    /// How.
+    /// How the statements conflict.
     pub clash: String,
-    /// The validators that it convicts.
+    /// The validators that signed both statements.
     pub validators: Vec<Guilty>,
-    /// The replicas that it convicts.
+    /// The replicas that signed both statements.
     pub replicas: Vec<Guilty>,
-    /// Whether it is grave enough to freeze the source's lanes, until they are recovered.
+    /// Whether the evidence freezes the source's lanes until a governance recovery.
     pub freezes: bool,
-    /// The ledgers that have it on record.
+    /// The ledgers that have recorded the evidence.
     #[schema(value_type = Vec<u16>)]
     pub held_by: Vec<LedgerId>,
     /// The `OfflineEvidence`, in hex.
@@ -51,13 +51,13 @@ pub struct Charge {
 /// A node that evidence convicts.
 #[derive(Clone, Serialize, ToSchema)]
 pub struct Guilty {
-    /// Its name.
+    /// The node's name.
     pub name: String,
     /// The key that signed, in hex.
     pub key: String,
 }
 
-impl Charge {
+impl EvidenceSummary {
     /// Verifies the evidence and its chain.
     pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
         let evidence = &offline.follow(genesis)?;

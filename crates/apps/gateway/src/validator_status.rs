@@ -1,5 +1,5 @@
-//! The roll call: how far each validator says that it has signed.
-//! That is its own word, so a liar can look healthy.
+//! Polls the validators for the heights that they have signed. The replies are unverified, so a
+//! Byzantine validator can look healthy.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,40 +12,41 @@ use tidewater_net::{
 use tidewater_protocol::{Header, Height, LedgerId};
 use tokio::time::timeout;
 
-const PATIENCE: Duration = Duration::from_secs(1);
-/// More than two committees' worth, which rotations would otherwise add to for ever.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most connections that are kept. Without a bound, every change of committee would add some.
 const CHANNELS: usize = 1024;
 
-pub struct Roll {
+pub struct ValidatorPoller {
     dialer: Dialer,
     channels: Mutex<BTreeMap<([u8; 32], String), Channel>>,
 }
 
-/// What one validator said.
-pub struct Answer(pb::ValidatorStatus);
+/// One validator's reply.
+pub struct ValidatorReply(pb::ValidatorStatus);
 
-impl Answer {
+impl ValidatorReply {
     pub fn signed(&self, source: LedgerId) -> Height {
         Height(self.0.sources.get(source.index()).map_or(0, |it| it.signed))
     }
 
-    /// When it voted for the block that it was asked about.
+    /// When the validator voted for the block that the request named.
     pub fn voted_ms(&self) -> Option<u64> {
         self.0.voted_ms
     }
 }
 
-impl Roll {
+impl ValidatorPoller {
     pub fn new(dialer: Dialer) -> Self {
         Self { dialer, channels: Mutex::default() }
     }
 
-    /// By seat; none for a member that is silent, or has retired.
+    /// Polls `validators`, and returns their replies in order, with `None` for one that is silent
+    /// or has retired.
     pub async fn call(
         &self,
         validators: &[ValidatorEntry],
         about: Option<&Header>,
-    ) -> Vec<Option<Answer>> {
+    ) -> Vec<Option<ValidatorReply>> {
         let block = about.map(|it| pb::SignRequest {
             source: it.ledger.0.into(),
             height: it.height.0,
@@ -59,10 +60,10 @@ impl Roll {
         &self,
         member: &ValidatorEntry,
         request: pb::ValidatorStatusRequest,
-    ) -> Option<Answer> {
+    ) -> Option<ValidatorReply> {
         let mut stub = ValidatorClient::new(self.channel(member));
-        let status = timeout(PATIENCE, stub.status(request)).await;
-        Some(Answer(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
+        let status = timeout(REPLY_TIMEOUT, stub.status(request)).await;
+        Some(ValidatorReply(status.ok()?.ok()?.into_inner())).filter(|answer| !answer.0.retired)
     }
 
     /// The shared connection to `member`.

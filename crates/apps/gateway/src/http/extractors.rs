@@ -1,4 +1,4 @@
-//! What a request says. These wrap axum's extractors, so that their refusals are problems too.
+//! Request extractors. They wrap axum's, so that a malformed request also gets a [`Problem`].
 
 use axum::{
     extract::{self, FromRequest, FromRequestParts, Request},
@@ -11,7 +11,7 @@ use tidewater_net::Network;
 use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence};
 use utoipa::IntoParams;
 
-use super::problem::{Answer, Kind, Problem};
+use super::problem::{HttpResult, Problem, ProblemKind};
 
 pub struct Path<T>(pub T);
 pub struct Query<T>(pub T);
@@ -20,33 +20,35 @@ pub struct Body<T>(pub T);
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Answer<Self> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> HttpResult<Self> {
         let path = extract::Path::from_request_parts(parts, state).await;
-        path.map(|path| Self(path.0)).map_err(|why| Kind::Malformed.because(why.body_text()))
+        path.map(|path| Self(path.0)).map_err(|why| ProblemKind::Malformed.because(why.body_text()))
     }
 }
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> HttpResult<Self> {
         let query = extract::Query::try_from_uri(&parts.uri);
-        query.map(|query| Self(query.0)).map_err(|why| Kind::Malformed.because(why.body_text()))
+        query
+            .map(|query| Self(query.0))
+            .map_err(|why| ProblemKind::Malformed.because(why.body_text()))
     }
 }
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &S) -> Answer<Self> {
+    async fn from_request(request: Request, state: &S) -> HttpResult<Self> {
         let body = extract::Json::from_request(request, state).await;
-        body.map(|body| Self(body.0)).map_err(|why| Kind::Malformed.because(why.body_text()))
+        body.map(|body| Self(body.0)).map_err(|why| ProblemKind::Malformed.because(why.body_text()))
     }
 }
 
-pub fn unhex(field: &str, text: &str) -> Answer<Bytes> {
+pub fn unhex(field: &str, text: &str) -> HttpResult<Bytes> {
     let bytes = hex::decode(text).map(Bytes::from);
-    bytes.map_err(|why| Kind::Malformed.because(format!("`{field}` is not hex: {why}")))
+    bytes.map_err(|why| ProblemKind::Malformed.because(format!("`{field}` is not hex: {why}")))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -74,12 +76,12 @@ pub struct LanePath {
 }
 
 impl LanePath {
-    pub fn on(&self, network: &Network) -> Answer<Lane> {
+    pub fn on(&self, network: &Network) -> HttpResult<Lane> {
         let (source, destination) = (LedgerId(self.source), LedgerId(self.destination));
         let lane = Lane { source, destination };
         match network.ledger(source).and(network.ledger(destination)) {
             Some(_) if source != destination => Ok(lane),
-            _ => Err(Kind::NotFound.because(format!("there is no lane {lane}"))),
+            _ => Err(ProblemKind::NotFound.because(format!("there is no lane {lane}"))),
         }
     }
 }
@@ -96,7 +98,7 @@ pub struct MessagePath {
 }
 
 impl MessagePath {
-    pub fn on(&self, network: &Network) -> Answer<MessageId> {
+    pub fn on(&self, network: &Network) -> HttpResult<MessageId> {
         let lane = LanePath { source: self.source, destination: self.destination }.on(network)?;
         Ok(MessageId { lane, sequence: Sequence(self.sequence) })
     }

@@ -1,7 +1,8 @@
-//! Concurrency limits, one for each kind of request and each ledger or lane (bulkheads).
+//! Concurrency limits (bulkheads), one for each kind of request and each ledger or lane.
 //!
-//! Requests that wait on a ledger that is down fill only that ledger's budgets, and waiting clients
-//! take nothing from ordinary requests or from `/metrics`. A full budget refuses at once, by name.
+//! Requests that wait on a ledger that is down fill only that ledger's bulkheads, and long polls
+//! take nothing from ordinary requests or from `/metrics`. A full bulkhead refuses at once, with an
+//! error that names it.
 
 use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 
@@ -14,15 +15,15 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::problem::{Answer, Kind};
+use super::problem::{HttpResult, ProblemKind};
 
-/// A waiting transaction takes one more place for each so many bytes.
-pub const BYTES_A_PLACE: usize = 16 << 10;
-/// A request queues for no longer, which leaves its lookup time before the deadline of every request.
+/// A waiting transaction takes one more permit for every this many bytes.
+pub const BYTES_PER_PERMIT: usize = 16 << 10;
+/// The longest that a request queues. It leaves time for the lookup before the request's deadline.
 pub const LONGEST_QUEUEING: Duration = Duration::from_secs(32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Budget {
+pub enum Bulkhead {
     /// `/metrics` and `/readyz`.
     Monitoring,
     /// Requests about the whole network.
@@ -35,20 +36,23 @@ pub enum Budget {
     Lane(Lane),
     /// Long polls and streams that wait for a ledger to apply messages.
     Waiting(LedgerId),
-    /// Lookups on behalf of those, once a message has been applied. These queue.
+    /// Receipt lookups for long polls whose message has been applied. They queue when the bulkhead
+    /// is full.
     Wakeups(Lane),
-    /// The same for streams, which would otherwise wait behind every long poll for each step.
+    /// Receipt lookups for streams, kept apart so that a stream does not wait behind every long
+    /// poll.
     Streams(Lane),
     /// Transactions that wait for a block of a ledger.
     Submissions(LedgerId),
-    /// Lookups of their receipts. These queue.
+    /// Receipt lookups for transactions that have become final. They queue when the bulkhead is
+    /// full.
     Confirmations(LedgerId),
     /// Requests that wait for the faucet to sign on a ledger.
     Faucet(LedgerId),
 }
 
-impl Budget {
-    fn places(self) -> usize {
+impl Bulkhead {
+    fn permits(self) -> usize {
         match self {
             Self::Monitoring | Self::Streams(_) => 32,
             Self::Wakeups(_) | Self::Confirmations(_) => 128,
@@ -57,8 +61,9 @@ impl Budget {
         }
     }
 
-    /// The budget of a `GET`. `None` if it asks no ledger, or its handler takes a budget itself.
-    /// A ledger that the network lacks gets no budget of its own, so their number is bounded.
+    /// Returns the bulkhead of a `GET`, or `None` if the request asks no ledger or its handler
+    /// takes a permit itself. An unknown ledger gets no bulkhead of its own, so their number is
+    /// bounded.
     pub fn of_path(path: &str, ledgers: usize) -> Option<Self> {
         let ledger = |text: &str| text.parse().ok().map(LedgerId).filter(|it| it.index() < ledgers);
         let lane = |from, to| Some(Lane { source: ledger(from)?, destination: ledger(to)? });
@@ -74,18 +79,18 @@ impl Budget {
     }
 }
 
-impl fmt::Display for Budget {
+impl fmt::Display for Bulkhead {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Monitoring => write!(f, "monitoring requests"),
             Self::Network => write!(f, "requests about the network"),
-            Self::Uploads => write!(f, "places for uploads"),
+            Self::Uploads => write!(f, "permits for uploads"),
             Self::Ledger(id) | Self::Confirmations(id) => write!(f, "requests about ledger {id}"),
             Self::Lane(lane) | Self::Wakeups(lane) | Self::Streams(lane) => {
                 write!(f, "requests about lane {lane}")
             }
             Self::Waiting(id) => write!(f, "clients waiting for ledger {id}"),
-            Self::Submissions(id) => write!(f, "places for transactions waiting for ledger {id}"),
+            Self::Submissions(id) => write!(f, "permits for transactions waiting for ledger {id}"),
             Self::Faucet(id) => write!(f, "faucet requests on ledger {id}"),
         }
     }
@@ -100,38 +105,38 @@ pub async fn before<T>(until: Option<Instant>, work: impl Future<Output = T>) ->
 }
 
 #[derive(Default)]
-pub struct Budgets(Mutex<HashMap<Budget, Arc<Semaphore>>>);
+pub struct Bulkheads(Mutex<HashMap<Bulkhead, Arc<Semaphore>>>);
 
-impl Budgets {
-    /// Takes places until the permit is dropped, or refuses.
-    pub fn take(&self, budget: Budget, places: usize) -> Answer<OwnedSemaphorePermit> {
-        let places = places.try_into().unwrap_or(u32::MAX);
-        self.semaphore(budget).try_acquire_many_owned(places).map_err(|_| {
-            let limit = budget.places();
-            Kind::Unavailable.because(format!(
-                "the gateway is at its limit of {limit} {budget}: try again in a second"
+impl Bulkheads {
+    /// Takes permits, or fails at once if too few are free.
+    pub fn take(&self, bulkhead: Bulkhead, permits: usize) -> HttpResult<OwnedSemaphorePermit> {
+        let permits = permits.try_into().unwrap_or(u32::MAX);
+        self.semaphore(bulkhead).try_acquire_many_owned(permits).map_err(|_| {
+            let limit = bulkhead.permits();
+            ProblemKind::Unavailable.because(format!(
+                "the gateway is at its limit of {limit} {bulkhead}: try again in a second"
             ))
         })
     }
 
-    /// Does `work` when a place is free, or refuses if none is by the time `until`. Work that has begun
-    /// is finished, or an overloaded queue would do nothing but begin work that is then cut short.
-    /// The caller holds another budget, which bounds the queue's length.
+    /// Runs `work` once a permit is free, or fails if none is by `until`. Work that has started is
+    /// never cancelled, or an overloaded queue would finish nothing. The caller holds a permit of
+    /// another bulkhead, which bounds the queue's length.
     pub async fn queue<T>(
         &self,
-        budget: Budget,
+        bulkhead: Bulkhead,
         until: Option<Instant>,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let full = || LedgerError::Unavailable(format!("the gateway has too many {budget}"));
-        let _place =
-            before(until, self.semaphore(budget).acquire_owned()).await.ok_or_else(full)?;
+        let full = || LedgerError::Unavailable(format!("the gateway has too many {bulkhead}"));
+        let _permit =
+            before(until, self.semaphore(bulkhead).acquire_owned()).await.ok_or_else(full)?;
         work.await
     }
 
-    fn semaphore(&self, budget: Budget) -> Arc<Semaphore> {
-        let new = || Arc::new(Semaphore::new(budget.places()));
-        self.0.lock().entry(budget).or_insert_with(new).clone()
+    fn semaphore(&self, bulkhead: Bulkhead) -> Arc<Semaphore> {
+        let new = || Arc::new(Semaphore::new(bulkhead.permits()));
+        self.0.lock().entry(bulkhead).or_insert_with(new).clone()
     }
 }
 
@@ -143,14 +148,15 @@ mod tests {
 
     #[tokio::test]
     async fn an_overloaded_queue_finishes_what_it_began_and_refuses_the_rest() {
-        let (budgets, budget) = (Budgets::default(), Budget::Confirmations(LedgerId(0)));
+        let (bulkheads, bulkhead) = (Bulkheads::default(), Bulkhead::Confirmations(LedgerId(0)));
         let until = Instant::now() + Duration::from_millis(10);
         let (release, released) = tokio::sync::watch::channel(false);
         let work = async || Ok(released.clone().wait_for(|it| *it).await.is_ok());
-        let begun =
-            join_all((0..budget.places()).map(|_| budgets.queue(budget, Some(until), work())));
+        let begun = join_all(
+            (0..bulkhead.permits()).map(|_| bulkheads.queue(bulkhead, Some(until), work())),
+        );
         let late = async {
-            let refused = budgets.queue(budget, Some(until), work()).await;
+            let refused = bulkheads.queue(bulkhead, Some(until), work()).await;
             release.send_replace(true);
             refused
         };

@@ -1,39 +1,40 @@
-//! Whether a block has a quorum of votes, since when, and if not, whose are missing.
-//! It rests on what validators say of themselves, so it is advice.
+//! Counts the validators' votes for a block: when a quorum was reached, or whose votes are missing.
+//! Validators report their own votes, so the result is only advice.
 
 use tidewater_protocol::Header;
 
-use crate::{Observer, roll::Answer};
+use crate::{Observer, validator_status::ValidatorReply};
 
-/// The votes for a block that has no certificate.
-pub struct Shortfall {
+/// The votes for a block that does not have a quorum yet.
+pub struct MissingVotes {
     pub votes: usize,
     pub quorum: usize,
     pub missing: Vec<String>,
 }
 
 impl Observer {
-    /// When a quorum had voted for `block`, if a quorum remembers. Those who are silent or have
-    /// restarted can only make it later than it was.
+    /// Returns when a quorum had voted for `block`, if a quorum remembers. Validators that are
+    /// silent or have restarted can only make the result later than the true time.
     pub(crate) async fn certified_ms(&self, block: &Header, tip: &Header) -> Option<u64> {
         let roster = self.roster(tip.ledger, Some(tip)).await;
         let committee = roster.committee(block.epoch)?;
-        let answers = self.roll.call(&roster.validators(block.epoch), Some(block)).await;
-        let mut times = Vec::from_iter(answers.iter().flatten().filter_map(Answer::voted_ms));
+        let answers = self.validators.call(&roster.validators(block.epoch), Some(block)).await;
+        let mut times =
+            Vec::from_iter(answers.iter().flatten().filter_map(ValidatorReply::voted_ms));
         times.sort_unstable();
         times.get(committee.quorum() - 1).map(|time_ms| block.time_ms.max(*time_ms))
     }
 
-    /// None if `block` has a quorum of votes.
-    pub(crate) async fn shortfall(&self, block: &Header, tip: &Header) -> Option<Shortfall> {
+    /// Returns the missing votes for `block`, or `None` if it has a quorum.
+    pub(crate) async fn missing_votes(&self, block: &Header, tip: &Header) -> Option<MissingVotes> {
         let (source, roster) = (tip.ledger, self.roster(tip.ledger, Some(tip)).await);
-        // Until a handover is certified, it is the outgoing committee that everything waits for.
+        // Until a handover is certified, delivery waits for the outgoing committee.
         let (epoch, height) = match roster.awaited().next().map(|it| it.finality.header()) {
             Some(last) => (last.epoch, last.height.min(block.height)),
             None => (roster.epoch(), block.height),
         };
         let (committee, validators) = (roster.committee(epoch)?, roster.validators(epoch));
-        let (answers, quorum) = (self.roll.call(&validators, None).await, committee.quorum());
+        let (answers, quorum) = (self.validators.call(&validators, None).await, committee.quorum());
         let mut missing = Vec::new();
         for (validator, answer) in validators.iter().zip(&answers) {
             if answer.as_ref().is_none_or(|answer| answer.signed(source) < height) {
@@ -41,6 +42,6 @@ impl Observer {
             }
         }
         let votes = validators.len() - missing.len();
-        (votes < quorum).then_some(Shortfall { votes, quorum, missing })
+        (votes < quorum).then_some(MissingVotes { votes, quorum, missing })
     }
 }

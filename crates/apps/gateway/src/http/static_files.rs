@@ -1,4 +1,5 @@
-//! The explorer's files, from inside the binary. The browser is told to run nothing but these.
+//! Serves the explorer's files from the binary. A content security policy lets the browser run no
+//! other script.
 
 use axum::{Router, routing::get};
 

@@ -1,4 +1,5 @@
-//! Whether the message that a destination applied under a number is the one that its source sent.
+//! Checks that the message that a destination applied under a sequence number is the one that the
+//! source sent.
 
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use crate::{Observer, observer::sent};
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What became of the message that a source sent under a number.
-pub enum Settlement {
+pub enum Resolution {
     Pending,
     Applied(Box<BoundReceipt>),
     /// The destination applied bytes that the source does not have under that number.
@@ -23,27 +24,29 @@ pub enum Settlement {
 }
 
 impl Observer {
-    /// If the source cannot be asked, the answer is about the bytes that the destination applied,
-    /// which the receipt shows. On a frozen lane, where those may be forged, there is then no answer.
-    pub(crate) async fn settlement(&self, id: MessageId) -> Result<Settlement, Error> {
+    /// Finds what became of message `id`. If the source does not answer, the result is about the
+    /// bytes that the destination applied, which the receipt shows. On a frozen lane those bytes
+    /// may be forged, so there is then no result.
+    pub(crate) async fn resolution(&self, id: MessageId) -> Result<Resolution, Error> {
         let applied = match self.client.status(id).await? {
             MessageStatus::Applied(applied) => applied,
-            MessageStatus::Pending => return Ok(Settlement::Pending),
-            MessageStatus::Pruned => return Ok(Settlement::Pruned),
+            MessageStatus::Pending => return Ok(Resolution::Pending),
+            MessageStatus::Pruned => return Ok(Resolution::Pruned),
         };
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
-            Ok(sent) if sent.run == applied.excerpt.run => Ok(Settlement::Applied(applied)),
-            Ok(_) | Err(Error::Unanswered(LedgerError::NotYet)) => Ok(Settlement::Displaced),
+            Ok(sent) if sent.run == applied.excerpt.run => Ok(Resolution::Applied(applied)),
+            Ok(_) | Err(Error::Unanswered(LedgerError::NotYet)) => Ok(Resolution::Displaced),
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);
-                if is_frozen { Err(error) } else { Ok(Settlement::Applied(applied)) }
+                if is_frozen { Err(error) } else { Ok(Resolution::Applied(applied)) }
             }
         }
     }
 
-    /// The source's message. "Not yet" only if the source has sent none under this number.
+    /// Reads a message from its source. Fails with "not yet" only if the source has sent none under
+    /// this sequence number.
     async fn as_sent(&self, id: MessageId) -> Result<BatchWithProof, Error> {
         let (to, mut tip) = (id.lane.destination, self.tip(id.lane.source).await?);
         if sent(&tip, to) <= id.sequence.0 {

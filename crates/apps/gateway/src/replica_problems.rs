@@ -1,4 +1,4 @@
-//! What the replicas say is wrong with them. It is each replica's own word, except that a lost
+//! The problems that replicas report about themselves. A report is unverified, except that a lost
 //! header comes with its finality proof.
 
 use std::time::Duration;
@@ -15,30 +15,34 @@ use crate::Observer;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A replica that reports something wrong.
+/// The problems that one replica reports.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ReplicaCondition {
-    /// Its name.
+    /// The replica's name.
     pub name: String,
-    /// Its ledger.
+    /// The replica's ledger.
     pub ledger: u16,
-    /// The newest block on its disk.
+    /// The height of the newest block on the replica's disk.
     pub height: u64,
-    /// A height that its ledger once made final and no running replica has, as after a restore from a backup.
+    /// A height that the ledger once finalized and that no running replica has, as after a restore
+    /// from a backup.
     pub lost_height: Option<u64>,
-    /// Whether it waits for a quorum of validators to confirm that its data is current.
+    /// Whether the replica is waiting for a quorum of validators to confirm that its data is
+    /// current.
     pub awaits_validators: bool,
-    /// How far its clock is ahead of the validators', if by more than the allowed skew. Otherwise 0.
+    /// How far the replica's clock is ahead of the validators' clocks, or 0 if it is within the
+    /// allowed skew.
     pub clock_error_ms: i64,
-    /// Whether it is rebuilding a damaged store.
+    /// Whether the replica is rebuilding a damaged store.
     pub repairing: bool,
-    /// Whether its ledger has stopped making blocks, or has more work than it can carry.
+    /// Whether the ledger has stopped making blocks, or has more work than it can carry.
     pub overloaded: bool,
-    /// The replica that leads its current view. Each view has another.
+    /// The leader of the current view. The leader changes with every view.
     pub leader: u32,
-    /// The replicas that lose their turns as leaders for now, because a view of theirs failed.
+    /// The replicas that are skipped as leaders for now, because a view that they led failed.
     pub skipped_leaders: Vec<u32>,
-    /// How many views have ended without a block since it started, apart from the skipped ones.
+    /// How many views have ended without a block since the replica started, not counting skipped
+    /// views.
     pub failed_views: u64,
     /// The finality proof of the lost height.
     #[serde(skip)]
@@ -55,12 +59,12 @@ impl Observer {
 }
 
 /// Connections to every replica's `Diagnostics` service.
-pub struct Conditions {
+pub struct ReplicaDiagnostics {
     network: Network,
     replicas: Vec<(LedgerId, Channel)>,
 }
 
-impl Conditions {
+impl ReplicaDiagnostics {
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
         let of = |ledger| {
             network
@@ -71,7 +75,7 @@ impl Conditions {
         Self { network: network.clone(), replicas: network.ledgers().flat_map(of).collect() }
     }
 
-    /// Leaves out the replicas that are well, or silent.
+    /// Returns the replicas that answer and report a problem.
     pub async fn read(&self) -> Vec<ReplicaCondition> {
         let asked = self.replicas.iter().map(|(ledger, channel)| self.ask(*ledger, channel));
         join_all(asked).await.into_iter().flatten().collect()
@@ -94,9 +98,9 @@ impl Conditions {
         let lost = lost
             .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(self.network.genesis()).ok());
         let lost = lost.filter(|proof| proof.header().ledger == ledger);
-        let is_unwell =
+        let has_problem =
             lost.is_some() || awaits_validators || clock_error_ms != 0 || repairing || overloaded;
-        is_unwell.then(|| ReplicaCondition {
+        has_problem.then(|| ReplicaCondition {
             name: channel.contact().name.clone(),
             ledger: ledger.0,
             height,

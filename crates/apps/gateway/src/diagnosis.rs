@@ -1,51 +1,52 @@
-//! Why a message waits: of all that could hold it up, the one thing to mend first.
-//! This decides from what was seen, and sees nothing itself. Relayers are known only by their work.
+//! Diagnoses why a message is waiting: of all its obstacles, the one to fix first. This module does
+//! no I/O. Relayers are not asked; their failure is inferred from a lane that does not move.
 
 use indicatif::HumanCount;
 use serde::Serialize;
 use tidewater_protocol::{LedgerId, MessageId};
 use utoipa::ToSchema;
 
-use crate::{LaneHealth, observer::STALE_MS, votes::Shortfall};
+use crate::{LaneHealth, observer::STALE_MS, vote_count::MissingVotes};
 
-/// What holds a message up.
+/// The reason for a message's delay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// Evidence has frozen its lane.
+    /// Evidence has frozen the lane.
     Frozen,
-    /// Its source has begun an era that its destination's governors have yet to adopt, or has a
+    /// The source has begun an era that the destination's governors have not adopted, or has a
     /// committee that this gateway's operator has not adopted.
     Adoption,
-    /// Its destination has paused its lane.
+    /// The destination has paused the lane.
     Paused,
-    /// Its destination is unreachable, or makes no blocks.
+    /// The destination is unreachable, or makes no blocks.
     Destination,
-    /// Its source is unreachable, or makes no block for its transaction.
+    /// The source is unreachable, or makes no block for the transaction.
     Source,
-    /// Its source's clock is so far ahead that its destination does not take the certificates yet.
+    /// The source's clock is so far ahead that the destination does not accept its certificates
+    /// yet.
     Clock,
-    /// Too few validators have voted for it.
+    /// Too few validators have voted for the message's checkpoint.
     Quorum,
-    /// Its lane is moving, and others are ahead of it.
+    /// The lane is moving, and other messages are ahead of this one.
     Backlog,
-    /// It could be delivered, and is not.
+    /// The message could be delivered, but no relayer delivers it.
     Relayer,
-    /// Nothing: it is on its way.
+    /// Nothing delays the message.
     InFlight,
 }
 
 /// Why a message waits, or why its stage is unknown.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Waiting {
-    /// For a program.
+    /// The cause as a code.
     pub cause: Cause,
-    /// For a person.
+    /// The cause as a sentence.
     pub reason: String,
 }
 
 impl Waiting {
-    /// Of a transaction that no block holds yet.
+    /// Explains the wait of a transaction that is in no block yet.
     pub(crate) fn for_a_block(ledger: LedgerId, block_age_ms: Option<u64>) -> Self {
         let (cause, reason) = match stall("source", ledger, block_age_ms) {
             Some(reason) => (Cause::Source, reason),
@@ -54,7 +55,8 @@ impl Waiting {
         Self { cause, reason }
     }
 
-    /// For want of a quorum at one end of its lane, nobody can tell whether it `has_happened`.
+    /// Explains that, with no quorum at one end of the lane, the gateway cannot tell whether the
+    /// message `has_happened`.
     pub(crate) fn unknown(
         has_happened: &str,
         cause: Cause,
@@ -81,9 +83,9 @@ fn stall(end: &str, ledger: LedgerId, block_age_ms: Option<u64>) -> Option<Strin
     }
 }
 
-/// What was seen of a message that is not applied.
+/// The observations about a message that has not been applied.
 #[derive(Default)]
-pub struct Signs {
+pub struct Observations {
     pub lane: LaneHealth,
     /// The age of the destination's newest block, if it answers.
     pub block_age_ms: Option<u64>,
@@ -91,10 +93,10 @@ pub struct Signs {
     pub clock_lead_ms: Option<u64>,
     /// Whether the source's committee is not on this observer's chain of committees.
     pub is_off_chain: bool,
-    pub shortfall: Option<Shortfall>,
+    pub missing_votes: Option<MissingVotes>,
 }
 
-impl Signs {
+impl Observations {
     pub fn explain(&self, message: MessageId) -> Waiting {
         let (cause, reason) = self.obstacle(message).unwrap_or_else(|| self.queue(message));
         Waiting { cause, reason }
@@ -135,7 +137,7 @@ impl Signs {
                 format!("ledger {source}'s clock is {seconds} s ahead of ledger {destination}'s");
             return Some((Cause::Clock, reason));
         }
-        let Shortfall { votes, quorum, missing } = self.shortfall.as_ref()?;
+        let MissingVotes { votes, quorum, missing } = self.missing_votes.as_ref()?;
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
     }
 
@@ -165,7 +167,7 @@ fn roughly(count: u64) -> String {
 mod tests {
     use super::*;
 
-    fn flowing() -> Signs {
+    fn flowing() -> Observations {
         let lane = LaneHealth {
             sent: Some(4_000_000),
             applied: Some(100),
@@ -173,11 +175,11 @@ mod tests {
             oldest_ms: Some(600_000),
             ..Default::default()
         };
-        Signs { lane, block_age_ms: Some(50), ..Default::default() }
+        Observations { lane, block_age_ms: Some(50), ..Default::default() }
     }
 
-    fn explain(signs: &Signs) -> Waiting {
-        signs.explain("0/1/3100100".parse().unwrap())
+    fn explain(observations: &Observations) -> Waiting {
+        observations.explain("0/1/3100100".parse().unwrap())
     }
 
     #[test]
@@ -188,14 +190,14 @@ mod tests {
 
     #[test]
     fn each_graver_obstacle_hides_the_lesser_ones() {
-        let mut signs = flowing();
-        let mut worsen = |cause, change: fn(&mut Signs)| {
-            change(&mut signs);
-            assert_eq!(explain(&signs).cause, cause);
+        let mut observations = flowing();
+        let mut worsen = |cause, change: fn(&mut Observations)| {
+            change(&mut observations);
+            assert_eq!(explain(&observations).cause, cause);
         };
         worsen(Cause::Relayer, |it| it.lane.rate = Some(0.0));
         worsen(Cause::Quorum, |it| {
-            it.shortfall = Some(Shortfall { votes: 26, quorum: 27, missing: Vec::new() })
+            it.missing_votes = Some(MissingVotes { votes: 26, quorum: 27, missing: Vec::new() })
         });
         worsen(Cause::Clock, |it| it.clock_lead_ms = Some(60_000));
         worsen(Cause::Source, |it| it.lane.sent = None);

@@ -1,7 +1,8 @@
-//! Long polls that wait for a ledger to apply a message.
+//! Wakes the long polls that wait for a ledger to apply a message.
 //!
-//! One task for each ledger reads its tip while anybody waits, and wakes only those whose number
-//! has been applied. So a waiting client costs the network nothing, and the gateway one map entry.
+//! While anybody waits, one task for each ledger polls its newest header, and wakes only the
+//! requests whose sequence number has been applied. So a waiting client costs the network nothing,
+//! and the gateway one map entry.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -14,13 +15,13 @@ use tokio::{
 
 use super::{Gateway, messages::POLL};
 
-/// How often those who have left are forgotten.
+/// The interval at which cancelled requests are removed.
 const SWEEP: Duration = Duration::from_secs(1);
 
-/// By source and number.
+/// The requests that wait on one destination, by source and sequence number.
 type Waiting = BTreeMap<(LedgerId, Sequence), Vec<oneshot::Sender<()>>>;
 
-/// By destination. A ledger is here for exactly as long as its task runs.
+/// The waiting requests, by destination. A ledger has an entry exactly while its polling task runs.
 #[derive(Default)]
 pub struct Waiters(Mutex<BTreeMap<LedgerId, Waiting>>);
 
@@ -35,7 +36,7 @@ impl Waiters {
         }
     }
 
-    /// Forgets those who have left, and says whether anybody remains.
+    /// Removes cancelled requests, and returns whether any request still waits.
     fn sweep(&self, ledger: LedgerId) -> bool {
         let mut ledgers = self.0.lock();
         let waiting = ledgers.entry(ledger).or_default();
