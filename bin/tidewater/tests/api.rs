@@ -170,10 +170,10 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
         let mut verdicts = client.relay(futures::stream::iter([request])).await.unwrap().into_inner();
         assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::SubmitResult::Taken);
 
-        let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Finality(_)));
+        let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Header(_)));
         while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}
         let reply = client.handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
-        let term = EpochState::reached(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
+        let term = EpochState::from_chain(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
         assert_eq!(term.era(), Era(1));
     });
 }

@@ -54,10 +54,10 @@ fn offer_false_changes(desk: &Desk, liar: u16) {
     let signature = keyfile::read_vote_key(&desk.path(vote_key(liar))).unwrap();
     let signature = signature.sign(&Digest::default());
     let commits =
-        QuorumSignature::aggregate(committee, committee.seats().map(|it| (it, &signature)));
+        QuorumSignature::aggregate(committee, committee.indices().map(|it| (it, &signature)));
     let (epoch, sitting) = (Epoch(0), committee.digest());
     let proposal =
-        Proposal { epoch, sitting, next: committee.clone(), addresses: addresses.clone() };
+        Proposal { epoch, current: sitting, next: committee.clone(), addresses: addresses.clone() };
     let offer = Offer::Change(CommitteeChange { proposal, attempt: 0, commits: commits.unwrap() });
     let message = Request { epoch, committee: sitting, offer: Some(offer) }.to_bytes();
     let identity = desk.path(vote_key(liar).replace("vote", "identity"));

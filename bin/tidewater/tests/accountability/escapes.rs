@@ -41,7 +41,12 @@ fn a_quorum_that_fills_the_record_and_leaves_office_is_named() {
     };
     let accuse = |[first, second]: [Attestation; 2], committee: &Committee| {
         let committee = Some(committee.clone());
-        Submission::Evidence(Evidence { first, second, clash: ConflictKind::SameHeight, committee })
+        Submission::Evidence(Evidence {
+            first,
+            second,
+            conflict: ConflictKind::SameHeight,
+            committee,
+        })
     };
     // One after another, the successors accuse themselves of what freezes nothing. That all but fills
     // the record, and a dispute, which names nobody, takes the rest.

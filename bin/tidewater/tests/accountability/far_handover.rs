@@ -39,7 +39,7 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
     let signatures = [0, 1, 2].map(|seat| usurpation::puppet_key(seat).sign(&checkpoint.digest()));
     let votes = (0..).map(ValidatorIndex).zip(&signatures);
     let certificate = Certificate::aggregate(checkpoint, &puppets, votes).unwrap();
-    traitors.show(&Submission::Delivery(Delivery { certificate, excerpt }));
+    traitors.show(&Submission::Delivery(Delivery { certificate, batch: excerpt }));
     desk.awaits("lanes", "/lanes/0/applied", 2);
     pay(desk, 0, 1, 10, "");
     pay(desk, 0, 1, 100, "");

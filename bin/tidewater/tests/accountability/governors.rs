@@ -54,7 +54,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
     assert!(log.contains("the governors have ordered a recovery"), "{log}");
     eventually(|| link.recovery().is_some());
     let proof = link.recovery().unwrap();
-    assert!(Some(proof.finality.header.time_ms) >= ordered["due_ms"].as_u64());
+    assert!(Some(proof.signed_header.header.time_ms) >= ordered["due_ms"].as_u64());
     assert_eq!(govern(desk, "order", 0)["in_effect"], true);
     assert_eq!(link.truth().era, Era(1), "a plan works once");
 
@@ -74,7 +74,10 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         assert!(matches!(adoption(lie), SubmitResult::Refused(_)));
     }
     // The root of a lane of one message is that message's leaf.
-    assert_eq!(adoption(vec![proof.finality.header.outbound[1].root]), SubmitResult::Redundant);
+    assert_eq!(
+        adoption(vec![proof.signed_header.header.outbound[1].root]),
+        SubmitResult::Redundant
+    );
     pay(desk, 0, 1, 100, "--wait");
     assert_eq!(balance(desk), 111);
     desk.awaits("status 0/1/0", "/stage", "applied");

@@ -32,7 +32,7 @@ impl Keyholder {
     /// Has ledger 0 end `epoch` in favour of the same committee, and returns the handover's block.
     pub fn end_epoch(&self, epoch: Epoch, addresses: &Addresses) -> VerifiedHeader {
         let (sitting, next) = (self.committee.digest(), self.committee.clone());
-        let proposal = Proposal { epoch, sitting, next, addresses: addresses.clone() };
+        let proposal = Proposal { epoch, current: sitting, next, addresses: addresses.clone() };
         let signed = CommitteeChange::commit_digest(proposal.digest(self.network.id()), 0);
         let commits = self.sign(&signed);
         let commits =

@@ -47,7 +47,7 @@ fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
     let lie = Checkpoint { block: Digest::of(b"another"), ..truth.clone() };
     let [first, second] = [truth, lie].map(|it| founders.certify(&it).into());
     let committee = Some(founders.committee);
-    let evidence = Evidence { first, second, clash: ConflictKind::SameHeight, committee };
+    let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
     let id = evidence.id().to_string();
     traitors.show_until_accepted(&Submission::Evidence(evidence));
     desk.awaits("lanes", "/lanes/0/frozen", true);
@@ -76,7 +76,7 @@ fn a_relayer_that_starts_watches_a_new_era_before_it_has_read_the_old_ones_hando
     let order = Submission::Recovery { recovery, lost: None };
     traitors.upload(0, order, || traitors.recovery().is_some());
     let proof = traitors.recovery().unwrap();
-    let sent = proof.finality.header.outbound[1];
+    let sent = proof.signed_header.header.outbound[1];
     let resumption = Resumption::at(sent, ConsistencyProof::default(), Sequence(1));
     let mut adoption = Adoption::new(LedgerId(1), proof, resumption);
     (0..2).for_each(|index| adoption.approve(index, &governor(1, index)));

@@ -43,14 +43,15 @@ impl Quorum {
         let vote =
             |(seat, key)| Vote::sign_batch(&[(checkpoint.clone(), ValidatorIndex(seat))], key);
         let votes = Vec::from_iter((0..).zip(&self.keys).flat_map(vote));
-        let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+        let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
         Certificate::from_votes(checkpoint.clone(), &self.committee, votes).unwrap()
     }
 
     /// Its decision that `next` takes over, in the epoch that follows the header `before`.
     pub fn change(&self, before: &Header, next: &Committee) -> CommitteeChange {
         let (epoch, sitting) = (before.next_epoch(), self.committee.digest());
-        let proposal = Proposal { epoch, sitting, next: next.clone(), addresses: nowhere(next) };
+        let proposal =
+            Proposal { epoch, current: sitting, next: next.clone(), addresses: nowhere(next) };
         let signatures =
             self.sign(&CommitteeChange::commit_digest(proposal.digest(before.network), 0));
         let commits =
@@ -75,7 +76,8 @@ impl Quorum {
         eventually(|| traitors.truth().next.is_none());
         let (checkpoint, excerpt) = traitors.continuation(&traitors.truth());
         let certificate = self.certify(&checkpoint);
-        traitors.show_until_accepted(&Submission::Delivery(Delivery { certificate, excerpt }));
+        traitors
+            .show_until_accepted(&Submission::Delivery(Delivery { certificate, batch: excerpt }));
         desk.awaits("lanes", "/lanes/0/applied", 2);
         start_relayer_on_an_empty_disk(desk);
         desk.awaits("lanes", "/lanes/0/frozen", true);

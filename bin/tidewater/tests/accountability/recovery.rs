@@ -21,9 +21,9 @@ pub fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
 
 fn binds(attestation: &Attestation, seat: u16) -> bool {
     match attestation {
-        Attestation::Vote(vote) => vote.seat == ValidatorIndex(seat),
+        Attestation::Vote(vote) => vote.signer == ValidatorIndex(seat),
         Attestation::Certificate(certificate) => certificate.signers.contains(ValidatorIndex(seat)),
-        Attestation::Finality(_) => false,
+        Attestation::Header(_) => false,
     }
 }
 
@@ -105,7 +105,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(sound["differences"], json!([]));
 
     recover(desk);
-    let evidence = evidence.follow(desk.site().network().genesis()).unwrap();
+    let evidence = evidence.resolve_committee(desk.site().network().genesis()).unwrap();
     assert_eq!(traitors.show(&Submission::Evidence(evidence)), SubmitResult::Redundant);
     assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
     let relapse =

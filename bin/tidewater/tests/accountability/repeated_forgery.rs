@@ -49,11 +49,11 @@ fn a_forgery_that_repeats_every_other_message_does_not_keep_the_governors_from_r
     pay(desk, 0, 1, 10, "");
     for era in [Era(0), Era(1)] {
         let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
-        let mut run = RunBuilder::new(lane, Sequence(0));
+        let mut run = MessageBatchBuilder::new(lane, Sequence(0));
         (0..MESSAGES).for_each(|number| _ = run.push(&[(number % 2 * era.0) as u8]));
-        let excerpt = BatchWithProof { run: run.finish(), proof: RangeProof::default() };
+        let excerpt = BatchWithProof { messages: run.finish(), proof: RangeProof::default() };
         let mut forged = Checkpoint { era, ..traitors.truth() };
-        forged.outbound[1] = MemoryTree::from_iter(excerpt.run.leaf_hashes()).head();
+        forged.outbound[1] = MemoryTree::from_iter(excerpt.messages.leaf_hashes()).head();
         traitors.show_until_accepted(&traitors.delivery(&forged, excerpt));
         desk.awaits("lanes", "/lanes/0/applied", MESSAGES);
         recover(desk);

@@ -127,7 +127,7 @@ impl Traitors {
 
     /// The delivery of `excerpt`, under their own certificate.
     pub fn delivery(&self, checkpoint: &Checkpoint, excerpt: BatchWithProof) -> Submission {
-        Submission::Delivery(Delivery { certificate: self.certify(checkpoint), excerpt })
+        Submission::Delivery(Delivery { certificate: self.certify(checkpoint), batch: excerpt })
     }
 
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {

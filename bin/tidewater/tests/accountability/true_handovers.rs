@@ -56,7 +56,7 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
     let truth = traitors.final_at(forged.height).header.checkpoint();
     let [first, second] = [truth, forged].map(|it| successors.certify(&it).into());
     let committee = Some(successors.committee.clone());
-    let evidence = Evidence { first, second, clash: ConflictKind::SameHeight, committee };
+    let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
     traitors.show_until_accepted(&Submission::Evidence(evidence));
     let verified = verify_offline(desk, "guilty-committee");
     assert_eq!(each(&verified["validators"], "key").len(), quorum(200));
@@ -125,8 +125,11 @@ fn a_forgery_by_a_committee_that_is_not_on_the_relayers_chain_freezes_its_lane()
     let order = Submission::Recovery { recovery, lost: None };
     traitors.upload(0, order, || traitors.recovery().is_some());
     let proof = traitors.recovery().unwrap();
-    let resumption =
-        Resumption::at(proof.finality.header.outbound[1], ConsistencyProof::default(), Sequence(1));
+    let resumption = Resumption::at(
+        proof.signed_header.header.outbound[1],
+        ConsistencyProof::default(),
+        Sequence(1),
+    );
     let mut adoption = Adoption::new(LedgerId(1), proof, resumption);
     (0..2).for_each(|index| adoption.approve(index, &governor(1, index)));
     traitors.show_until_accepted(&Submission::Adoption(adoption));

@@ -18,7 +18,7 @@ const MIB: u64 = 1 << 20;
 
 /// Has the validators certify a lane of messages with these sizes, which no relayer gets to read.
 fn certified_lane(capture: &Capture, sizes: &[usize]) -> impl Fn(Range<u64>) -> Submission + use<> {
-    let mut run = RunBuilder::new(LANE, Sequence(0));
+    let mut run = MessageBatchBuilder::new(LANE, Sequence(0));
     sizes.iter().for_each(|size| _ = run.push(&vec![0xff; *size]));
     let run = run.finish();
     let (tree, mut header): (MemoryTree, _) = (run.leaf_hashes().collect(), capture.next_header());
@@ -40,7 +40,7 @@ fn certified_lane(capture: &Capture, sizes: &[usize]) -> impl Fn(Range<u64>) -> 
     move |range| {
         let part = run.skip_to(Sequence(range.start)).split_at(Sequence(range.end)).0;
         let excerpt = BatchWithProof::build(&tree, part, tree.head().size).unwrap();
-        Submission::Delivery(Delivery { certificate: certificate.clone(), excerpt })
+        Submission::Delivery(Delivery { certificate: certificate.clone(), batch: excerpt })
     }
 }
 
@@ -102,7 +102,10 @@ fn a_ledger_that_begins_era_after_era_gets_little_room_in_the_others_blocks() {
         let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
         let governor = |index| site.faucet().unwrap().governor(source, index);
         (0..2).for_each(|index| recovery.approve(capture.network.id(), index, &governor(index)));
-        Submission::EraEnded(RecoveryProof { recovery, finality: finalize(&capture.keys, header) })
+        Submission::EraEnded(RecoveryProof {
+            recovery,
+            signed_header: finalize(&capture.keys, header),
+        })
     };
     let (before, began) = (capture.stored(REPLICA), Instant::now());
     let payments = std::thread::scope(|scope| {

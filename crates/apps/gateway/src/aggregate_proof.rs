@@ -29,7 +29,7 @@ impl Observer {
 
         let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;
         let excerpt = self.client.sent(id, *head).await?;
-        let delivery = Delivery { certificate: certified.certificate().clone(), excerpt };
+        let delivery = Delivery { certificate: certified.certificate().clone(), batch: excerpt };
         let proof = MessageProof::new(delivery, &roster.chain());
         let proof = proof.filter(|it| it.verify(genesis).is_ok());
         proof

@@ -159,12 +159,12 @@ impl Observer {
             chain.recovery = link.and_then(|it| it.recovery);
         }
         let (genesis, start) = (self.network.genesis().clone(), chain.clone());
-        let mut reached = verify(move || EpochState::reached(&genesis, source, &start)).await;
+        let mut reached = verify(move || EpochState::from_chain(&genesis, source, &start)).await;
         while let Some(term) = reached.take_if(|it| it.era() == era && it.epoch() < epoch) {
             let link = ledger.chain_link(source, era, term.epoch().next()).await?;
             let Some(handover) = link.and_then(|mut it| it.handovers.pop()) else { break };
             chain.handovers.push(handover.clone());
-            reached = verify(move || term.follow(&handover)).await;
+            reached = verify(move || term.apply_handover(&handover)).await;
         }
         let claimed = (era, epoch, committee);
         let is_claimed =

@@ -60,7 +60,7 @@ pub struct Guilty {
 impl EvidenceSummary {
     /// Verifies the evidence and its chain.
     pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
-        let evidence = &offline.follow(genesis)?;
+        let evidence = &offline.resolve_committee(genesis)?;
         let conviction = evidence.verify(genesis)?;
         let source = conviction.source();
         let validator = |it: &Offender| Guilty { name: it.name.clone(), key: it.key.to_string() };
@@ -76,8 +76,8 @@ impl EvidenceSummary {
             height: conviction.height().0,
             offence: conviction.offence(),
             kind: kind(evidence),
-            clash: conviction.clash().to_string(),
-            validators: conviction.guilty().iter().map(validator).collect(),
+            clash: conviction.conflict().to_string(),
+            validators: conviction.offenders().iter().map(validator).collect(),
             replicas: replicas.collect(),
             freezes: conviction.freezes(),
             held_by: Vec::new(),
@@ -93,11 +93,11 @@ impl EvidenceSummary {
 }
 
 fn kind(evidence: &Evidence) -> &'static str {
-    use Attestation::{Certificate, Finality, Vote};
+    use Attestation::{Certificate, Header, Vote};
     match (&evidence.first, &evidence.second) {
         (Vote(_), Vote(_)) => "two votes",
         (Certificate(_), Certificate(_)) => "two certificates",
-        (Finality(_), Finality(_)) => "two finality proofs",
+        (Header(_), Header(_)) => "two finality proofs",
         (Vote(_), Certificate(_)) | (Certificate(_), Vote(_)) => "a vote and a certificate",
         _ => "a certificate and a finality proof",
     }

@@ -71,7 +71,7 @@ impl Status {
         self.reach(Step { height: Some(applied.certified.0), ..certified });
         self.reach(Step::at(stage_of(applied.outcome(sequence)), header));
         self.receipt = MessageReceipt::bound(bound);
-        self.body = bound.excerpt.run.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
+        self.body = bound.excerpt.messages.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
     }
 
     /// Lowers each time that is only an upper bound to the time of the following step.
@@ -237,7 +237,7 @@ impl Observer {
         let body = async {
             let head = *tip.outbound.get(to.index()).filter(|head| head.size > sequence.0)?;
             let excerpt = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;
-            excerpt.run.iter().find_map(|(_, bytes)| MessageBody::parse(lane, bytes))
+            excerpt.messages.iter().find_map(|(_, bytes)| MessageBody::parse(lane, bytes))
         };
         join(block, body).await
     }

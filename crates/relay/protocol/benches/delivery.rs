@@ -31,11 +31,11 @@ fn main() -> Outcome<()> {
     checkpoint.outbound[LANE.destination.index()] = tree.head();
     let certificate = certify(&checkpoint, committee);
     let delivery = |range: Range<u64>| -> Outcome<Delivery> {
-        let mut run = RunBuilder::new(LANE, Sequence(range.start));
+        let mut run = MessageBatchBuilder::new(LANE, Sequence(range.start));
         range.for_each(|_| _ = run.push(&BODY));
         let excerpt =
             BatchWithProof::build(&tree, run.finish(), LANE_SIZE).ok_or("outside the lane")?;
-        Ok(Delivery { certificate: certificate.clone(), excerpt })
+        Ok(Delivery { certificate: certificate.clone(), batch: excerpt })
     };
     let bytes = delivery(FIRST..FIRST + COUNT)?.to_bytes();
     let single = MessageProof { chain: Chain::EMPTY, delivery: delivery(FIRST..FIRST + 1)? };

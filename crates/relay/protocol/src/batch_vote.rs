@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 use crate::ed25519::verify_together;
 use crate::{
     Committee, Digest, MAX_MEMBERS, Signature, SignerBitmap, ValidatorIndex, VerifyError,
-    VerifyingKey, canonical, leaf_hash, memo, node_hash,
+    VerifyingKey, canonical, leaf_hash, node_hash, signature_cache,
 };
 
 /// The longest path. It bounds what a faulty signer can add to a certificate.
@@ -77,9 +77,9 @@ pub(crate) fn claims(
             return Err(VerifyError::SignersMismatch);
         }
         let digest = path.signed_digest(checkpoint);
-        for &(seat, signature) in signatures {
-            let member = committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
-            if !found.insert(seat) {
+        for &(signer, signature) in signatures {
+            let member = committee.member(signer).ok_or(VerifyError::NoSuchSeat { signer })?;
+            if !found.insert(signer) {
                 return Err(VerifyError::SignersMismatch);
             }
             claims.push((member.batch_key, digest, signature));
@@ -96,7 +96,7 @@ pub(crate) fn claims(
 /// Checks every claim in one batch, except those that this process has verified lately.
 /// So the certificates of all sources in a round cost one check of each validator's signature.
 pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), VerifyError> {
-    memo::drop_verified(&mut claims);
+    signature_cache::drop_verified(&mut claims);
     claims.sort_unstable();
     claims.dedup();
     // Unlike `verify_batch`, it does not go on to find the false one, which a forger would make us pay for.
@@ -105,6 +105,6 @@ pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), VerifyError> {
         [(key, digest, signature)] => key.verify_raw(&digest.0, signature)?,
         _ => verify_together(&claims).then_some(()).ok_or(VerifyError::BadSignature)?,
     }
-    memo::remember_verified(claims);
+    signature_cache::remember_verified(claims);
     Ok(())
 }

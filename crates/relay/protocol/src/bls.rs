@@ -12,7 +12,7 @@ use blst::{BLST_ERROR, blst_scalar, min_pk};
 use crate::text::hexadecimal;
 use crate::{
     Decode, DecodeError, Digest, Encode, Reader, SigningKey, VerifyError, VerifyingKey, canonical,
-    memo,
+    signature_cache,
 };
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -87,7 +87,9 @@ hexadecimal!(PublicKey, "a BLS key of 96 hexadecimal digits");
 impl PublicKey {
     /// Whether `proof` shows that somebody knows this key's secret, and chose `batch_key`.
     pub fn is_possessed(&self, batch_key: &VerifyingKey, proof: &CompactSignature) -> bool {
-        if memo::recall(&self.bytes).is_some_and(|known| known == (*self, *batch_key, *proof)) {
+        if signature_cache::recall(&self.bytes)
+            .is_some_and(|known| known == (*self, *batch_key, *proof))
+        {
             return true;
         }
         let is_possessed = proof.expand().is_ok_and(|proof| {
@@ -95,7 +97,7 @@ impl PublicKey {
                 == BLST_ERROR::BLST_SUCCESS
         });
         if is_possessed {
-            memo::remember(self.bytes, (*self, *batch_key, *proof));
+            signature_cache::remember(self.bytes, (*self, *batch_key, *proof));
         }
         is_possessed
     }
@@ -136,7 +138,7 @@ impl Decode for PublicKey {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.allow_key()?;
         let bytes: [u8; 48] = reader.read()?;
-        if let Some((key, ..)) = memo::recall(&bytes) {
+        if let Some((key, ..)) = signature_cache::recall(&bytes) {
             return Ok(key);
         }
         let point = min_pk::PublicKey::key_validate(&bytes);

@@ -21,19 +21,20 @@ canonical!(struct SignerBitmap { 0 <= MAX_MEMBERS / 8 });
 
 impl SignerBitmap {
     /// No seats, out of `seats`.
-    pub fn none(seats: usize) -> Self {
-        Self(vec![0; seats.div_ceil(8)])
+    pub fn none(signers: usize) -> Self {
+        Self(vec![0; signers.div_ceil(8)])
     }
 
     /// Adds `seat`. Says whether it fits and was not there before.
-    pub fn insert(&mut self, seat: ValidatorIndex) -> bool {
-        let fresh = !self.contains(seat);
-        self.0.get_mut(seat.index() / 8).map(|byte| *byte |= 1 << (seat.0 % 8)).is_some() && fresh
+    pub fn insert(&mut self, signer: ValidatorIndex) -> bool {
+        let fresh = !self.contains(signer);
+        self.0.get_mut(signer.index() / 8).map(|byte| *byte |= 1 << (signer.0 % 8)).is_some()
+            && fresh
     }
 
     /// Whether `seat` is in the set.
-    pub fn contains(&self, seat: ValidatorIndex) -> bool {
-        self.0.get(seat.index() / 8).is_some_and(|byte| byte >> (seat.0 % 8) & 1 == 1)
+    pub fn contains(&self, signer: ValidatorIndex) -> bool {
+        self.0.get(signer.index() / 8).is_some_and(|byte| byte >> (signer.0 % 8) & 1 == 1)
     }
 
     /// How many seats are in the set.
@@ -56,7 +57,7 @@ impl SignerBitmap {
         (0..=u16::MAX)
             .take(self.0.len() * 8)
             .map(ValidatorIndex)
-            .filter(|&seat| self.contains(seat))
+            .filter(|&signer| self.contains(signer))
     }
 }
 
@@ -124,16 +125,16 @@ impl Certificate {
     ) -> Result<Self, VerifyError> {
         let mut votes = votes.into_iter().peekable();
         if votes.peek().is_none_or(|(_, first)| first.bls().is_some()) {
-            let votes = votes.filter_map(|(seat, signature)| Some((seat, signature.bls()?)));
+            let votes = votes.filter_map(|(signer, signature)| Some((signer, signature.bls()?)));
             return Self::aggregate(checkpoint, committee, votes);
         }
         let (mut signers, mut groups) = (SignerBitmap::none(committee.len()), BTreeMap::new());
-        for (seat, signature) in votes {
-            committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
+        for (signer, signature) in votes {
+            committee.member(signer).ok_or(VerifyError::NoSuchSeat { signer })?;
             if let CheckpointSignature::Batch(path, signature) = signature
-                && signers.insert(seat)
+                && signers.insert(signer)
             {
-                groups.entry(path).or_insert_with(BTreeMap::new).insert(seat, *signature);
+                groups.entry(path).or_insert_with(BTreeMap::new).insert(signer, *signature);
             }
         }
         let groups = groups.into_iter().map(|(path, signatures)| SignatureGroup {
@@ -151,9 +152,9 @@ impl Certificate {
     ) -> Result<Self, VerifyError> {
         let mut signers = SignerBitmap::none(committee.len());
         let mut signatures = Vec::new();
-        for (seat, signature) in votes {
-            committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
-            signatures.extend(signers.insert(seat).then_some(signature));
+        for (signer, signature) in votes {
+            committee.member(signer).ok_or(VerifyError::NoSuchSeat { signer })?;
+            signatures.extend(signers.insert(signer).then_some(signature));
         }
         let sum = VoteSignature::sum(signatures)
             .ok_or(VerifyError::TooFewSigners { found: 0, needed: committee.quorum() })?;

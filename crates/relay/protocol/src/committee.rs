@@ -56,9 +56,9 @@ impl ValidatorInfo {
 
 /// Members in the order of their seats. Cloning is cheap.
 #[derive(Clone)]
-pub struct Committee(Arc<Seated>);
+pub struct Committee(Arc<Inner>);
 
-struct Seated {
+struct Inner {
     members: Vec<ValidatorInfo>,
     digest: Digest,
     /// Possession costs a pairing a member. It is checked at first need and not when decoding,
@@ -69,23 +69,23 @@ struct Seated {
 impl Committee {
     /// Seats `members`, after checking their keys and proofs of possession.
     pub fn new(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
-        let committee = Self::seat(members)?;
+        let committee = Self::from_members(members)?;
         committee.check_possession().map(|()| committee)
     }
 
-    fn seat(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
+    fn from_members(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
         if !(1..=MAX_MEMBERS).contains(&members.len()) {
             return Err(VerifyError::CommitteeSize { found: members.len() });
         }
         let (mut keys, mut batch_keys) = (BTreeSet::new(), BTreeSet::new());
-        for (seat, member) in (0..).map(ValidatorIndex).zip(&members) {
+        for (signer, member) in (0..).map(ValidatorIndex).zip(&members) {
             if !keys.insert(member.key.unsigned()) || !batch_keys.insert(member.batch_key) {
-                return Err(VerifyError::SeatedTwice { seat });
+                return Err(VerifyError::SeatedTwice { signer });
             }
         }
         let digest = Digest::tagged("tidewater/committee/1", &members.to_bytes());
         let possessed = members.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok(Self(Arc::new(Seated { members, digest, possessed })))
+        Ok(Self(Arc::new(Inner { members, digest, possessed })))
     }
 
     /// Checks that it has at least the `minimum` number of seats that genesis names.
@@ -98,10 +98,10 @@ impl Committee {
 
     /// Checks every proof of possession, once in this value's life.
     pub fn check_possession(&self) -> Result<(), VerifyError> {
-        for (seat, (member, checked)) in self.seats().zip(self.checks()) {
+        for (signer, (member, checked)) in self.indices().zip(self.checks()) {
             if !checked.load(Ordering::Relaxed) {
                 if !member.key.is_possessed(&member.batch_key, &member.possession) {
-                    return Err(VerifyError::NoPossession { seat });
+                    return Err(VerifyError::NoPossession { signer });
                 }
                 checked.store(true, Ordering::Relaxed);
             }
@@ -127,19 +127,20 @@ impl Committee {
     pub fn verify(
         &self,
         digest: &Digest,
-        seats: impl IntoIterator<Item = ValidatorIndex>,
+        signers: impl IntoIterator<Item = ValidatorIndex>,
         signature: &VoteSignature,
     ) -> Result<(), VerifyError> {
-        signature.verify(&digest.0, self.possessed_keys(seats)?)
+        signature.verify(&digest.0, self.possessed_keys(signers)?)
     }
 
     /// The keys of `seats`, which may be added up.
     pub(crate) fn possessed_keys(
         &self,
-        seats: impl IntoIterator<Item = ValidatorIndex>,
+        signers: impl IntoIterator<Item = ValidatorIndex>,
     ) -> Result<Vec<&PublicKey>, VerifyError> {
-        let key = |seat| self.member(seat).map(|m| &m.key).ok_or(VerifyError::NoSuchSeat { seat });
-        let keys = seats.into_iter().map(key).collect::<Result<Vec<_>, _>>()?;
+        let key =
+            |signer| self.member(signer).map(|m| &m.key).ok_or(VerifyError::NoSuchSeat { signer });
+        let keys = signers.into_iter().map(key).collect::<Result<Vec<_>, _>>()?;
         self.check_possession()?;
         Ok(keys)
     }
@@ -171,21 +172,21 @@ impl Committee {
     }
 
     /// Every seat.
-    pub fn seats(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
+    pub fn indices(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
         (0..self.len() as u16).map(ValidatorIndex)
     }
 
     /// The member in `seat`.
-    pub fn member(&self, seat: ValidatorIndex) -> Option<&ValidatorInfo> {
-        self.members().get(seat.index())
+    pub fn member(&self, signer: ValidatorIndex) -> Option<&ValidatorInfo> {
+        self.members().get(signer.index())
     }
 
     /// The seat of the member with `key`.
-    pub fn seat_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
+    pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
         self.members()
             .iter()
             .position(|member| member.key == *key)
-            .map(|seat| ValidatorIndex(seat as u16))
+            .map(|signer| ValidatorIndex(signer as u16))
     }
 }
 
@@ -211,7 +212,7 @@ impl Encode for Committee {
 
 impl Decode for Committee {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Self::seat(reader.list(MAX_MEMBERS)?).map_err(|_| DecodeError::Invalid("committee"))
+        Self::from_members(reader.list(MAX_MEMBERS)?).map_err(|_| DecodeError::Invalid("committee"))
     }
 }
 
@@ -225,6 +226,6 @@ impl serde::Serialize for Committee {
 #[cfg(feature = "serde")]
 impl<'de> serde::Deserialize<'de> for Committee {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Self::seat(Vec::deserialize(from)?).map_err(serde::de::Error::custom)
+        Self::from_members(Vec::deserialize(from)?).map_err(serde::de::Error::custom)
     }
 }

@@ -29,7 +29,7 @@ impl QuorumSignature {
         signatures: impl IntoIterator<Item = (ValidatorIndex, &'a VoteSignature)>,
     ) -> Result<Self, VerifyError> {
         let mut signers = SignerBitmap::none(committee.len());
-        let distinct = signatures.into_iter().filter(|(seat, _)| signers.insert(*seat));
+        let distinct = signatures.into_iter().filter(|(signer, _)| signers.insert(*signer));
         let distinct: Vec<_> = distinct.map(|(_, signature)| signature).collect();
         let (found, needed) = (distinct.len(), committee.quorum());
         let sum = (found >= needed).then(|| VoteSignature::sum(distinct)).flatten();
@@ -50,33 +50,33 @@ pub struct Proposal {
     /// The epoch that is to end.
     pub epoch: Epoch,
     /// The digest of that epoch's committee.
-    pub sitting: Digest,
+    pub current: Digest,
     /// The proposed committee.
     pub next: Committee,
     /// Where its members listen.
     pub addresses: Addresses,
 }
 
-canonical!(struct Proposal { epoch, sitting, next, addresses });
+canonical!(struct Proposal { epoch, current, next, addresses });
 
 impl Proposal {
     /// What identifies it in approvals and votes.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let names = (self.epoch, self.sitting, self.next.digest());
+        let names = (self.epoch, self.current, self.next.digest());
         Digest::tagged("tidewater/proposal/1", &(network, names, &self.addresses).to_bytes())
     }
 
     /// Checks that it names `sitting`, and that the proposed committee may be seated.
-    pub fn check(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), VerifyError> {
-        self.check_sitting(sitting)?;
+    pub fn check(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
+        self.check_current(current)?;
         self.next.check_size(genesis.min_committee)?;
         self.addresses.check(&self.next)?;
-        self.next.inherit_possession(sitting);
+        self.next.inherit_possession(current);
         self.next.check_possession()
     }
 
-    fn check_sitting(&self, sitting: &Committee) -> Result<(), VerifyError> {
-        let (found, expected) = (self.sitting, sitting.digest());
+    fn check_current(&self, current: &Committee) -> Result<(), VerifyError> {
+        let (found, expected) = (self.current, current.digest());
         (found == expected).then_some(()).ok_or(VerifyError::WrongCommittee { found, expected })
     }
 }
@@ -102,11 +102,11 @@ impl ApprovedProposal {
 
     /// Checks that a quorum of `sitting` approved a sound proposal. It may have expired since.
     /// The caller checks that `sitting` is the committee of the proposal's epoch.
-    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), VerifyError> {
+    pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
         let digest = Self::approval_digest(self.proposal.digest(genesis.network), self.expires_ms);
         // The signature comes first, so that only a quorum can demand the proofs of possession.
-        self.approvals.verify(sitting, &digest)?;
-        self.proposal.check(genesis, sitting)
+        self.approvals.verify(current, &digest)?;
+        self.proposal.check(genesis, current)
     }
 }
 
@@ -131,10 +131,10 @@ impl CommitteeChange {
 
     /// Checks that a quorum of `sitting` committed to a sound proposal.
     /// The caller checks that `sitting` is the committee of the proposal's epoch.
-    pub fn verify(&self, genesis: &Genesis, sitting: &Committee) -> Result<(), VerifyError> {
-        self.proposal.check_sitting(sitting)?;
+    pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
+        self.proposal.check_current(current)?;
         let digest = Self::commit_digest(self.proposal.digest(genesis.network), self.attempt);
-        self.commits.verify(sitting, &digest)?;
-        self.proposal.check(genesis, sitting)
+        self.commits.verify(current, &digest)?;
+        self.proposal.check(genesis, current)
     }
 }

@@ -6,7 +6,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::ops::Range;
 
-use crate::tree::Revealed;
+use crate::tree::PartialTree;
 use crate::{
     Certificate, Checkpoint, ConsistencyProof, Digest, Encode, Frontier, Lane, MessageBatch, Nodes,
     RangeProof, Sequence, TreeHead, VerifyError, canonical,
@@ -16,17 +16,18 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BatchWithProof {
     /// The messages.
-    pub run: MessageBatch,
+    pub messages: MessageBatch,
     /// The subtrees around them.
     pub proof: RangeProof,
 }
 
-canonical!(struct BatchWithProof { run, proof });
+canonical!(struct BatchWithProof { messages, proof });
 
 impl BatchWithProof {
     /// Proves `run` in its lane's tree as it was at `size`.
-    pub fn build(nodes: &(impl Nodes + ?Sized), run: MessageBatch, size: u64) -> Option<Self> {
-        RangeProof::build(nodes, run.first().0..run.end().0, size).map(|proof| Self { run, proof })
+    pub fn build(nodes: &(impl Nodes + ?Sized), messages: MessageBatch, size: u64) -> Option<Self> {
+        RangeProof::build(nodes, messages.first().0..messages.end().0, size)
+            .map(|proof| Self { messages, proof })
     }
 
     /// Checks that the messages are in the lane whose head is `head`.
@@ -36,17 +37,21 @@ impl BatchWithProof {
 
     /// The head of the messages before these, and the proof that it begins `head`, if they verify.
     pub fn prefix(&self, head: &TreeHead) -> Option<(TreeHead, ConsistencyProof)> {
-        self.prefix_at(self.run.first(), head)
+        self.prefix_at(self.messages.first(), head)
     }
 
     fn prefix_at(&self, end: Sequence, head: &TreeHead) -> Option<(TreeHead, ConsistencyProof)> {
-        let leaves = Vec::from_iter(self.run.leaf_hashes());
-        let revealed = Revealed::new(*head, self.run.first().0, &leaves, &self.proof)?;
-        revealed.prefix(end.0).map(|(root, proof)| (TreeHead { size: end.0, root }, proof))
+        let leaves = Vec::from_iter(self.messages.leaf_hashes());
+        let partial = PartialTree::new(*head, self.messages.first().0, &leaves, &self.proof)?;
+        partial.prefix(end.0).map(|(root, proof)| (TreeHead { size: end.0, root }, proof))
     }
 
     fn walk(&self, head: &TreeHead) -> Result<Frontier, VerifyError> {
-        self.proof.walk(self.run.first().0..self.run.end().0, self.run.leaf_hashes(), head)
+        self.proof.walk(
+            self.messages.first().0..self.messages.end().0,
+            self.messages.leaf_hashes(),
+            head,
+        )
     }
 
     /// Checks that the messages are in their lane as `checkpoint` has it.
@@ -55,7 +60,7 @@ impl BatchWithProof {
     }
 
     fn head_in<'a>(&self, checkpoint: &'a Checkpoint) -> Result<&'a TreeHead, VerifyError> {
-        let lane = self.run.lane();
+        let lane = self.messages.lane();
         let head = checkpoint.lane(lane.destination).filter(|_| lane.source == checkpoint.source);
         head.ok_or(VerifyError::WrongLane { found: lane })
     }
@@ -67,39 +72,39 @@ pub struct Delivery {
     /// The committee's word on the lane.
     pub certificate: Certificate,
     /// The messages and their proof.
-    pub excerpt: BatchWithProof,
+    pub batch: BatchWithProof,
 }
 
-canonical!(struct Delivery { certificate, excerpt });
+canonical!(struct Delivery { certificate, batch });
 
 impl Delivery {
     /// The messages' lane.
     pub fn lane(&self) -> Lane {
-        self.excerpt.run.lane()
+        self.batch.messages.lane()
     }
 
     /// The messages' numbers.
     pub fn range(&self) -> Range<Sequence> {
-        self.excerpt.run.range()
+        self.batch.messages.range()
     }
 
     /// Whether it ends with the last message that its certificate covers.
     pub fn is_complete(&self) -> bool {
-        let head = self.excerpt.head_in(&self.certificate.checkpoint);
+        let head = self.batch.head_in(&self.certificate.checkpoint);
         head.is_ok_and(|head| head.size == self.range().end.0)
     }
 
     /// A digest of all but the bodies. Among deliveries that [prove](Self::prove) themselves it
     /// fixes the bodies too; a delivery that has not been proved can borrow another's id.
     pub fn id(&self) -> Digest {
-        let outline = (&self.certificate, self.lane(), self.range(), &self.excerpt.proof);
+        let outline = (&self.certificate, self.lane(), self.range(), &self.batch.proof);
         Digest::tagged("tidewater/delivery/1", &outline.to_bytes())
     }
 
     /// Checks that the messages are under the certificate's checkpoint, but not its signature.
     pub fn prove(self) -> Result<ProvenDelivery, VerifyError> {
-        let head = *self.excerpt.head_in(&self.certificate.checkpoint)?;
-        let frontier = self.excerpt.walk(&head)?;
+        let head = *self.batch.head_in(&self.certificate.checkpoint)?;
+        let frontier = self.batch.walk(&head)?;
         Ok(ProvenDelivery(Arc::new(Walked { delivery: self, head, frontier })))
     }
 }
@@ -124,8 +129,8 @@ impl ProvenDelivery {
     }
 
     /// Its messages.
-    pub fn run(&self) -> &MessageBatch {
-        &self.delivery().excerpt.run
+    pub fn messages(&self) -> &MessageBatch {
+        &self.delivery().batch.messages
     }
 
     /// The checkpoint that they are under.
@@ -136,9 +141,9 @@ impl ProvenDelivery {
     /// The head of the lane's messages before `sequence`, which is within the run or at its end.
     /// Hashes only those of the run that come before it.
     pub(crate) fn head_at(&self, sequence: Sequence) -> Option<TreeHead> {
-        let mut frontier = self.delivery().excerpt.proof.frontier(self.run().first().0)?;
+        let mut frontier = self.delivery().batch.proof.frontier(self.messages().first().0)?;
         let before = sequence.0.checked_sub(frontier.size())?;
-        self.run().leaf_hashes().take(before as usize).for_each(|leaf| frontier.append(leaf));
+        self.messages().leaf_hashes().take(before as usize).for_each(|leaf| frontier.append(leaf));
         Some(frontier.head())
     }
 
@@ -146,10 +151,10 @@ impl ProvenDelivery {
     /// Hashes no message if `end` is the end of the run.
     pub(crate) fn prefix(&self, end: Sequence) -> Option<(TreeHead, ConsistencyProof)> {
         let Walked { delivery, head, frontier } = &*self.0;
-        let BatchWithProof { run, proof } = &delivery.excerpt;
-        if end == run.end() {
+        let BatchWithProof { messages, proof } = &delivery.batch;
+        if end == messages.end() {
             return Some((frontier.head(), frontier.consistency(&proof.right, head.size)?));
         }
-        delivery.excerpt.prefix_at(end, head)
+        delivery.batch.prefix_at(end, head)
     }
 }

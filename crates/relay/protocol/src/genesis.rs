@@ -69,7 +69,7 @@ impl Genesis {
     /// How to show a validator's key to people: `validator/7` if it is a founder's, and otherwise
     /// the start of the key. No later committee can choose how its members are shown.
     pub fn name_of(&self, key: &PublicKey) -> String {
-        match self.committee.seat_of(key).and_then(|seat| self.addresses.0.get(seat.index())) {
+        match self.committee.index_of(key).and_then(|signer| self.addresses.0.get(signer.index())) {
             Some(founder) => format!("validator/{}", founder.number),
             None => format!("key/{key:.16}"),
         }

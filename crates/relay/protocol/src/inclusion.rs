@@ -6,71 +6,77 @@ use core::ops::Range;
 
 use crate::{
     BatchWithProof, DecodeError, Message, MessageBatch, MessageId, Sequence, TreeHead,
-    tree::Revealed,
+    tree::PartialTree,
 };
 
 /// A verified batch of messages, with the part of the lane's tree that its proof reveals.
 pub struct InclusionProver {
-    run: MessageBatch,
-    tree: Revealed,
+    messages: MessageBatch,
+    tree: PartialTree,
 }
 
 impl InclusionProver {
     /// Hashes the batch once. `None` if it is not in the lane whose head is `head`.
     pub fn new(batch: &BatchWithProof, head: TreeHead) -> Option<Self> {
-        let leaves = Vec::from_iter(batch.run.leaf_hashes());
-        let tree = Revealed::new(head, batch.run.first().0, &leaves, &batch.proof)?;
-        Some(Self { run: batch.run.clone(), tree })
+        let leaves = Vec::from_iter(batch.messages.leaf_hashes());
+        let tree = PartialTree::new(head, batch.messages.first().0, &leaves, &batch.proof)?;
+        Some(Self { messages: batch.messages.clone(), tree })
     }
 
     /// One message of the batch, with its proof under the same head.
     pub fn prove(&self, sequence: Sequence) -> Option<BatchWithProof> {
-        self.run.range().contains(&sequence).then(|| self.prove_part(sequence..sequence.next()))?
+        self.messages
+            .range()
+            .contains(&sequence)
+            .then(|| self.prove_part(sequence..sequence.next()))?
     }
 
     /// Consecutive messages of the batch, with their proof under the same head.
     pub fn prove_part(&self, part: Range<Sequence>) -> Option<BatchWithProof> {
-        let is_within = self.run.first() <= part.start && part.end <= self.run.end();
+        let is_within = self.messages.first() <= part.start && part.end <= self.messages.end();
         let proof = is_within.then(|| self.tree.part(part.start.0..part.end.0))??;
-        Some(BatchWithProof { run: self.run.skip_to(part.start).split_at(part.end).0, proof })
+        Some(BatchWithProof {
+            messages: self.messages.skip_to(part.start).split_at(part.end).0,
+            proof,
+        })
     }
 }
 
 impl BatchWithProof {
     /// The excerpt's message, if it holds exactly one. This verifies nothing.
     pub fn only_message(&self) -> Result<Message, DecodeError> {
-        let only = self.run.iter().next().filter(|_| self.run.len() == 1);
+        let only = self.messages.iter().next().filter(|_| self.messages.len() == 1);
         let (sequence, body) = only.ok_or(DecodeError::Invalid("number of messages"))?;
-        let id = MessageId { lane: self.run.lane(), sequence };
-        Ok(Message { id, body: self.run.packed().slice_ref(body) })
+        let id = MessageId { lane: self.messages.lane(), sequence };
+        Ok(Message { id, body: self.messages.packed().slice_ref(body) })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Lane, LedgerId, MemoryTree, RunBuilder};
+    use crate::{Lane, LedgerId, MemoryTree, MessageBatchBuilder};
 
     #[test]
     fn every_part_of_every_batch_gets_the_proof_that_the_whole_tree_gives() {
         let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
-        let run = |start: u64, end: u64| {
-            let mut run = RunBuilder::new(lane, Sequence(start));
-            (start..end).for_each(|number| _ = run.push(&number.to_be_bytes()));
-            run.finish()
+        let messages = |start: u64, end: u64| {
+            let mut messages = MessageBatchBuilder::new(lane, Sequence(start));
+            (start..end).for_each(|number| _ = messages.push(&number.to_be_bytes()));
+            messages.finish()
         };
         for size in 1..20 {
-            let tree: MemoryTree = run(0, size).leaf_hashes().collect();
-            let excerpt = |start, end| BatchWithProof::build(&tree, run(start, end), size).unwrap();
+            let tree: MemoryTree = messages(0, size).leaf_hashes().collect();
+            let batch =
+                |start, end| BatchWithProof::build(&tree, messages(start, end), size).unwrap();
             for (start, end) in (0..size).flat_map(|a| (a + 1..=size).map(move |b| (a, b))) {
                 let head = tree.head_at(size).unwrap();
-                let prover = InclusionProver::new(&excerpt(start, end), head).unwrap();
+                let prover = InclusionProver::new(&batch(start, end), head).unwrap();
                 for at in 0..size {
-                    let expected = (start..end).contains(&at).then(|| excerpt(at, at + 1));
+                    let expected = (start..end).contains(&at).then(|| batch(at, at + 1));
                     assert_eq!(prover.prove(Sequence(at)), expected);
                     for to in 0..=size {
-                        let expected =
-                            (start <= at && at < to && to <= end).then(|| excerpt(at, to));
+                        let expected = (start <= at && at < to && to <= end).then(|| batch(at, to));
                         assert_eq!(prover.prove_part(Sequence(at)..Sequence(to)), expected);
                     }
                 }

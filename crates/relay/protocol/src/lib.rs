@@ -23,22 +23,22 @@ mod committee_change;
 mod delivery;
 mod digest;
 mod ed25519;
+mod epoch_state;
+mod error;
 mod evidence;
-mod finality;
 mod genesis;
 mod handover;
+mod header;
 mod ids;
 mod inclusion;
 mod light_client;
 mod limit_order;
-mod memo;
 mod message;
 mod message_proof;
 mod recovery;
-mod refusal;
 mod resumption;
+mod signature_cache;
 mod submission;
-mod term;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text;
@@ -57,26 +57,26 @@ pub use committee_change::{ApprovedProposal, CommitteeChange, Proposal, QuorumSi
 pub use delivery::{BatchWithProof, Delivery, ProvenDelivery};
 pub use digest::Digest;
 pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
+pub use epoch_state::EpochState;
+pub use error::VerifyError;
 pub use evidence::{
     Attestation, ConflictKind, Evidence, Offence, Offender, OfflineEvidence, Prefix,
     VerifiedEvidence,
 };
-pub use finality::{Header, SignedHeader, VerifiedHeader};
 pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
 pub use handover::{Chain, Handover};
+pub use header::{Header, SignedHeader, VerifiedHeader};
 pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex};
 pub use inclusion::InclusionProver;
-pub use light_client::{Admission, CertifiedPrefix, LightClient};
+pub use light_client::{CertifiedPrefix, LightClient, RangeStatus};
 pub use limit_order::{
     Announcement, Budget, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES, Pause, Share,
 };
-pub use message::{Bodies, MAX_BODY, Message, MessageBatch, RunBuilder};
+pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};
-pub use refusal::VerifyError;
 pub use resumption::{MAX_REOPENED, Resumption};
 pub use submission::{MAX_SUBMISSION_BYTES, Submission};
-pub use term::EpochState;
 pub use text::ParseError;
 pub use tree::{
     ConsistencyProof, Frontier, MemoryTree, Nodes, RangeProof, TreeHead, leaf_hash, node_hash,

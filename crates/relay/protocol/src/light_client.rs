@@ -16,7 +16,7 @@ use crate::{
 
 /// Where a run of messages stands against the cursor.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Admission {
+pub enum RangeStatus {
     /// These come next. Any before them in the run were applied earlier.
     Fresh(Range<Sequence>),
     /// All of them were applied earlier.
@@ -46,7 +46,7 @@ canonical!(struct CertifiedPrefix { certificate, head, proof });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LightClient {
     lane: Lane,
-    term: EpochState,
+    epoch_state: EpochState,
     /// The term before, whose handover's checkpoint is still good for deliveries.
     outgoing: Option<EpochState>,
     chain: Arc<Chain>,
@@ -67,7 +67,7 @@ pub struct LightClient {
 }
 
 canonical!(struct LightClient {
-    lane, term, outgoing, chain, applied, last_applied, reopened, reopened_end,
+    lane, epoch_state, outgoing, chain, applied, last_applied, reopened, reopened_end,
     acknowledged, last_acknowledgement, frozen, newest_era, listed
 });
 
@@ -76,7 +76,7 @@ impl LightClient {
     pub fn new(genesis: &Genesis, lane: Lane) -> Self {
         Self {
             lane,
-            term: EpochState::first(genesis, lane.source),
+            epoch_state: EpochState::first(genesis, lane.source),
             outgoing: None,
             chain: Arc::default(),
             applied: TreeHead::empty(),
@@ -148,23 +148,23 @@ impl LightClient {
     }
 
     /// The source's current term, as far as it has been followed.
-    pub fn term(&self) -> &EpochState {
-        &self.term
+    pub fn epoch_state(&self) -> &EpochState {
+        &self.epoch_state
     }
 
     /// That term's epoch.
     pub fn epoch(&self) -> Epoch {
-        self.term.epoch()
+        self.epoch_state.epoch()
     }
 
     /// That term's committee.
     pub fn committee(&self) -> &Committee {
-        self.term.committee()
+        self.epoch_state.committee()
     }
 
     /// That term's era.
     pub fn era(&self) -> Era {
-        self.term.era()
+        self.epoch_state.era()
     }
 
     /// The recovery that was last adopted, and the handovers followed since, forged or not.
@@ -173,48 +173,49 @@ impl LightClient {
     }
 
     /// Where `range` stands against the cursor. No cryptography.
-    pub fn place(&self, range: Range<Sequence>) -> Admission {
+    pub fn classify_range(&self, range: Range<Sequence>) -> RangeStatus {
         let cursor = self.cursor();
         if range.start > cursor {
-            Admission::Gap { awaited: cursor }
+            RangeStatus::Gap { awaited: cursor }
         } else if range.end > cursor {
-            Admission::Fresh(cursor..range.end)
+            RangeStatus::Fresh(cursor..range.end)
         } else {
-            Admission::AlreadyApplied
+            RangeStatus::AlreadyApplied
         }
     }
 
     /// The committee whose certificate would make `checkpoint` good here. No cryptography.
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, VerifyError> {
-        self.check_thawed()?;
+        self.check_active()?;
         let last = self.chain.handovers.last().map(|handover| &handover.certificate);
-        let term = match (&self.outgoing, last) {
+        let epoch_state = match (&self.outgoing, last) {
             (Some(outgoing), Some(last)) if last.checkpoint == *checkpoint => outgoing,
-            _ => &self.term,
+            _ => &self.epoch_state,
         };
-        term.check(checkpoint).map(|()| term.committee())
+        epoch_state.check(checkpoint).map(|()| epoch_state.committee())
     }
 
     /// Moves the cursor past a delivery's fresh messages, which the caller must then apply, except
     /// each that [`was_applied`](Self::was_applied).
-    pub fn admit(
+    pub fn accept_delivery(
         &mut self,
         proven: &ProvenDelivery,
         certified: &VerifiedCertificate,
-    ) -> Result<Admission, VerifyError> {
-        self.admit_before(proven.run().end(), proven, certified)
+    ) -> Result<RangeStatus, VerifyError> {
+        self.accept_delivery_before(proven.messages().end(), proven, certified)
     }
 
-    /// Like [`admit`](Self::admit), for a caller that has room only for the messages before `end`.
-    pub fn admit_before(
+    /// Like [`accept_delivery`](Self::accept_delivery), for a caller that has room only for the messages before `end`.
+    pub fn accept_delivery_before(
         &mut self,
         end: Sequence,
         proven: &ProvenDelivery,
         certified: &VerifiedCertificate,
-    ) -> Result<Admission, VerifyError> {
+    ) -> Result<RangeStatus, VerifyError> {
         self.check(proven, certified)?;
-        let admission = self.place(proven.run().first()..proven.run().end().min(end));
-        if let Admission::Fresh(fresh) = &admission {
+        let admission =
+            self.classify_range(proven.messages().first()..proven.messages().end().min(end));
+        if let RangeStatus::Fresh(fresh) = &admission {
             let (head, proof) = proven.prefix(fresh.end).ok_or(VerifyError::ProofShape)?;
             let certificate = certified.certificate().clone();
             self.applied = head;
@@ -223,15 +224,15 @@ impl LightClient {
         Ok(admission)
     }
 
-    /// Makes every check of [`admit`](Self::admit), and changes nothing.
+    /// Makes every check of [`accept_delivery`](Self::accept_delivery), and changes nothing.
     pub fn check(
         &self,
         proven: &ProvenDelivery,
         certified: &VerifiedCertificate,
     ) -> Result<(), VerifyError> {
-        let run = proven.run();
-        if run.lane() != self.lane {
-            return Err(VerifyError::WrongLane { found: run.lane() });
+        let messages = proven.messages();
+        if messages.lane() != self.lane {
+            return Err(VerifyError::WrongLane { found: messages.lane() });
         }
         if proven.checkpoint() != certified.checkpoint() {
             return Err(VerifyError::WrongCheckpoint);
@@ -239,7 +240,7 @@ impl LightClient {
         // A `VerifiedCertificate` was signed by the committee that it names, so the name is all there is to check.
         self.committee_for(certified.checkpoint())?;
         // The delivery's tree must begin with what was applied.
-        let is_fresh = matches!(self.place(run.range()), Admission::Fresh(_));
+        let is_fresh = matches!(self.classify_range(messages.range()), RangeStatus::Fresh(_));
         if is_fresh && proven.head_at(self.cursor()) != Some(self.applied) {
             return Err(VerifyError::Diverges { cursor: self.cursor() });
         }
@@ -275,10 +276,10 @@ impl LightClient {
     }
 
     /// Moves on to the next committee, if the current one certified `handover`.
-    pub fn follow(&mut self, handover: &Handover) -> Result<(), VerifyError> {
-        self.check_thawed()?;
-        let next = self.term.follow(handover)?;
-        self.outgoing = Some(core::mem::replace(&mut self.term, next));
+    pub fn apply_handover(&mut self, handover: &Handover) -> Result<(), VerifyError> {
+        self.check_active()?;
+        let next = self.epoch_state.apply_handover(handover)?;
+        self.outgoing = Some(core::mem::replace(&mut self.epoch_state, next));
         Arc::make_mut(&mut self.chain).handovers.push(handover.clone());
         Ok(())
     }
@@ -308,14 +309,14 @@ impl LightClient {
 
     /// Stops the lane if `conviction` calls for it, and says whether it did. Only a fork of the
     /// client's own era can, or a committee that it has followed in that era.
-    pub fn freeze(&mut self, conviction: &VerifiedEvidence) -> bool {
-        let (era, epoch) = (conviction.era(), conviction.epoch());
+    pub fn freeze(&mut self, verified: &VerifiedEvidence) -> bool {
+        let (era, epoch) = (verified.era(), verified.epoch());
         let freezes = !self.frozen
-            && conviction.freezes()
-            && conviction.network() == self.term.network()
-            && (conviction.source(), era) == (self.lane.source, self.era())
-            && (conviction.offence() == Offence::Fork
-                || self.has_followed(era, epoch, conviction.committee()));
+            && verified.freezes()
+            && verified.network() == self.epoch_state.network()
+            && (verified.source(), era) == (self.lane.source, self.era())
+            && (verified.offence() == Offence::Fork
+                || self.has_followed(era, epoch, verified.committee()));
         self.frozen |= freezes;
         freezes
     }
@@ -340,8 +341,8 @@ impl LightClient {
             let found = adoption.proof.recovery.era;
             return Err(VerifyError::EraReached { found, current: self.newest_era });
         }
-        let term = self.term.recover(&adoption.proof, genesis)?;
-        let sent = adoption.proof.finality.header.outbound.get(expected.index()).copied();
+        let epoch_state = self.epoch_state.recover(&adoption.proof, genesis)?;
+        let sent = adoption.proof.signed_header.header.outbound.get(expected.index()).copied();
         let sent = sent.ok_or(VerifyError::WrongLane { found: self.lane })?;
         let (resumption, listed) = (&adoption.resumption, self.listed.unwrap_or(self.cursor()));
         resumption.verify(&self.applied, &sent, listed)?;
@@ -349,7 +350,7 @@ impl LightClient {
         Arc::make_mut(&mut self.reopened).extend(&resumption.reopened);
         self.reopened_end = self.reopened_end.max(self.cursor());
         // This stops the lane until the last page, so the cursor stays where the pages found it.
-        self.newest_era = term.era();
+        self.newest_era = epoch_state.era();
         if !resumption.is_last_page() {
             self.listed = Some(listed.min(resumption.first));
             return Ok(());
@@ -357,7 +358,7 @@ impl LightClient {
         (self.applied, self.listed) = (resumption.from, None);
         (self.last_applied, self.last_acknowledgement) = (None, None);
         self.chain = Arc::new(adoption.proof.clone().into());
-        (self.term, self.outgoing, self.frozen) = (term, None, false);
+        (self.epoch_state, self.outgoing, self.frozen) = (epoch_state, None, false);
         Ok(())
     }
 
@@ -380,7 +381,7 @@ impl LightClient {
         Ok(true)
     }
 
-    fn check_thawed(&self) -> Result<(), VerifyError> {
+    fn check_active(&self) -> Result<(), VerifyError> {
         if self.era() < self.newest_era && !self.frozen {
             return Err(VerifyError::AwaitsAdoption { ledger: self.lane.source });
         }

@@ -194,13 +194,13 @@ impl ExactSizeIterator for Bodies<'_> {}
 
 /// Packs bodies into a [`MessageBatch`].
 #[derive(Clone, Debug)]
-pub struct RunBuilder {
+pub struct MessageBatchBuilder {
     lane: Lane,
     range: Range<Sequence>,
     packed: Vec<u8>,
 }
 
-impl RunBuilder {
+impl MessageBatchBuilder {
     /// Starts a run at `first`.
     pub fn new(lane: Lane, first: Sequence) -> Self {
         Self { lane, range: first..first, packed: Vec::new() }

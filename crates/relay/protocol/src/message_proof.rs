@@ -27,14 +27,17 @@ impl MessageProof {
 
     /// The message that is proved, and the checkpoint that it is under.
     pub fn verify(&self, genesis: &Genesis) -> Result<(Message, VerifiedCertificate), VerifyError> {
-        let Delivery { certificate, excerpt } = &self.delivery;
-        let run = &excerpt.run;
-        let Some((sequence, body)) = run.iter().next().filter(|_| run.len() == 1) else {
+        let Delivery { certificate, batch } = &self.delivery;
+        let messages = &batch.messages;
+        let Some((sequence, body)) = messages.iter().next().filter(|_| messages.len() == 1) else {
             return Err(DecodeError::Invalid("number of messages").into());
         };
-        excerpt.verify_under(&certificate.checkpoint)?;
-        let term = EpochState::reached(genesis, run.lane().source, &self.chain)?;
-        let id = MessageId { lane: run.lane(), sequence };
-        Ok((Message { id, body: run.packed().slice_ref(body) }, term.certify(certificate)?))
+        batch.verify_under(&certificate.checkpoint)?;
+        let epoch_state = EpochState::from_chain(genesis, messages.lane().source, &self.chain)?;
+        let id = MessageId { lane: messages.lane(), sequence };
+        Ok((
+            Message { id, body: messages.packed().slice_ref(body) },
+            epoch_state.verify_certificate(certificate)?,
+        ))
     }
 }

@@ -38,8 +38,8 @@ canonical!(struct Recovery { source, era, epoch, committee, addresses, approvals
 impl Recovery {
     /// What a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
-        let term = (self.source, self.era, self.epoch, self.committee.digest());
-        Digest::tagged("tidewater/recovery/1", &(network, term, &self.addresses).to_bytes())
+        let epoch_state = (self.source, self.era, self.epoch, self.committee.digest());
+        Digest::tagged("tidewater/recovery/1", &(network, epoch_state, &self.addresses).to_bytes())
     }
 
     /// Adds the approval of the source's governor number `index`.
@@ -71,10 +71,10 @@ pub struct RecoveryProof {
     /// The order.
     pub recovery: Recovery,
     /// The finality proof of a header with the order's era, epoch and committee.
-    pub finality: SignedHeader,
+    pub signed_header: SignedHeader,
 }
 
-canonical!(struct RecoveryProof { recovery, finality });
+canonical!(struct RecoveryProof { recovery, signed_header });
 
 impl RecoveryProof {
     /// Checks the order, and that its source finalized a header under it.
@@ -87,12 +87,12 @@ impl RecoveryProof {
     /// Those cost a pairing each, and a captured ledger can begin an era with new keys in every block.
     pub fn verify_began(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (Recovery { source, era, epoch, committee, .. }, header) =
-            (&self.recovery, &self.finality.header);
+            (&self.recovery, &self.signed_header.header);
         let ordered = (*source, *era, *epoch, committee.digest());
         if (header.ledger, header.era, header.epoch, header.committee) != ordered {
             return Err(VerifyError::NotARecovery);
         }
-        self.finality.verify(genesis)?;
+        self.signed_header.verify(genesis)?;
         self.recovery.verify_order(genesis)
     }
 }
@@ -121,7 +121,8 @@ impl Adoption {
     /// What a governor signs. The header names the network, the era and the committee.
     pub fn digest(&self) -> Digest {
         let Resumption { from, list_from, .. } = self.resumption;
-        let order = (self.destination, self.proof.finality.header.digest(), from.size, list_from);
+        let order =
+            (self.destination, self.proof.signed_header.header.digest(), from.size, list_from);
         Digest::tagged("tidewater/adoption/1", &order.to_bytes())
     }
 

@@ -34,7 +34,7 @@ pub enum Submission {
     /// This ledger's governors accept another's recovery.
     Adoption(Adoption),
     /// The finality proof of one of this ledger's own handovers or recoveries, to keep.
-    Finality(SignedHeader),
+    Header(SignedHeader),
     /// This ledger's governors change its limits on one inbound lane.
     LimitOrder(LimitOrder),
     /// Another ledger has begun a new era, so its old committee is no longer to be believed.
@@ -49,7 +49,7 @@ canonical!(enum Submission {
     4 => CommitteeChange(change),
     5 => Recovery { recovery, lost },
     6 => Adoption(adoption),
-    7 => Finality(finality),
+    7 => Header(signed_header),
     8 => LimitOrder(order),
     9 => EraEnded(proof),
 });

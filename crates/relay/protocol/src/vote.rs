@@ -16,12 +16,12 @@ pub struct Vote {
     /// What was signed.
     pub checkpoint: Checkpoint,
     /// The signer's seat in the checkpoint's committee.
-    pub seat: ValidatorIndex,
+    pub signer: ValidatorIndex,
     /// The signature.
     pub signature: CheckpointSignature,
 }
 
-canonical!(struct Vote { checkpoint, seat, signature });
+canonical!(struct Vote { checkpoint, signer, signature });
 
 /// The two ways in which a validator signs a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,9 +46,9 @@ impl CheckpointSignature {
 
 impl Vote {
     /// Signs `checkpoint` with BLS.
-    pub fn sign(checkpoint: Checkpoint, seat: ValidatorIndex, key: &VoteKey) -> Self {
+    pub fn sign(checkpoint: Checkpoint, signer: ValidatorIndex, key: &VoteKey) -> Self {
         let signature = CheckpointSignature::Bls(key.sign(&checkpoint.digest()));
-        Self { checkpoint, seat, signature }
+        Self { checkpoint, signer, signature }
     }
 
     /// Signs all `entries` with one Ed25519 signature for every [`MAX_BATCH`] of them.
@@ -58,10 +58,8 @@ impl Vote {
             let digests = Vec::from_iter(batch.iter().map(|(checkpoint, _)| checkpoint.digest()));
             let paths = BatchPath::of_each(&digests);
             let signature = key.batch_key().sign_digest(&paths[0].signed_digest(&digests[0]));
-            votes.extend(batch.iter().cloned().zip(paths).map(|((checkpoint, seat), path)| Self {
-                checkpoint,
-                seat,
-                signature: CheckpointSignature::Batch(path, signature),
+            votes.extend(batch.iter().cloned().zip(paths).map(|((checkpoint, signer), path)| {
+                Self { checkpoint, signer, signature: CheckpointSignature::Batch(path, signature) }
             }));
         }
         votes
@@ -70,11 +68,11 @@ impl Vote {
     /// Checks that the checkpoint names `committee`, and that its member in the seat signed.
     pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         self.checkpoint.check_committee(committee)?;
-        let (digest, seat) = (self.checkpoint.digest(), self.seat);
+        let (digest, signer) = (self.checkpoint.digest(), self.signer);
         match &self.signature {
-            CheckpointSignature::Bls(signature) => committee.verify(&digest, [seat], signature),
+            CheckpointSignature::Bls(signature) => committee.verify(&digest, [signer], signature),
             CheckpointSignature::Batch(path, signature) => {
-                let member = committee.member(seat).ok_or(VerifyError::NoSuchSeat { seat })?;
+                let member = committee.member(signer).ok_or(VerifyError::NoSuchSeat { signer })?;
                 // Only the proof of possession ties a batch key to the BLS key that evidence names.
                 committee.check_possession()?;
                 verify_claims(vec![(member.batch_key, path.signed_digest(&digest), *signature)])

@@ -9,7 +9,7 @@ use tidewater_validator::VoteAggregator;
 
 fn collect(collector: &mut VoteAggregator, votes: &[Vote]) {
     for vote in votes {
-        collector.on_vote(vote.seat, vote.clone());
+        collector.on_vote(vote.signer, vote.clone());
         collector.poll(Duration::ZERO);
     }
     assert_eq!(collector.height(), votes.last().map(|vote| vote.checkpoint.height));

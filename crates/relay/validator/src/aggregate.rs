@@ -38,7 +38,7 @@ pub async fn request_aggregate(
                 () = tokio::time::sleep_until(ask_at), if unasked.is_some() => {
                     let height = unasked.take().unwrap_or_default().0;
                     let request = SignRequest { source: source.ledger().0.into(), height, bls: true };
-                    let seats = committee.seats().zip(validators);
+                    let seats = committee.indices().zip(validators);
                     replies.extend(seats.map(|(seat, it)| bls_vote(genesis, seat, it, request)));
                     ask_at = Instant::now() + TIMERS.sign_request_timeout;
                 }

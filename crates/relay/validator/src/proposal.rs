@@ -107,7 +107,7 @@ impl ProposalFile {
         sitting: &Committee,
         key: &VoteKey,
     ) -> Result<ValidatorIndex, ProposalError> {
-        let seat = sitting.seat_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
+        let seat = sitting.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
         let digest = self.proposal(genesis, sitting)?.digest(self.network);
         let digest = ApprovedProposal::approval_digest(digest, self.expires_ms);
         self.approvals.retain(|it| {
@@ -133,7 +133,7 @@ impl ProposalFile {
         sitting: &Committee,
     ) -> Result<Proposal, VerifyError> {
         let (next, addresses) = ValidatorEntry::split(&self.members)?;
-        let proposal = Proposal { epoch: self.epoch, sitting: sitting.digest(), next, addresses };
+        let proposal = Proposal { epoch: self.epoch, current: sitting.digest(), next, addresses };
         proposal.check(genesis, sitting).map(|()| proposal)
     }
 

@@ -190,7 +190,7 @@ impl CommitteeHistory {
     /// Those awaited handovers that `key` may sign.
     pub(crate) fn owed_by(&self, key: &PublicKey) -> impl Iterator<Item = &VerifiedHeader> {
         self.awaited().map(|handover| &handover.finality).filter(|block| {
-            self.committee(block.header().epoch).is_some_and(|it| it.seat_of(key).is_some())
+            self.committee(block.header().epoch).is_some_and(|it| it.index_of(key).is_some())
         })
     }
 

@@ -88,7 +88,7 @@ impl Signer {
         if header.next.is_some() && header.next != decided {
             return Err(Declined::UnknownCommittee(epoch.next()));
         }
-        let seat = committee.seat_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
+        let seat = committee.index_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
         let checkpoint = header.checkpoint();
         pledges.permit(&checkpoint, proofs)?;
 

@@ -72,9 +72,9 @@ impl SourceAggregator {
             }
         } else if let Some(collector) = self.collectors.get_mut(&epoch) {
             // An invalid vote is held against its seat, so only that seat's member may cast one.
-            let member = self.roster.committee(epoch).and_then(|it| it.member(vote.seat));
+            let member = self.roster.committee(epoch).and_then(|it| it.member(vote.signer));
             if member.is_some_and(|member| member.identity == from) {
-                collector.on_vote(vote.seat, vote);
+                collector.on_vote(vote.signer, vote);
             }
         }
     }

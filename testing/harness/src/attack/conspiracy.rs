@@ -61,7 +61,7 @@ impl Conspiracy {
     ) -> Option<Certificate> {
         let keys = self.current().keys.clone();
         let seated =
-            keys.iter().filter_map(|(public, key)| Some((committee.seat_of(public)?, key)));
+            keys.iter().filter_map(|(public, key)| Some((committee.index_of(public)?, key)));
         let seated = Vec::from_iter(seated);
         let (kind, is_short) = (Kind::random(checkpoint), seated.len() < committee.quorum());
         forgery::certificate(checkpoint, committee, &seated, kind, is_short && rand::random())

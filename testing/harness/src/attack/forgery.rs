@@ -8,7 +8,7 @@ use tidewater_ledger_state::{AccountId, Asset, Body, Content};
 use tidewater_net::Source;
 use tidewater_protocol::{
     BatchWithProof, Certificate, Checkpoint, Committee, Digest, Encode, Lane, LedgerId, MemoryTree,
-    RangeProof, RunBuilder, Sequence, TreeHead, ValidatorIndex, Vote, VoteKey,
+    MessageBatchBuilder, RangeProof, Sequence, TreeHead, ValidatorIndex, Vote, VoteKey,
 };
 
 /// What every forged message says.
@@ -32,10 +32,11 @@ pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
 /// It has the sequence number that the next true message would get.
 pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> BatchWithProof {
     let TreeHead { size, root } = truth.lane(destination).copied().unwrap_or_default();
-    let mut run = RunBuilder::new(Lane { source: truth.source, destination }, Sequence(size));
+    let mut run =
+        MessageBatchBuilder::new(Lane { source: truth.source, destination }, Sequence(size));
     run.push(&BODY.to_bytes());
     let left = vec![Digest::of(&root.0); size.count_ones() as usize];
-    BatchWithProof { run: run.finish(), proof: RangeProof { left, right: Vec::new() } }
+    BatchWithProof { messages: run.finish(), proof: RangeProof { left, right: Vec::new() } }
 }
 
 /// A checkpoint like `truth` whose lane to `destination` is the true one and then a forged message,
@@ -50,8 +51,11 @@ pub async fn continuation(
         let end =
             source.read(destination, Sequence(last)..Sequence(head.size), head, 0).await.ok()?;
         let mut tree = MemoryTree::resume(end.proof.frontier(last)?);
-        end.run.leaf_hashes().chain(forged.run.leaf_hashes()).for_each(|leaf| tree.append(leaf));
-        forged = BatchWithProof::build(&tree, forged.run, tree.size())?;
+        end.messages
+            .leaf_hashes()
+            .chain(forged.messages.leaf_hashes())
+            .for_each(|leaf| tree.append(leaf));
+        forged = BatchWithProof::build(&tree, forged.messages, tree.size())?;
     }
     let mut checkpoint = truth.clone();
     checkpoint.outbound[destination.index()] = head_of(&forged);
@@ -89,14 +93,14 @@ pub fn certificate(
     };
     let votes = Vec::from_iter(signers.iter().map(sign));
     let copy = &votes.first()?.signature;
-    let copies = committee.seats().filter(|_| names_everybody).map(|seat| (seat, copy));
-    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature)).chain(copies);
+    let copies = committee.indices().filter(|_| names_everybody).map(|seat| (seat, copy));
+    let votes = votes.iter().map(|vote| (vote.signer, &vote.signature)).chain(copies);
     Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
 }
 
 fn head_of(excerpt: &BatchWithProof) -> TreeHead {
-    let mut frontier = excerpt.proof.frontier(excerpt.run.first().0).unwrap_or_default();
-    excerpt.run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
+    let mut frontier = excerpt.proof.frontier(excerpt.messages.first().0).unwrap_or_default();
+    excerpt.messages.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     frontier.head()
 }
 

@@ -37,7 +37,7 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
         if !(evidence.is_fork() || has_sat || can_forge_a_handover) {
             fail("accuses a committee that never sat".into());
         }
-        let validators = conviction.guilty().iter().map(|culprit| {
+        let validators = conviction.offenders().iter().map(|culprit| {
             let later =
                 case.circumstances.later_members.iter().find(|it| it.member.key == culprit.key);
             later.map_or(culprit.name.clone(), |it| it.name.to_string())
@@ -53,8 +53,8 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
             (&evidence.first, &evidence.second)
         {
             conflicts += 1;
-            if conviction.guilty().len() < overlap {
-                fail(format!("names {} signers, and not {overlap}", conviction.guilty().len()));
+            if conviction.offenders().len() < overlap {
+                fail(format!("names {} signers, and not {overlap}", conviction.offenders().len()));
             }
         }
         freezable.extend(conviction.freezes().then_some(source));

@@ -169,14 +169,14 @@ impl Examiner {
         destination: LedgerId,
         entry: &Applied,
     ) -> Option<Backing> {
-        let (checkpoint, run) = (&delivery.certificate.checkpoint, &delivery.excerpt.run);
+        let (checkpoint, run) = (&delivery.certificate.checkpoint, &delivery.batch.messages);
         let sound = run.lane() == Lane { source: entry.source, destination }
             && run.first() <= entry.sequences.start
             && entry.sequences.end <= run.end()
             && (checkpoint.network, checkpoint.source) == (self.genesis.network, entry.source)
             && checkpoint.height == entry.certified
             && checkpoint.lane(destination) == Some(&entry.head)
-            && delivery.excerpt.verify(&entry.head).is_ok()
+            && delivery.batch.verify(&entry.head).is_ok()
             && self.certifies(&delivery.certificate);
         let bodies = run.iter().filter(|(sequence, _)| entry.sequences.contains(sequence));
         sound.then(|| (checkpoint.clone(), bodies.map(|(_, body)| Gist::of(body)).collect()))
@@ -203,9 +203,9 @@ fn answer(verdict: &Verdict) -> Answer {
 }
 
 fn weigh(deliveries: &[&Delivery]) -> Carried {
-    let proof = |it: &&Delivery| (&it.certificate, &it.excerpt.proof).to_bytes().len() as u64;
+    let proof = |it: &&Delivery| (&it.certificate, &it.batch.proof).to_bytes().len() as u64;
     Carried {
-        body_bytes: deliveries.iter().map(|it| it.excerpt.run.packed().len() as u64).sum(),
+        body_bytes: deliveries.iter().map(|it| it.batch.messages.packed().len() as u64).sum(),
         proof_bytes: deliveries.iter().map(proof).sum(),
     }
 }

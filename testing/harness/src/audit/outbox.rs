@@ -49,7 +49,7 @@ async fn stretch(
             replicas.next();
             continue;
         };
-        let run = &excerpt.run;
+        let run = &excerpt.messages;
         let asked =
             run.lane() == lane && run.first().0 == wanted.start && run.end().0 <= wanted.end;
         ensure!(asked, "{} sent other messages than were asked for", replica.name);

@@ -76,12 +76,15 @@ fn a_valid_certificate_of_a_block_that_is_not_final_is_caught() {
 
 #[test]
 fn a_body_that_the_range_proof_does_not_cover_is_caught() {
-    let broken = broken_by(|Delivery { excerpt, .. }| {
-        let mut packed = excerpt.run.packed().to_vec();
+    let broken = broken_by(|Delivery { batch: excerpt, .. }| {
+        let mut packed = excerpt.messages.packed().to_vec();
         *packed.last_mut().unwrap() ^= 1;
-        excerpt.run =
-            MessageBatch::from_packed(excerpt.run.lane(), excerpt.run.first(), packed.into())
-                .unwrap();
+        excerpt.messages = MessageBatch::from_packed(
+            excerpt.messages.lane(),
+            excerpt.messages.first(),
+            packed.into(),
+        )
+        .unwrap();
     });
     assert!(broken.contains(&Promise::Certified));
 }

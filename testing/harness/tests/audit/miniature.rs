@@ -155,7 +155,7 @@ impl Miniature {
         let checkpoint = self.books[run.lane().source.index()].header().checkpoint();
         let delivery = Delivery {
             certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
-            excerpt: BatchWithProof::build(&tree, run.clone(), tree.size()).unwrap(),
+            batch: BatchWithProof::build(&tree, run.clone(), tree.size()).unwrap(),
         };
         (run.lane().destination, Item::Submission(Submission::Delivery(delivery).into()))
     }

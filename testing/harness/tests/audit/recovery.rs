@@ -18,7 +18,7 @@ fn a_message_under_an_adopted_committee_is_proven() {
     let proof = source.recover(&committee(10..17));
     let submissions = [
         Submission::Adoption(adoption(to, &proof, source.resumption(to, 0, &MemoryTree::new()))),
-        Submission::Delivery(source.delivery(&proof.finality.header.checkpoint(), to, 0..1)),
+        Submission::Delivery(source.delivery(&proof.signed_header.header.checkpoint(), to, 0..1)),
     ];
     let mut books = books(&network, to);
     let (parent, items) = (books.header().block, submissions.map(Item::from).into());

@@ -34,7 +34,7 @@ impl Forger {
     pub async fn live(mut self, mut mailbox: Mailbox) -> Result<()> {
         while let Some((_, letter)) = mailbox.recv().await {
             let Letter::Votes(votes) = &*letter else { continue };
-            for Vote { checkpoint, seat, signature } in votes {
+            for Vote { checkpoint, signer: seat, signature } in votes {
                 let votes = self.votes.entry(checkpoint.clone()).or_default();
                 match votes.insert(*seat, signature.clone()).is_none().then_some(votes.len()) {
                     Some(1) => drop(self.lie_about(checkpoint).await),
@@ -51,7 +51,7 @@ impl Forger {
         let (world, committee) = (&self.caller.world, committee_of(truth));
         let number = *world.rules.corrupt.first()?;
         let (key, liar) = (vote_key(number), Name::Validator { number, twin: true });
-        let seat = committee.seat_of(&key.public_key())?;
+        let seat = committee.index_of(&key.public_key())?;
         let forged = Checkpoint { block: Digest::of(b"forged"), ..truth.clone() };
         let mut vote = match truth.next {
             Some(_) => Vote::sign(forged, seat, &key),
@@ -82,22 +82,22 @@ impl Forger {
         // Both kinds of certificate are forged, in turn.
         let is_aggregate = truth.height.0.is_multiple_of(2);
         let sign = |key: VoteKey| {
-            let (checkpoint, seat) = (checkpoint.clone(), committee.seat_of(&key.public_key())?);
+            let (checkpoint, seat) = (checkpoint.clone(), committee.index_of(&key.public_key())?);
             Some(match is_aggregate {
                 true => Vote::sign(checkpoint, seat, &key),
                 false => Vote::sign_batch(&[(checkpoint, seat)], &key).remove(0),
             })
         };
         let votes = Vec::from_iter(world.rules.corrupt.iter().filter_map(|&it| sign(vote_key(it))));
-        let votes = Vec::from_iter(votes.iter().map(|vote| (vote.seat, &vote.signature)));
+        let votes = Vec::from_iter(votes.iter().map(|vote| (vote.signer, &vote.signature)));
         let claimed = if world.dice.percent(50) { committee.len() } else { votes.len() };
         let certificate = certificate_claiming(claimed, &checkpoint, &votes)?;
         let attack = match is_aggregate {
             true => "attacks: a forged lane under a BLS aggregate",
             false => "attacks: a forged lane under batch votes",
         };
-        let excerpt = source.excerpt(destination, 0..size, size);
-        self.smuggle(attack, destination, Delivery { certificate, excerpt })
+        let excerpt = source.batch(destination, 0..size, size);
+        self.smuggle(attack, destination, Delivery { certificate, batch: excerpt })
     }
 
     /// Shows the validators a header that only a traitor has signed.
@@ -139,7 +139,7 @@ impl Forger {
             }
             3 => {
                 let mut delivery = self.deliver(checkpoint, recent..size, QUORUM).await?;
-                let run = &mut delivery.excerpt.run;
+                let run = &mut delivery.batch.messages;
                 let mut packed = run.packed().to_vec();
                 *packed.last_mut()? ^= 1;
                 *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).ok()?;
@@ -171,7 +171,7 @@ impl Forger {
         let votes = self.votes[checkpoint].iter().take(signers).map(|(seat, it)| (*seat, it));
         let certificate =
             Certificate::from_votes(checkpoint.clone(), committee_of(checkpoint), votes);
-        Some(Delivery { certificate: certificate.ok()?, excerpt })
+        Some(Delivery { certificate: certificate.ok()?, batch: excerpt })
     }
 
     /// Tries the door, and leaves a copy for the ledger's traitor.
@@ -193,7 +193,7 @@ fn certificate_claiming(
     votes: &[(ValidatorIndex, &CheckpointSignature)],
 ) -> Option<Certificate> {
     let (committee, &(_, copy)) = (committee_of(checkpoint), votes.first()?);
-    let others = committee.seats().filter(|seat| votes.iter().all(|(signer, _)| signer != seat));
+    let others = committee.indices().filter(|seat| votes.iter().all(|(signer, _)| signer != seat));
     let votes = votes.iter().copied().chain(others.map(|seat| (seat, copy))).take(claimed);
     Certificate::from_votes(checkpoint.clone(), committee, votes).ok()
 }

@@ -122,9 +122,9 @@ impl Caller {
                 let stored = replica.store().finality(start.header.height)?.here();
                 let (recovery, finality) =
                     (start.recovery.clone(), start.finality.clone().or(stored));
-                handovers
-                    .recoveries
-                    .extend(finality.map(|finality| RecoveryProof { recovery, finality }));
+                handovers.recoveries.extend(
+                    finality.map(|finality| RecoveryProof { recovery, signed_header: finality }),
+                );
             }
             for ending in books.trust().endings() {
                 self.world.judge(|referee| referee.on_final(&ending.header));

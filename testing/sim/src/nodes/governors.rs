@@ -48,7 +48,7 @@ fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
     };
     let tree = MemoryTree::from_iter((0..).zip(&referee.chains[source.index()].sent).map(leaf));
     let cursor = referee.chains[lane.destination.index()].applied;
-    let sent = proof.finality.header.outbound[lane.destination.index()].size;
+    let sent = proof.signed_header.header.outbound[lane.destination.index()].size;
     let prefix = tree.head_at(cursor).zip(ConsistencyProof::build(&tree, cursor, sent));
     prefix.map(|(from, proof)| Resumption::at(from, proof, Sequence(cursor))).unwrap_or_default()
 }

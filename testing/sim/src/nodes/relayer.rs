@@ -298,7 +298,10 @@ impl Relayer {
     fn file(&mut self, (evidence, conviction): (Evidence, VerifiedEvidence)) {
         let Caller { world, me } = &self.caller;
         if self.evidence_pool.file(&evidence, &conviction) {
-            world.note("pieces of evidence", (me, conviction.clash(), conviction.guilty().len()));
+            world.note(
+                "pieces of evidence",
+                (me, conviction.conflict(), conviction.offenders().len()),
+            );
             world.judge(|referee| referee.on_evidence(&evidence));
             world.submit(*me, other(conviction.source()), Submission::Evidence(evidence));
         }

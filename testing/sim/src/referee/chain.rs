@@ -122,7 +122,7 @@ fn certificate(item: &Item) -> Option<&Certificate> {
 /// Whether `delivery` holds every message that `applied` speaks of, just as `source` sent it.
 fn holds(delivery: &Delivery, applied: &Applied, source: &Chain) -> bool {
     let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
-    let mut bodies = delivery.excerpt.run.iter();
+    let mut bodies = delivery.batch.messages.iter();
     (checkpoint.source, checkpoint.height) == (applied.source, applied.certified)
         && (range.start <= applied.sequences.start && range.end == applied.sequences.end)
         && bodies.all(|(at, body)| source.sent.get(at.0 as usize).is_some_and(|sent| sent == body))

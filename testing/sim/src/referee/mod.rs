@@ -159,7 +159,7 @@ impl Referee {
             evidence.is_fork() || has_sat || self.corrupt.len() >= QUORUM,
             "evidence accuses a committee that never sat"
         );
-        let innocent = conviction.guilty().iter().find(|it| !self.corrupt.contains(&it.name));
+        let innocent = conviction.offenders().iter().find(|it| !self.corrupt.contains(&it.name));
         ensure!(innocent.is_none(), "evidence names an honest validator: {innocent:?}");
         self.convictions.push(conviction);
         Ok(())

@@ -20,7 +20,7 @@ pub struct Votes {
 }
 
 impl Votes {
-    pub fn record(&mut self, drive: DriveId, Vote { checkpoint, seat, signature }: &Vote) {
+    pub fn record(&mut self, drive: DriveId, Vote { checkpoint, signer: seat, signature }: &Vote) {
         self.cast.entry(checkpoint.clone()).or_default().insert(*seat, signature.clone());
         let released = self.released.entry((drive, checkpoint.source)).or_default();
         *released = checkpoint.position().max(*released);
@@ -30,7 +30,7 @@ impl Votes {
     pub fn is_sole(&self, vote: &Vote) -> bool {
         let place = |it: &Checkpoint| (it.source, it.height, it.epoch);
         let rivals = self.cast.iter().filter(|(it, _)| place(it) == place(&vote.checkpoint));
-        rivals.filter(|(_, seats)| seats.contains_key(&vote.seat)).count() == 1
+        rivals.filter(|(_, seats)| seats.contains_key(&vote.signer)).count() == 1
     }
 
     /// A vote that has left is remembered after any crash, unless the journal has entered a later era,

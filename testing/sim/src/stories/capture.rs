@@ -13,7 +13,7 @@ use tidewater_ledger_state::{AccountId, Asset, Body, Content, LedgerState};
 use tidewater_protocol::testing::{committee, finalize};
 use tidewater_protocol::{
     BatchWithProof, ConflictKind, Digest, Encode, Epoch, Era, Header, Height, Lane, LedgerId,
-    MAX_LEDGERS, MemoryTree, RunBuilder, Sequence, TreeHead,
+    MAX_LEDGERS, MemoryTree, MessageBatchBuilder, Sequence, TreeHead,
 };
 
 use super::assemble;
@@ -98,7 +98,8 @@ pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
 
 /// A header whose lane, empty until now, holds transfers and refunds of every magnitude.
 fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
-    let mut run = RunBuilder::new(Lane { source: CAPTURED, destination: HONEST }, Sequence(0));
+    let mut run =
+        MessageBatchBuilder::new(Lane { source: CAPTURED, destination: HONEST }, Sequence(0));
     for amount in (0..64).map(|bit| 1 << bit) {
         let transfer = Content::Transfer { asset: Asset(0), amount, memo: b"" };
         for content in [transfer, Content::Refund { of: Sequence(0), asset: Asset(0), amount }] {

@@ -164,7 +164,7 @@ fn is_convicted(world: &World) -> Result<()> {
     let referee = world.referee.lock();
     // Any guilty committee names these too: the referee allows no others, and 14 are needed.
     let conviction = referee.convictions.iter().find(|it| it.offence() == Offence::GuiltyCommittee);
-    let guilty = conviction.context("nobody has evidence from two certificates")?.guilty();
+    let guilty = conviction.context("nobody has evidence from two certificates")?.offenders();
     let named = BTreeSet::from_iter(guilty.iter().map(|culprit| culprit.name.clone()));
     ensure!(named == referee.corrupt, "the evidence names {named:?}");
     for (name, replica) in world.replicas.lock().iter().filter(|it| it.0.is_replica_of(DESTINATION))
@@ -185,7 +185,7 @@ fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()
     for (checkpoint, votes) in referee.votes.cast.iter().filter(|(it, _)| it.source == SOURCE) {
         let (committee, mut votes) = (committee_of(checkpoint), votes.clone());
         for key in world.rules.corrupt.iter().map(|&number| vote_key(number)) {
-            let seat = committee.seat_of(&key.public_key()).context("a twin has no seat")?;
+            let seat = committee.index_of(&key.public_key()).context("a twin has no seat")?;
             let vote = || match checkpoint.next {
                 Some(_) => Vote::sign(checkpoint.clone(), seat, &key),
                 None => Vote::sign_batch(&[(checkpoint.clone(), seat)], &key).remove(0),

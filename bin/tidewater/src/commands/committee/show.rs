@@ -73,7 +73,7 @@ pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<
     }));
 
     let mut members = Table::new(["seat", "name", "key", "address"]).left_aligned();
-    for (seat, it) in committee.seats().zip(chain.validators(epoch)) {
+    for (seat, it) in committee.indices().zip(chain.validators(epoch)) {
         members.row([
             seat.to_string(),
             it.name.to_string(),

@@ -53,7 +53,7 @@ pub async fn messages(
     };
     let wanted = first..Sequence(first.0.saturating_add(paging.limit()? as u64).min(head.size));
     let source = &gateway.observer.ends(lane)?.0.source;
-    let run = source.read(lane.destination, wanted, head, PAGE_BYTES).await?.run;
+    let run = source.read(lane.destination, wanted, head, PAGE_BYTES).await?.messages;
     let items = run.iter().map(|(sequence, bytes)| {
         (sequence.to_string(), Contents::of(MessageId { lane, sequence }, bytes))
     });

@@ -71,7 +71,7 @@ impl Examination {
         excerpt: &BatchWithProof,
         end: Sequence,
     ) -> Option<(Sequence, MemoryTree)> {
-        let BatchWithProof { run, proof } = excerpt;
+        let BatchWithProof { messages: run, proof } = excerpt;
         let (start, mut tree) = match self.suffix.take() {
             Some((start, tree)) if (run.first().0..end.0).contains(&tree.size()) => (start, tree),
             _ => (run.first(), MemoryTree::resume(proof.frontier(run.first().0)?)),
@@ -220,7 +220,7 @@ impl Client {
 }
 
 /// The head of the lane up to the end of `excerpt`.
-fn head_after(BatchWithProof { run, proof }: &BatchWithProof) -> Option<TreeHead> {
+fn head_after(BatchWithProof { messages: run, proof }: &BatchWithProof) -> Option<TreeHead> {
     let mut frontier = proof.frontier(run.first().0)?;
     run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     Some(frontier.head())
@@ -269,7 +269,7 @@ impl Ends {
             }
             let mut finding = self.compare(height, &applied, delivery).await?;
             let is_current = [era, delivery.certificate.checkpoint.era] == [self.adopted; 2];
-            finding.excerpt = (is_current && finding.is_compared).then(|| delivery.excerpt.clone());
+            finding.excerpt = (is_current && finding.is_compared).then(|| delivery.batch.clone());
             findings.push(finding);
         }
         Ok(findings)
@@ -288,7 +288,7 @@ impl Ends {
             Err(LedgerError::Pruned) => return Ok(Finding { is_compared: false, ..finding }),
             sent => sent?.into_iter(),
         };
-        let run = &delivery.excerpt.run;
+        let run = &delivery.batch.messages;
         for (sequence, body) in run.iter().filter(|(it, _)| applied.sequences.contains(it)) {
             let displaced = sent.next();
             if displaced.as_deref() != Some(body) {
@@ -311,7 +311,7 @@ impl Ends {
         let mut wanted = sequences.start..sequences.end.min(Sequence(self.truth.size));
         let mut bodies = Vec::new();
         while !wanted.is_empty() {
-            let run = self.source.read(to, wanted.clone(), self.truth, READ_BYTES).await?.run;
+            let run = self.source.read(to, wanted.clone(), self.truth, READ_BYTES).await?.messages;
             bodies.extend(run.iter().map(|(_, body)| Bytes::copy_from_slice(body)));
             wanted.start = run.end();
         }

@@ -83,7 +83,7 @@ impl Client {
         let head = tip.header().outbound[id.lane.destination.index()];
         let (sent, settled) = futures::join!(self.sent(id, head), self.certified_receipt(id));
         let is_the_same = |applied: &BatchWithProof| match &sent {
-            Ok(sent) => sent.run == applied.run,
+            Ok(sent) => sent.messages == applied.messages,
             Err(error) => *error == LedgerError::Pruned.into(),
         };
         match settled {
@@ -117,7 +117,7 @@ impl Client {
             let handovers = &StandIn::chain_to(source, &certificate.checkpoint).await?;
             let no_proof = || ReplicaError::Failed("a certificate that leads to no proof".into());
             let proof = MessageProof::new(
-                Delivery { certificate, excerpt: bound.excerpt.clone() },
+                Delivery { certificate, batch: bound.excerpt.clone() },
                 handovers,
             );
             let proof = proof.ok_or_else(no_proof)?;

@@ -32,9 +32,7 @@ fn offer(node: &Node) -> usize {
     let lacking = Vec::from_iter(endings.chain(starts).filter(|(_, finality)| finality.is_none()));
     for (header, _) in &lacking {
         match node.stored_proof(header.height) {
-            Ok(Some(proof)) => {
-                _ = node.pool.lock().hold(Submission::Finality(proof.proof().clone()))
-            }
+            Ok(Some(proof)) => _ = node.pool.lock().hold(Submission::Header(proof.proof().clone())),
             Ok(None) => {}
             Err(failure) => node.fail(failure),
         }

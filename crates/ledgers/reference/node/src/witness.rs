@@ -94,7 +94,7 @@ pub async fn testify(node: Arc<Node>) {
         else {
             continue;
         };
-        tracing::warn!(id = %evidence.id(), source = %evidence.source(), "evidence: {}", evidence.clash);
+        tracing::warn!(id = %evidence.id(), source = %evidence.source(), "evidence: {}", evidence.conflict);
         let submission = Submission::Evidence(evidence);
         while !node.pool.lock().hold(submission.clone()) {
             node.workers.sleep(TIMERS.evidence_retry).await;

@@ -169,7 +169,7 @@ impl OutcomeProof {
             Self::Settled { certified, receipt, refund } => {
                 let attester = Attester::Committee(certified.verify(genesis)?.1);
                 let bound = BoundReceipt {
-                    excerpt: certified.delivery.excerpt.clone(),
+                    excerpt: certified.delivery.batch.clone(),
                     receipt: receipt.clone(),
                 };
                 let (message, outcome) = bound.verify(genesis)?;

@@ -47,7 +47,7 @@ impl SinceSnapshot {
         self.work += block.items.len() as u64 + messages(after).saturating_sub(messages(before));
         let size = |item: &Item| match item {
             Item::Transaction(transaction) => transaction.bytes().len(),
-            Item::Submission(_) => item.delivery().map_or(0, |it| it.excerpt.run.packed().len()),
+            Item::Submission(_) => item.delivery().map_or(0, |it| it.batch.messages.packed().len()),
         };
         self.work += block.items.iter().map(size).sum::<usize>() as u64 / BYTES_PER_WORK;
         self.blocks += 1;

@@ -4,7 +4,9 @@
 //! So a validator, which checks that every lane extends what it signed, keeps to one branch of a fork.
 //! Nothing on it is ever delivered, and so it counts as acknowledged at once.
 
-use tidewater_protocol::{Frontier, Header, Lane, MessageBatch, MessageId, RunBuilder, Sequence};
+use tidewater_protocol::{
+    Frontier, Header, Lane, MessageBatch, MessageBatchBuilder, MessageId, Sequence,
+};
 
 /// Adds the block of `header` to the trail, and the trail's new head to `header`.
 pub(crate) fn extend(frontiers: &mut [Frontier], header: &mut Header) -> MessageBatch {
@@ -13,7 +15,7 @@ pub(crate) fn extend(frontiers: &mut [Frontier], header: &mut Header) -> Message
     let id = MessageId { lane, sequence: Sequence(trail.size()) };
     trail.append(id.leaf_hash(&header.block.0));
     header.outbound[header.ledger.index()] = trail.head();
-    let mut run = RunBuilder::new(lane, id.sequence);
+    let mut run = MessageBatchBuilder::new(lane, id.sequence);
     run.push(&header.block.0);
     run.finish()
 }

@@ -134,7 +134,7 @@ impl Blocks {
         let mut places = Vec::with_capacity(new.len());
         for (digest, block) in new {
             let offset = log.push_with(|payload| {
-                let runs = block.deliveries().map(|it| it.excerpt.run.packed().len());
+                let runs = block.deliveries().map(|it| it.batch.messages.packed().len());
                 payload.reserve(runs.sum::<usize>() * 9 / 8);
                 (block.height, digest).encode(payload);
                 block.encode(payload);

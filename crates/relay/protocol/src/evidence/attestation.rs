@@ -13,10 +13,10 @@ pub enum Attestation {
     /// By a quorum of validators.
     Certificate(Certificate),
     /// By a quorum of the source's replicas.
-    Finality(SignedHeader),
+    Header(SignedHeader),
 }
 
-canonical!(enum Attestation { 0 => Vote(vote), 1 => Certificate(certificate), 2 => Finality(finality) });
+canonical!(enum Attestation { 0 => Vote(vote), 1 => Certificate(certificate), 2 => Header(signed_header) });
 
 impl Attestation {
     /// What it states.
@@ -24,35 +24,35 @@ impl Attestation {
         match self {
             Self::Vote(vote) => vote.checkpoint.clone(),
             Self::Certificate(certificate) => certificate.checkpoint.clone(),
-            Self::Finality(finality) => finality.header.checkpoint(),
+            Self::Header(signed_header) => signed_header.header.checkpoint(),
         }
     }
 
     /// Whether replicas made it, and not validators.
-    pub fn is_finality(&self) -> bool {
-        matches!(self, Self::Finality(_))
+    pub fn is_header(&self) -> bool {
+        matches!(self, Self::Header(_))
     }
 
     /// Whether a clash between the two would be evidence.
     pub(super) fn is_comparable(&self, other: &Self) -> bool {
         let (a, b) = (self.checkpoint(), other.checkpoint());
-        let same_term = (a.epoch, a.committee) == (b.epoch, b.committee);
+        let same_committee = (a.epoch, a.committee) == (b.epoch, b.committee);
         (a.network, a.source, a.era) == (b.network, b.source, b.era)
             && match (self, other) {
                 // The source may have signed both sides, and one validator must not freeze it.
-                (Self::Finality(_), Self::Vote(_)) | (Self::Vote(_), Self::Finality(_)) => false,
-                (Self::Finality(_), _) | (_, Self::Finality(_)) => true,
+                (Self::Header(_), Self::Vote(_)) | (Self::Vote(_), Self::Header(_)) => false,
+                (Self::Header(_), _) | (_, Self::Header(_)) => true,
                 // A validator's rules bind it only within its own committee.
-                _ => same_term,
+                _ => same_committee,
             }
     }
 
     /// Whether it holds the signature of the validator in `seat`.
-    pub(super) fn is_signed_by(&self, seat: ValidatorIndex) -> bool {
+    pub(super) fn is_signed_by(&self, signer: ValidatorIndex) -> bool {
         match self {
-            Self::Vote(vote) => vote.seat == seat,
-            Self::Certificate(certificate) => certificate.signers.contains(seat),
-            Self::Finality(_) => false,
+            Self::Vote(vote) => vote.signer == signer,
+            Self::Certificate(certificate) => certificate.signers.contains(signer),
+            Self::Header(_) => false,
         }
     }
 
@@ -64,7 +64,7 @@ impl Attestation {
         match self {
             Self::Vote(vote) => vote.verify(committee),
             Self::Certificate(certificate) => certificate.verify(committee).map(drop),
-            Self::Finality(finality) => finality.verify(genesis).map(drop),
+            Self::Header(signed_header) => signed_header.verify(genesis).map(drop),
         }
     }
 }
@@ -88,8 +88,8 @@ impl From<&VerifiedCertificate> for Attestation {
 }
 
 impl From<SignedHeader> for Attestation {
-    fn from(finality: SignedHeader) -> Self {
-        Self::Finality(finality)
+    fn from(signed_header: SignedHeader) -> Self {
+        Self::Header(signed_header)
     }
 }
 

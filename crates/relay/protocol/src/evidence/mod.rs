@@ -9,15 +9,15 @@
 //! chain from genesis instead.
 
 mod attestation;
-mod clash;
-mod conviction;
+mod conflict;
 mod offline;
 mod search;
+mod verified;
 
 pub use attestation::Attestation;
-pub use clash::{ConflictKind, Prefix};
-pub use conviction::{Offence, Offender, VerifiedEvidence};
+pub use conflict::{ConflictKind, Prefix};
 pub use offline::OfflineEvidence;
+pub use verified::{Offence, Offender, VerifiedEvidence};
 
 use crate::{
     Checkpoint, Committee, DecodeError, Digest, Encode, Genesis, LedgerId, VerifyError, canonical,
@@ -31,12 +31,12 @@ pub struct Evidence {
     /// The other.
     pub second: Attestation,
     /// Why they cannot both be true.
-    pub clash: ConflictKind,
+    pub conflict: ConflictKind,
     /// The committee that signed. Two finality proofs have none.
     pub committee: Option<Committee>,
 }
 
-canonical!(struct Evidence { first, second, clash, committee });
+canonical!(struct Evidence { first, second, conflict, committee });
 
 impl Evidence {
     /// A digest of every byte.
@@ -51,13 +51,13 @@ impl Evidence {
 
     /// Whether it is against the source's replicas, and so needs no committee.
     pub fn is_fork(&self) -> bool {
-        self.first.is_finality() && self.second.is_finality()
+        self.first.is_header() && self.second.is_header()
     }
 
     /// The first checkpoint that validators signed, which names their era, epoch and committee.
     /// At a fork, the first header's.
     pub fn subject(&self) -> Checkpoint {
-        let only_second = self.first.is_finality() && !self.second.is_finality();
+        let only_second = self.first.is_header() && !self.second.is_header();
         if only_second { &self.second } else { &self.first }.checkpoint()
     }
 
@@ -66,9 +66,9 @@ impl Evidence {
     /// It does **not** show that the committee ever answered for the source. For that, see
     /// [`LightClient::check_evidence`](crate::LightClient::check_evidence) and [`OfflineEvidence`].
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
-        self.check_clash(genesis)?;
+        self.check_conflict(genesis)?;
         match (&self.first, &self.second, &self.committee) {
-            (Attestation::Finality(a), Attestation::Finality(b), None) => {
+            (Attestation::Header(a), Attestation::Header(b), None) => {
                 VerifiedEvidence::of_replicas(
                     self,
                     &a.verify(genesis)?,
@@ -86,13 +86,13 @@ impl Evidence {
     }
 
     /// Checks that the two statements conflict, whoever signed them.
-    fn check_clash(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+    fn check_conflict(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
         first.check_lane_count(genesis.ledgers.len())?;
         second.check_lane_count(genesis.ledgers.len())?;
-        let holds = self.first.is_comparable(&self.second) && self.clash.holds(&first, &second);
+        let holds = self.first.is_comparable(&self.second) && self.conflict.holds(&first, &second);
         holds.then_some(()).ok_or(VerifyError::NoClash)
     }
 }

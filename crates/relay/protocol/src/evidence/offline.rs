@@ -16,39 +16,40 @@ pub struct OfflineEvidence {
     /// The other.
     pub second: Attestation,
     /// Why they cannot both be true.
-    pub clash: ConflictKind,
+    pub conflict: ConflictKind,
     /// What leads to the committee that signed. Empty for two finality proofs.
     pub chain: Chain,
 }
 
-canonical!(struct OfflineEvidence { first, second, clash, chain });
+canonical!(struct OfflineEvidence { first, second, conflict, chain });
 
 impl OfflineEvidence {
     /// Adds to `evidence` the chain that leads to its committee. Verifies nothing.
-    pub fn new(Evidence { first, second, clash, .. }: Evidence, chain: Chain) -> Self {
-        Self { first, second, clash, chain }
+    pub fn new(Evidence { first, second, conflict, .. }: Evidence, chain: Chain) -> Self {
+        Self { first, second, conflict, chain }
     }
 
     /// Checks the chain and the accusation, and names those who are guilty.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
-        self.follow(genesis)?.verify(genesis)
+        self.resolve_committee(genesis)?.verify(genesis)
     }
 
     /// Checks the chain, and returns the evidence against the committee that it leads to.
-    pub fn follow(&self, genesis: &Genesis) -> Result<Evidence, VerifyError> {
-        let (first, second, clash) = (self.first.clone(), self.second.clone(), self.clash.clone());
-        let mut evidence = Evidence { first, second, clash, committee: None };
-        evidence.check_clash(genesis)?;
+    pub fn resolve_committee(&self, genesis: &Genesis) -> Result<Evidence, VerifyError> {
+        let (first, second, conflict) =
+            (self.first.clone(), self.second.clone(), self.conflict.clone());
+        let mut evidence = Evidence { first, second, conflict, committee: None };
+        evidence.check_conflict(genesis)?;
         if evidence.is_fork() {
             let needless = DecodeError::Invalid("handovers in evidence against replicas");
             return (self.chain == Chain::EMPTY).then_some(evidence).ok_or(needless.into());
         }
         let subject = evidence.subject();
-        let term = EpochState::reached(genesis, subject.source, &self.chain)?;
-        if (term.era(), term.epoch()) != (subject.era, subject.epoch) {
+        let epoch_state = EpochState::from_chain(genesis, subject.source, &self.chain)?;
+        if (epoch_state.era(), epoch_state.epoch()) != (subject.era, subject.epoch) {
             return Err(DecodeError::Invalid("handovers that end in another era or epoch").into());
         }
-        evidence.committee = Some(term.committee().clone());
+        evidence.committee = Some(epoch_state.committee().clone());
         Ok(evidence)
     }
 
@@ -61,17 +62,17 @@ impl OfflineEvidence {
         a: impl Into<Attestation>,
         b: impl Into<Attestation>,
         known: &Chain,
-        excerpts: &[BatchWithProof],
+        batches: &[BatchWithProof],
     ) -> Option<(Self, VerifiedEvidence)> {
         let (a, b) = (a.into(), b.into());
         let judge = |a: &Attestation, b: &Attestation| {
-            let evidence = Evidence::accuse(a, b, excerpts)?;
+            let evidence = Evidence::accuse(a, b, batches)?;
             let chain = match evidence.is_fork() {
                 true => Chain::EMPTY,
                 false => known.leading_to(&evidence.subject())?,
             };
             let evidence = Self::new(evidence, chain);
-            evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
+            evidence.verify(genesis).ok().map(|verified| (evidence, verified))
         };
         let ancestors = |attestation: &Attestation| -> Vec<_> {
             let chain = known.leading_to(&attestation.checkpoint());

@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use core::ops::RangeInclusive;
 
 use super::{Attestation, ConflictKind, Evidence, Prefix, VerifiedEvidence};
-use crate::tree::Revealed;
+use crate::tree::PartialTree;
 use crate::{BatchWithProof, Checkpoint, Committee, Digest, Genesis, LedgerId, TreeHead};
 
 impl Evidence {
@@ -21,27 +21,29 @@ impl Evidence {
         a: impl Into<Attestation>,
         b: impl Into<Attestation>,
         committee: Option<&Committee>,
-        excerpts: &[BatchWithProof],
+        batches: &[BatchWithProof],
     ) -> Option<(Self, VerifiedEvidence)> {
-        let evidence = Self::accuse(&a.into(), &b.into(), excerpts)?;
+        let evidence = Self::accuse(&a.into(), &b.into(), batches)?;
         let evidence = Self { committee: committee.cloned(), ..evidence };
-        evidence.verify(genesis).ok().map(|conviction| (evidence, conviction))
+        evidence.verify(genesis).ok().map(|verified| (evidence, verified))
     }
 
     /// The unverified accusation, with no committee.
     pub(super) fn accuse(
         a: &Attestation,
         b: &Attestation,
-        excerpts: &[BatchWithProof],
+        batches: &[BatchWithProof],
     ) -> Option<Self> {
         let in_order = a.checkpoint().height <= b.checkpoint().height;
         let (first, second) =
             a.is_comparable(b).then_some(if in_order { (a, b) } else { (b, a) })?;
         let (old, new) = (first.checkpoint(), second.checkpoint());
-        let clash = ConflictKind::between(&old, &new).or_else(|| {
-            excerpts.iter().find_map(|e| divergence(&old, &new, e.run.lane().destination, excerpts))
+        let conflict = ConflictKind::between(&old, &new).or_else(|| {
+            batches
+                .iter()
+                .find_map(|e| divergence(&old, &new, e.messages.lane().destination, batches))
         })?;
-        Some(Self { first: first.clone(), second: second.clone(), clash, committee: None })
+        Some(Self { first: first.clone(), second: second.clone(), conflict, committee: None })
     }
 }
 
@@ -50,10 +52,10 @@ fn divergence(
     old: &Checkpoint,
     new: &Checkpoint,
     destination: LedgerId,
-    excerpts: &[BatchWithProof],
+    batches: &[BatchWithProof],
 ) -> Option<ConflictKind> {
-    let old = View::all(*old.lane(destination)?, excerpts);
-    let new = View::all(*new.lane(destination)?, excerpts);
+    let old = View::all(*old.lane(destination)?, batches);
+    let new = View::all(*new.lane(destination)?, batches);
     old.iter().flat_map(|old| new.iter().map(move |new| (old, new))).find_map(|(old, new)| {
         let size = *old.sizes().end().min(new.sizes().end());
         let (first, second) = (old.prefix(size)?, new.prefix(size)?);
@@ -69,22 +71,22 @@ fn divergence(
 /// Something that is known about one version of a lane.
 enum View {
     Head(TreeHead),
-    Excerpt(Revealed),
+    Partial(PartialTree),
 }
 
 impl View {
-    fn all(head: TreeHead, excerpts: &[BatchWithProof]) -> Vec<Self> {
-        let revealed = excerpts.iter().filter_map(|BatchWithProof { run, proof }| {
-            let leaves: Vec<Digest> = run.leaf_hashes().collect();
-            Revealed::new(head, run.first().0, &leaves, proof)
+    fn all(head: TreeHead, batches: &[BatchWithProof]) -> Vec<Self> {
+        let partial = batches.iter().filter_map(|BatchWithProof { messages, proof }| {
+            let leaves: Vec<Digest> = messages.leaf_hashes().collect();
+            PartialTree::new(head, messages.first().0, &leaves, proof)
         });
-        revealed.map(Self::Excerpt).chain([Self::Head(head)]).collect()
+        partial.map(Self::Partial).chain([Self::Head(head)]).collect()
     }
 
     fn sizes(&self) -> RangeInclusive<u64> {
         match self {
             Self::Head(head) => head.size..=head.size,
-            Self::Excerpt(revealed) => revealed.sizes(),
+            Self::Partial(partial) => partial.sizes(),
         }
     }
 
@@ -92,8 +94,8 @@ impl View {
         match self {
             _ if !self.sizes().contains(&size) => None,
             Self::Head(head) => Some(Prefix::whole(head)),
-            Self::Excerpt(revealed) => {
-                revealed.prefix(size).map(|(root, proof)| Prefix { root, proof })
+            Self::Partial(partial) => {
+                partial.prefix(size).map(|(root, proof)| Prefix { root, proof })
             }
         }
     }

@@ -36,7 +36,7 @@ pub fn submit(
         Submission::Acknowledgement(certificate) => {
             client.acknowledge(&certified(client, &certificate)?, Era(0), sent)?;
         }
-        Submission::Handover(handover) => client.follow(&handover)?,
+        Submission::Handover(handover) => client.apply_handover(&handover)?,
         Submission::Evidence(evidence) => {
             if client.check_evidence(&evidence)? {
                 client.freeze(&evidence.verify(genesis)?);
@@ -46,7 +46,7 @@ pub fn submit(
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
         Submission::CommitteeChange(_)
         | Submission::Recovery { .. }
-        | Submission::Finality(_)
+        | Submission::Header(_)
         | Submission::LimitOrder(_) => {
             return Ok(Outcome::Ignored);
         }
@@ -58,17 +58,18 @@ fn deliver(client: &mut LightClient, delivery: Delivery) -> Result<Outcome, Veri
     if delivery.lane() != client.lane() {
         return Err(VerifyError::WrongLane { found: delivery.lane() });
     }
-    match client.place(delivery.range()) {
-        Admission::AlreadyApplied => Ok(Outcome::AlreadyApplied),
-        Admission::Gap { .. } => Ok(Outcome::Gap),
-        Admission::Fresh(fresh) => {
+    match client.classify_range(delivery.range()) {
+        RangeStatus::AlreadyApplied => Ok(Outcome::AlreadyApplied),
+        RangeStatus::Gap { .. } => Ok(Outcome::Gap),
+        RangeStatus::Fresh(fresh) => {
             let proven = delivery.prove()?;
-            client.admit(&proven, &certified(client, &proven.delivery().certificate)?)?;
-            let run = proven.run().skip_to(fresh.start);
-            let new = run.iter().filter(|&(sequence, body)| !client.was_applied(sequence, body));
+            client.accept_delivery(&proven, &certified(client, &proven.delivery().certificate)?)?;
+            let messages = proven.messages().skip_to(fresh.start);
+            let new =
+                messages.iter().filter(|&(sequence, body)| !client.was_applied(sequence, body));
             let applied = new.map(|(sequence, body)| Message {
-                id: MessageId { lane: run.lane(), sequence },
-                body: run.packed().slice_ref(body),
+                id: MessageId { lane: messages.lane(), sequence },
+                body: messages.packed().slice_ref(body),
             });
             Ok(Outcome::Applied(applied.collect()))
         }

@@ -109,16 +109,16 @@ pub fn offline(genesis: &Genesis, data: &[u8]) {
     }
     let Ok(evidence) = OfflineEvidence::from_bytes(bytes) else { return };
     let verdict = evidence.verify(genesis);
-    let OfflineEvidence { first, second, clash, chain } = evidence;
+    let OfflineEvidence { first, second, conflict, chain } = evidence;
     let found = OfflineEvidence::find(genesis, second, first, &chain, &[]);
-    if let Ok(conviction) = verdict {
-        let named = (!conviction.guilty().is_empty(), !conviction.replicas().is_empty());
-        let expected = match conviction.offence() {
+    if let Ok(verified) = verdict {
+        let named = (!verified.offenders().is_empty(), !verified.replicas().is_empty());
+        let expected = match verified.offence() {
             Offence::Equivocation | Offence::GuiltyCommittee => (true, false),
             Offence::Dispute => (false, false),
             Offence::Fork => (false, true),
         };
         assert_eq!(named, expected);
-        assert!(found.is_some() || matches!(clash, ConflictKind::LanesDiverge { .. }));
+        assert!(found.is_some() || matches!(conflict, ConflictKind::LanesDiverge { .. }));
     }
 }

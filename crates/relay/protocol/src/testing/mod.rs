@@ -11,9 +11,9 @@
 //!
 //! let mut client = LightClient::new(&net.genesis, delivery.lane());
 //! let certified = delivery.certificate.verify(client.committee_for(&checkpoint)?)?;
-//! let admission = client.admit(&delivery.prove()?, &certified)?;
-//! assert_eq!(admission, Admission::Fresh(Sequence(0)..Sequence(1)));
-//! # Ok::<(), Refusal>(())
+//! let admission = client.accept_delivery(&delivery.prove()?, &certified)?;
+//! assert_eq!(admission, RangeStatus::Fresh(Sequence(0)..Sequence(1)));
+//! # Ok::<(), VerifyError>(())
 //! ```
 
 mod destination;
@@ -79,20 +79,21 @@ pub fn addresses(committee: &Committee) -> Addresses {
 
 /// The signature over `digest` of the first seats that make a quorum.
 pub fn quorum_signature(committee: &Committee, digest: &Digest) -> QuorumSignature {
-    let seats = committee.seats().take(committee.quorum());
-    let signed: Vec<_> = seats.map(|seat| (seat, key_in(committee, seat).sign(digest))).collect();
-    QuorumSignature::aggregate(committee, signed.iter().map(|(seat, it)| (*seat, it)))
+    let signers = committee.indices().take(committee.quorum());
+    let signed: Vec<_> =
+        signers.map(|signer| (signer, key_in(committee, signer).sign(digest))).collect();
+    QuorumSignature::aggregate(committee, signed.iter().map(|(signer, it)| (*signer, it)))
         .expect("a quorum")
 }
 
 /// The proposal that `next` succeed `sitting`, the committee of `epoch`.
-pub fn proposal(epoch: Epoch, sitting: &Committee, next: &Committee) -> Proposal {
-    Proposal { epoch, sitting: sitting.digest(), next: next.clone(), addresses: addresses(next) }
+pub fn proposal(epoch: Epoch, current: &Committee, next: &Committee) -> Proposal {
+    Proposal { epoch, current: current.digest(), next: next.clone(), addresses: addresses(next) }
 }
 
 /// `proposal`, approved for ever by a quorum of `sitting`.
-pub fn approve(network: NetworkId, proposal: Proposal, sitting: &Committee) -> ApprovedProposal {
-    approve_until(u64::MAX, network, proposal, sitting)
+pub fn approve(network: NetworkId, proposal: Proposal, current: &Committee) -> ApprovedProposal {
+    approve_until(u64::MAX, network, proposal, current)
 }
 
 /// The same, until `expires_ms`.
@@ -100,16 +101,16 @@ pub fn approve_until(
     expires_ms: u64,
     network: NetworkId,
     proposal: Proposal,
-    sitting: &Committee,
+    current: &Committee,
 ) -> ApprovedProposal {
     let digest = ApprovedProposal::approval_digest(proposal.digest(network), expires_ms);
-    ApprovedProposal { proposal, expires_ms, approvals: quorum_signature(sitting, &digest) }
+    ApprovedProposal { proposal, expires_ms, approvals: quorum_signature(current, &digest) }
 }
 
 /// `proposal`, decided by a quorum of `sitting`.
-pub fn decide(network: NetworkId, proposal: Proposal, sitting: &Committee) -> CommitteeChange {
+pub fn decide(network: NetworkId, proposal: Proposal, current: &Committee) -> CommitteeChange {
     let digest = CommitteeChange::commit_digest(proposal.digest(network), 0);
-    CommitteeChange { proposal, attempt: 0, commits: quorum_signature(sitting, &digest) }
+    CommitteeChange { proposal, attempt: 0, commits: quorum_signature(current, &digest) }
 }
 
 /// The committee of the validators with these numbers.
@@ -118,13 +119,17 @@ pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
 }
 
 /// The vote key of the member in `seat`.
-pub fn key_in(committee: &Committee, seat: ValidatorIndex) -> VoteKey {
-    vote_key(number_of(&committee.members()[seat.index()]))
+pub fn key_in(committee: &Committee, signer: ValidatorIndex) -> VoteKey {
+    vote_key(number_of(&committee.members()[signer.index()]))
 }
 
 /// The vote of the member in `seat`.
-pub fn vote(checkpoint: &Checkpoint, committee: &Committee, seat: u16) -> Vote {
-    Vote::sign(checkpoint.clone(), ValidatorIndex(seat), &key_in(committee, ValidatorIndex(seat)))
+pub fn vote(checkpoint: &Checkpoint, committee: &Committee, signer: u16) -> Vote {
+    Vote::sign(
+        checkpoint.clone(),
+        ValidatorIndex(signer),
+        &key_in(committee, ValidatorIndex(signer)),
+    )
 }
 
 /// The certificate of the first seats that make a quorum.
@@ -136,10 +141,11 @@ pub fn certify(checkpoint: &Checkpoint, committee: &Committee) -> Certificate {
 pub fn certify_by(
     checkpoint: &Checkpoint,
     committee: &Committee,
-    seats: impl IntoIterator<Item = u16>,
+    signers: impl IntoIterator<Item = u16>,
 ) -> Certificate {
-    let votes: Vec<_> = seats.into_iter().map(|seat| vote(checkpoint, committee, seat)).collect();
-    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+    let votes: Vec<_> =
+        signers.into_iter().map(|signer| vote(checkpoint, committee, signer)).collect();
+    let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
     Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
 }
 
@@ -148,11 +154,11 @@ pub fn batch_vote(
     checkpoint: &Checkpoint,
     others: &[Checkpoint],
     committee: &Committee,
-    seat: u16,
+    signer: u16,
 ) -> Vote {
     let entries =
-        [checkpoint].into_iter().chain(others).map(|it| (it.clone(), ValidatorIndex(seat)));
-    Vote::sign_batch(&Vec::from_iter(entries), &key_in(committee, ValidatorIndex(seat)))
+        [checkpoint].into_iter().chain(others).map(|it| (it.clone(), ValidatorIndex(signer)));
+    Vote::sign_batch(&Vec::from_iter(entries), &key_in(committee, ValidatorIndex(signer)))
         .swap_remove(0)
 }
 
@@ -160,12 +166,13 @@ pub fn batch_vote(
 pub fn certify_in_batches(
     checkpoint: &Checkpoint,
     committee: &Committee,
-    seats: impl IntoIterator<Item = u16>,
+    signers: impl IntoIterator<Item = u16>,
 ) -> Certificate {
     let others = [1, 2].map(|id| Checkpoint { source: LedgerId(100 + id), ..checkpoint.clone() });
-    let vote = |seat| batch_vote(checkpoint, &others[..usize::from(seat % 3)], committee, seat);
-    let votes: Vec<_> = seats.into_iter().map(vote).collect();
-    let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+    let vote =
+        |signer| batch_vote(checkpoint, &others[..usize::from(signer % 3)], committee, signer);
+    let votes: Vec<_> = signers.into_iter().map(vote).collect();
+    let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
     Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
 }
 
@@ -245,8 +252,8 @@ impl Testnet {
     }
 
     /// The change from `sitting`, the committee of `epoch`, to `next`.
-    pub fn change(&self, epoch: Epoch, sitting: &Committee, next: &Committee) -> CommitteeChange {
-        decide(self.genesis.network, proposal(epoch, sitting, next), sitting)
+    pub fn change(&self, epoch: Epoch, current: &Committee, next: &Committee) -> CommitteeChange {
+        decide(self.genesis.network, proposal(epoch, current, next), current)
     }
 
     /// A recovery that two of the source's governors approved.

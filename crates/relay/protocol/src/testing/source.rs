@@ -30,7 +30,7 @@ impl TestSource {
 
     /// Makes a checkpoint at the next height.
     pub fn cut(&mut self) -> Header {
-        let (era, epoch) = self.term();
+        let (era, epoch) = self.epoch_state();
         self.header = Header {
             height: self.header.height.next(),
             parent: self.header.digest(),
@@ -55,11 +55,11 @@ impl TestSource {
 
     /// Begins the next era and the next epoch at the next height, by the governors' order.
     pub fn recover(&mut self, committee: &Committee) -> RecoveryProof {
-        let term = (self.term().0.next(), self.term().1.next());
-        self.committees.push((term, committee.clone()));
+        let epoch_state = (self.epoch_state().0.next(), self.epoch_state().1.next());
+        self.committees.push((epoch_state, committee.clone()));
         let header = self.cut();
-        let recovery = recovery(header.network, header.ledger, term, committee);
-        RecoveryProof { recovery, finality: finalize(&header) }
+        let recovery = recovery(header.network, header.ledger, epoch_state, committee);
+        RecoveryProof { recovery, signed_header: finalize(&header) }
     }
 
     fn end_epoch(&mut self, next: &Committee) -> Header {
@@ -74,14 +74,15 @@ impl TestSource {
         &self.committees[self.committees.len() - 1].1
     }
 
-    fn term(&self) -> (Era, Epoch) {
+    fn epoch_state(&self) -> (Era, Epoch) {
         self.committees[self.committees.len() - 1].0
     }
 
     /// A certificate by the committee of the checkpoint's epoch.
     pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
-        let term = self.committees.iter().find(|it| it.0 == (checkpoint.era, checkpoint.epoch));
-        certify(checkpoint, &term.expect("an epoch of this source").1)
+        let epoch_state =
+            self.committees.iter().find(|it| it.0 == (checkpoint.era, checkpoint.epoch));
+        certify(checkpoint, &epoch_state.expect("an epoch of this source").1)
     }
 
     /// The tree of the lane to `destination`.
@@ -99,14 +100,14 @@ impl TestSource {
     }
 
     /// Some messages to `destination`, proved under the lane's head at `size`.
-    pub fn excerpt(&self, destination: LedgerId, range: Range<u64>, size: u64) -> BatchWithProof {
+    pub fn batch(&self, destination: LedgerId, range: Range<u64>, size: u64) -> BatchWithProof {
         let (tree, bodies) = &self.lanes[destination.index()];
         let lane = Lane { source: self.header.ledger, destination };
-        let mut run = RunBuilder::new(lane, Sequence(range.start));
+        let mut messages = MessageBatchBuilder::new(lane, Sequence(range.start));
         for sequence in range {
-            run.push(&bodies[sequence as usize]);
+            messages.push(&bodies[sequence as usize]);
         }
-        BatchWithProof::build(tree, run.finish(), size).expect("a range within the lane")
+        BatchWithProof::build(tree, messages.finish(), size).expect("a range within the lane")
     }
 
     /// Some messages to `destination`, certified under `checkpoint`.
@@ -116,8 +117,7 @@ impl TestSource {
         destination: LedgerId,
         range: Range<u64>,
     ) -> Delivery {
-        let excerpt =
-            self.excerpt(destination, range, checkpoint.outbound[destination.index()].size);
-        Delivery { certificate: self.certify(checkpoint), excerpt }
+        let batch = self.batch(destination, range, checkpoint.outbound[destination.index()].size);
+        Delivery { certificate: self.certify(checkpoint), batch }
     }
 }

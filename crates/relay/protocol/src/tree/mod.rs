@@ -5,16 +5,16 @@
 mod consistency;
 mod frontier;
 mod memory;
+mod partial;
 mod range;
-mod revealed;
 
 use core::ops::Range;
 
 pub use consistency::ConsistencyProof;
 pub use frontier::Frontier;
 pub use memory::MemoryTree;
+pub(crate) use partial::PartialTree;
 pub use range::RangeProof;
-pub(crate) use revealed::Revealed;
 
 use crate::{Digest, canonical};
 

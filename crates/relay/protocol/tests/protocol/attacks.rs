@@ -55,7 +55,7 @@ impl Target {
 #[test]
 fn the_honest_delivery_is_applied() {
     let target = Target::new();
-    let run = &target.honest.excerpt.run;
+    let run = &target.honest.batch.messages;
     let message = |(sequence, body)| Message {
         id: MessageId { lane: run.lane(), sequence },
         body: Bytes::copy_from_slice(body),
@@ -76,7 +76,7 @@ fn nomad_no_root_is_trusted_by_default_even_after_a_restart() {
         }
         target.refuses("BadSignature", |d| {
             d.certificate.checkpoint.outbound[TO.index()] = unknown.tree(TO).head();
-            d.excerpt = unknown.excerpt(TO, 0..3, 3);
+            d.batch = unknown.batch(TO, 0..3, 3);
         });
         target.client = LightClient::from_bytes(target.client.to_bytes()).unwrap();
     }
@@ -86,9 +86,9 @@ fn nomad_no_root_is_trusted_by_default_even_after_a_restart() {
 fn bnb_a_forged_leaf_cannot_join_a_valid_range() {
     let target = Target::new();
     let padded = run(LANE, 0, &[b"message 0", b"message 1", b"message 2", FORGED]);
-    target.refuses("ProofShape", |d| d.excerpt.run = padded.clone());
-    let proof = target.source.excerpt(TO, 0..4, 11).proof;
-    target.refuses("WrongRoot", |d| d.excerpt = BatchWithProof { run: padded, proof });
+    target.refuses("ProofShape", |d| d.batch.messages = padded.clone());
+    let proof = target.source.batch(TO, 0..4, 11).proof;
+    target.refuses("WrongRoot", |d| d.batch = BatchWithProof { messages: padded, proof });
 }
 
 #[test]
@@ -105,9 +105,9 @@ fn bnb_no_single_bit_of_a_delivery_can_be_flipped() {
 fn dragonberry_bytes_cannot_move_between_neighbours() {
     let target = Target::new();
     target.refuses("WrongRoot", |d| {
-        d.excerpt.run = run(LANE, 0, &[b"message 0m", b"essage 1", b"message 2"])
+        d.batch.messages = run(LANE, 0, &[b"message 0m", b"essage 1", b"message 2"])
     });
-    target.refuses("ProofShape", |d| d.excerpt.proof.left.push(d.excerpt.proof.right.remove(0)));
+    target.refuses("ProofShape", |d| d.batch.proof.left.push(d.batch.proof.right.remove(0)));
 
     // The delivery ends in a hash, which these make 31 and 33 bytes long.
     let bytes = target.honest_bytes();
@@ -122,19 +122,19 @@ fn dragonberry_bytes_cannot_move_between_neighbours() {
 fn hyperbridge_the_root_is_no_proof_for_a_leaf_outside_the_tree() {
     let head = source(&NET, 1).tree(TO).head();
     let proof = RangeProof { left: vec![head.root], right: vec![] };
-    let past_the_end = BatchWithProof { run: run(LANE, 1, &[FORGED]), proof: proof.clone() };
+    let past_the_end = BatchWithProof { messages: run(LANE, 1, &[FORGED]), proof: proof.clone() };
     assert_eq!(past_the_end.verify(&head), Err(VerifyError::OutsideTree { range: 1..2, size: 1 }));
-    let no_leaves = BatchWithProof { run: run(LANE, 1, &[]), proof };
+    let no_leaves = BatchWithProof { messages: run(LANE, 1, &[]), proof };
     assert_eq!(no_leaves.verify(&head), Err(VerifyError::OutsideTree { range: 1..1, size: 1 }));
 }
 
 #[test]
 fn hyperbridge_hashes_and_leaves_are_counted_exactly() {
     let target = Target::new();
-    target.refuses("ProofShape", |d| d.excerpt.proof.right.push(Digest::default()));
-    target.refuses("ProofShape", |d| _ = d.excerpt.proof.right.pop());
-    let (BatchWithProof { run, proof }, head) =
-        (target.honest.excerpt, target.source.tree(TO).head());
+    target.refuses("ProofShape", |d| d.batch.proof.right.push(Digest::default()));
+    target.refuses("ProofShape", |d| _ = d.batch.proof.right.pop());
+    let (BatchWithProof { messages: run, proof }, head) =
+        (target.honest.batch, target.source.tree(TO).head());
     assert_eq!(proof.verify(0..3, run.leaf_hashes().take(2), &head), Err(VerifyError::ProofShape));
     assert_eq!(
         proof.verify(0..3, run.leaf_hashes().chain([head.root]), &head),
@@ -156,13 +156,13 @@ fn bitcoin_an_inner_node_is_not_a_leaf() {
 #[test]
 fn cometbft_a_proof_for_one_index_proves_no_other() {
     let target = Target::new();
-    let second = target.source.excerpt(TO, 1..2, 11);
+    let second = target.source.batch(TO, 1..2, 11);
     target.refuses("ProofShape", |d| {
-        d.excerpt = BatchWithProof { run: run(LANE, 0, &[b"message 1"]), ..second }
+        d.batch = BatchWithProof { messages: run(LANE, 0, &[b"message 1"]), ..second }
     });
-    let first = target.source.excerpt(TO, 0..1, 11);
+    let first = target.source.batch(TO, 0..1, 11);
     target.refuses("WrongRoot", |d| {
-        d.excerpt = BatchWithProof { run: run(LANE, 0, &[b"message 1"]), ..first }
+        d.batch = BatchWithProof { messages: run(LANE, 0, &[b"message 1"]), ..first }
     });
 }
 
@@ -186,10 +186,10 @@ fn a_delivery_cannot_be_replayed_elsewhere() {
         let relabelled = MessageBatch::from_packed(
             lane,
             Sequence(0),
-            target.honest.excerpt.run.packed().clone(),
+            target.honest.batch.messages.packed().clone(),
         );
         let refusal = if source == 0 { "OutsideTree" } else { "WrongLane" };
-        target.refuses(refusal, |d| d.excerpt.run = relabelled.unwrap());
+        target.refuses(refusal, |d| d.batch.messages = relabelled.unwrap());
     }
     let elsewhere = changed(&NET.genesis, |genesis| genesis.network = NetworkId::default());
     target.client = LightClient::new(&elsewhere, LANE);
@@ -202,10 +202,10 @@ fn a_front_runner_with_one_message_wastes_nothing_of_a_full_delivery() {
     let Target { mut client, source, checkpoint, honest } = Target::new();
     let certified = honest.certificate.verify(&NET.genesis.committee).unwrap();
     let full = source.delivery(&checkpoint, TO, 0..11).prove().unwrap();
-    let fresh = |start, end| Ok(Admission::Fresh(Sequence(start)..Sequence(end)));
-    assert_eq!(client.admit_before(Sequence(1), &full, &certified), fresh(0, 1));
-    assert_eq!(client.admit(&full, &certified), fresh(1, 11));
-    assert_eq!(client.admit(&full, &certified), Ok(Admission::AlreadyApplied));
+    let fresh = |start, end| Ok(RangeStatus::Fresh(Sequence(start)..Sequence(end)));
+    assert_eq!(client.accept_delivery_before(Sequence(1), &full, &certified), fresh(0, 1));
+    assert_eq!(client.accept_delivery(&full, &certified), fresh(1, 11));
+    assert_eq!(client.accept_delivery(&full, &certified), Ok(RangeStatus::AlreadyApplied));
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn a_verified_delivery_is_admitted_on_its_own_lane_only() {
     let certified = honest.certificate.verify(&NET.genesis.committee).unwrap();
     let mut other = LightClient::new(&NET.genesis, Lane { destination: LedgerId(2), ..LANE });
     assert_eq!(
-        other.admit(&honest.prove().unwrap(), &certified),
+        other.accept_delivery(&honest.prove().unwrap(), &certified),
         Err(VerifyError::WrongLane { found: LANE })
     );
 }

@@ -62,7 +62,7 @@ proptest! {
         first in 0..20u64,
         middle in 0..50u64,
     ) {
-        let mut run = RunBuilder::new(LANE, Sequence(first));
+        let mut run = MessageBatchBuilder::new(LANE, Sequence(first));
         let pushed: Vec<_> = bodies.iter().map(|body| (run.push(body), &body[..])).collect();
         let run = MessageBatch::from_bytes(run.finish().to_bytes()).unwrap();
         let (before, after) = run.split_at(Sequence(middle));

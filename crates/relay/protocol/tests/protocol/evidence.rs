@@ -9,7 +9,7 @@ use tidewater_protocol::testing::{
 };
 use tidewater_protocol::*;
 
-use crate::world::{TO, changed, forge, seats, send, source};
+use crate::world::{TO, changed, forge, indices, send, source};
 
 static NET: LazyLock<Testnet> = LazyLock::new(network);
 
@@ -46,11 +46,11 @@ fn nothing_in_an_honest_history_convicts_anyone() {
             attestations.push(vote(&header.checkpoint(), source.committee(), 1).into());
             attestations.push(finalize(&header).into());
             attestations.push(finalize_by(&header, 1..4).into());
-            excerpts.push(source.excerpt(TO, 1..size, size));
+            excerpts.push(source.batch(TO, 1..size, size));
         }
         let next = committee(epoch..epoch + 4);
         match epoch {
-            1 => attestations.push(source.recover(&next).finality.into()),
+            1 => attestations.push(source.recover(&next).signed_header.into()),
             _ => handovers.push(source.hand_over(&next)),
         }
     }
@@ -72,7 +72,7 @@ fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover
     let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
     let conviction = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
     assert_eq!(
-        (conviction.clash(), seats(&conviction)),
+        (conviction.conflict(), indices(&conviction)),
         (&ConflictKind::PastHandover, vec![2, 3, 4])
     );
 }
@@ -87,7 +87,10 @@ fn two_committees_for_one_epoch_convict_the_committee_that_named_both() {
     let conviction = convict(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
     assert_eq!((conviction.epoch(), conviction.freezes()), (Epoch(0), true));
     assert!(
-        conviction.guilty().iter().all(|c| NET.genesis.committee.seat_of(&c.key) == Some(c.seat))
+        conviction
+            .offenders()
+            .iter()
+            .all(|c| NET.genesis.committee.index_of(&c.key) == Some(c.signer))
     );
 }
 
@@ -100,7 +103,7 @@ fn a_forged_handover_is_disputed_by_the_sources_next_header() {
     source.header.height = Height(50);
     let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
     let conviction = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
-    assert_eq!((seats(&conviction), conviction.offence()), (vec![], Offence::Dispute));
+    assert_eq!((indices(&conviction), conviction.offence()), (vec![], Offence::Dispute));
 }
 
 #[test]
@@ -109,12 +112,12 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     let mut fork = forge(&source, 100);
     fork.header.height = Height(u64::MAX - 1);
     let checkpoint = fork.cut().checkpoint();
-    let Delivery { certificate, excerpt } = fork.delivery(&checkpoint, TO, 3..103);
-    let so_far = [excerpt.clone(), source.excerpt(TO, 0..3, 3)];
+    let Delivery { certificate, batch: excerpt } = fork.delivery(&checkpoint, TO, 3..103);
+    let so_far = [excerpt.clone(), source.batch(TO, 0..3, 3)];
     assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
 
     let clash = |header: &Header, excerpts: &[BatchWithProof]| {
-        convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().clash().clone()
+        convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().conflict().clone()
     };
     let mut busy_elsewhere = source.clone();
     busy_elsewhere.send(LedgerId(2), b"anything");
@@ -141,7 +144,7 @@ fn a_second_header_for_a_certified_height_freezes_its_source_and_names_no_valida
     assert!(dispute.replicas().is_empty());
     assert_eq!(fork.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
     for conviction in [dispute, fork] {
-        assert!(conviction.guilty().is_empty());
+        assert!(conviction.offenders().is_empty());
         assert!(LightClient::new(&NET.genesis, LANE).freeze(&conviction));
     }
 }
@@ -160,7 +163,7 @@ fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_p
     assert_eq!(at(2000), None);
     let conviction = at(2001).unwrap();
     assert_eq!(
-        (conviction.clash(), seats(&conviction)),
+        (conviction.conflict(), indices(&conviction)),
         (&ConflictKind::TimeFell, vec![0, 1, 2, 3, 4])
     );
 }
@@ -179,7 +182,7 @@ fn a_validator_who_signed_an_abandoned_branch_may_serve_on_the_recovered_one() {
     let evidence = OfflineEvidence {
         first: before.into(),
         second: after.into(),
-        clash: ConflictKind::SameHeight,
+        conflict: ConflictKind::SameHeight,
         chain: recovery.into(),
     };
     assert_eq!(evidence.verify(&NET.genesis), Err(VerifyError::NoClash));
@@ -196,7 +199,7 @@ fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
         let sign = |c: &Checkpoint| {
             Vote::sign(c.clone(), ValidatorIndex(seat), &testing::vote_key(number))
         };
-        convict(sign(&one), sign(&other), &handovers, &[]).unwrap().guilty()[0].name.clone()
+        convict(sign(&one), sign(&other), &handovers, &[]).unwrap().offenders()[0].name.clone()
     };
     assert_eq!(named(0, 100), format!("key/{:.16}", member(100).key));
     assert_eq!(named(1, 0), "validator/0");
@@ -221,7 +224,7 @@ fn exactly_f_culprits_freeze_nothing() {
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
     let [a, b] = [one, other].map(|checkpoint| vote(&checkpoint, &net.genesis.committee, 0));
     let (_, conviction) = OfflineEvidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
-    assert_eq!((conviction.guilty().len(), conviction.freezes()), (faults(4), false));
+    assert_eq!((conviction.offenders().len(), conviction.freezes()), (faults(4), false));
 }
 
 proptest! {
@@ -237,14 +240,14 @@ proptest! {
         let mut fork = forge(&source, lies);
         send(&mut source, truths);
         let excerpts = [
-            fork.excerpt(TO, before.min(shared)..shared + after.min(lies), shared + lies),
-            source.excerpt(TO, shared..shared + 1, shared + truths),
+            fork.batch(TO, before.min(shared)..shared + after.min(lies), shared + lies),
+            source.batch(TO, shared..shared + 1, shared + truths),
         ];
         // The longer lane is at the greater height, so that only the messages give the lie away.
         if lies > truths { &mut fork } else { &mut source }.cut();
         let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
         let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &excerpts).unwrap();
-        let diverge = matches!(conviction.clash(), ConflictKind::LanesDiverge { .. });
+        let diverge = matches!(conviction.conflict(), ConflictKind::LanesDiverge { .. });
         prop_assert!(diverge && conviction.freezes());
     }
 }
@@ -278,7 +281,7 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
         for clash in clashes.clone() {
             let (first, second) = (a.clone().into(), b.clone().into());
             let committee = Some(NET.genesis.committee.clone());
-            let accusation = Evidence { first, second, clash, committee };
+            let accusation = Evidence { first, second, conflict: clash, committee };
             assert_eq!(accusation.verify(&NET.genesis), Err(VerifyError::NoClash));
         }
     }
@@ -310,7 +313,8 @@ fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_refused() {
     let verdict = |pair: [&Checkpoint; 2]| {
         let [first, second] = pair.map(|it| certify(it, sitting).into());
         let committee = Some(sitting.clone());
-        Evidence { first, second, clash: ConflictKind::SameHeight, committee }.verify(&NET.genesis)
+        Evidence { first, second, conflict: ConflictKind::SameHeight, committee }
+            .verify(&NET.genesis)
     };
     let lie = changed(&truth, |it| it.time_ms += 1);
     let padded = changed(&truth, |it| it.outbound.push(TreeHead::empty()));

@@ -24,7 +24,7 @@ fn deliver(
 ) -> Result<VerifiedCertificate, VerifyError> {
     let certified = certified(source);
     let delivery = source.delivery(certified.checkpoint(), TO, 0..source.tree(TO).size());
-    client.admit(&delivery.prove()?, &certified).map(|_| certified)
+    client.accept_delivery(&delivery.prove()?, &certified).map(|_| certified)
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
     assert_eq!(client.end_era(&proof, &net.genesis), Ok(false));
     let stopped = VerifyError::AwaitsAdoption { ledger: LANE.source };
     assert_eq!(deliver(&mut client, &mut old_era), Err(stopped.clone()));
-    assert_eq!(client.follow(&old_era.hand_over(&successors)), Err(stopped));
+    assert_eq!(client.apply_handover(&old_era.hand_over(&successors)), Err(stopped));
 
     let resumption = source.resumption(TO, 1, source.tree(TO));
     client.adopt(&adoption(TO, &proof, resumption), &net.genesis).unwrap();
@@ -80,7 +80,7 @@ fn only_its_own_sources_valid_recovery_ends_an_era_and_then_nothing_of_that_era_
 #[test]
 fn a_monitor_is_shown_the_kept_certificates_the_last_handover_and_one_page_of_handovers() {
     let (mut client, mut source) = following(&Testnet::new(4, 2));
-    (0..3).for_each(|_| client.follow(&source.hand_over(&committee(0..4))).unwrap());
+    (0..3).for_each(|_| client.apply_handover(&source.hand_over(&committee(0..4))).unwrap());
     let heights = client.trusted_certificates(1..2).map(|it| it.checkpoint.height.0);
     assert_eq!(Vec::from_iter(heights), [1, 4, 3]);
 }
@@ -160,7 +160,7 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
     let mut other = net.source(LedgerId(2));
     (source.applied[TO.index()], other.applied[TO.index()]) = (5, 5);
     let mut retired = source.clone();
-    client.follow(&source.hand_over(&committee(4..8))).unwrap();
+    client.apply_handover(&source.hand_over(&committee(4..8))).unwrap();
     for signer in [&mut other, &mut retired] {
         assert!(client.acknowledge(&certified(signer), Era(0), 5).is_err());
     }
@@ -170,7 +170,7 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
 fn one_ledgers_recovery_seats_no_committee_for_another() {
     let net = Testnet::new(4, 2);
     let chain = Chain::from(net.source(TO).recover(&committee(10..14)));
-    assert!(EpochState::reached(&net.genesis, TO, &chain).is_ok());
-    assert!(EpochState::reached(&net.genesis, LANE.source, &chain).is_err());
-    assert!(EpochState::reached(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
+    assert!(EpochState::from_chain(&net.genesis, TO, &chain).is_ok());
+    assert!(EpochState::from_chain(&net.genesis, LANE.source, &chain).is_err());
+    assert!(EpochState::from_chain(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
 }

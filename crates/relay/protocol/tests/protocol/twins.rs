@@ -4,7 +4,7 @@ use rand::prelude::*;
 use tidewater_protocol::testing::{Testnet, certify_by, committee};
 use tidewater_protocol::*;
 
-use crate::world::{forge, seats, source};
+use crate::world::{forge, indices, source};
 
 /// What each branch can certify at one height, and the twins' seats. Odd seeds fork at a handover.
 fn play(net: &Testnet, twins: usize, seed: u64) -> ([Option<Certificate>; 2], Vec<u16>) {
@@ -39,7 +39,7 @@ fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
         let (_, conviction) =
             OfflineEvidence::find(&net.genesis, left.unwrap(), right.unwrap(), &Chain::EMPTY, &[])
                 .unwrap();
-        assert_eq!((seats(&conviction), conviction.freezes()), (twins, true), "seed {seed}");
+        assert_eq!((indices(&conviction), conviction.freezes()), (twins, true), "seed {seed}");
     }
 }
 

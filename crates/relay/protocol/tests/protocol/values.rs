@@ -84,18 +84,18 @@ fn deliveries_of_other_messages_or_under_other_certificates_have_other_ids() {
 #[test]
 fn an_excerpt_shows_the_tree_before_it_and_gives_a_message_only_if_it_holds_no_other() {
     let source = source(&Testnet::new(4, 2), 7);
-    let (tree, excerpt) = (source.tree(TO), source.excerpt(TO, 3..5, 7));
+    let (tree, excerpt) = (source.tree(TO), source.batch(TO, 3..5, 7));
     let before = tree.head_at(3).zip(ConsistencyProof::build(tree, 3, 7));
     assert_eq!(excerpt.prefix(&tree.head()), before);
     assert!(excerpt.only_message().is_err());
-    assert_eq!(source.excerpt(TO, 3..4, 7).only_message().unwrap().id.sequence, Sequence(3));
+    assert_eq!(source.batch(TO, 3..4, 7).only_message().unwrap().id.sequence, Sequence(3));
     assert_eq!([3..3, 3..7].map(|range| RangeProof::build(tree, range, 6)), [None, None]);
 }
 
 #[test]
 fn headers_and_handovers_say_where_they_stand() {
     let (mut source, next) = (Testnet::new(4, 3).source(TO), committee(1..5));
-    let header = source.recover(&committee(0..4)).finality.header;
+    let header = source.recover(&committee(0..4)).signed_header.header;
     let handover = source.hand_over(&next);
     assert_eq!([header.position(), header.checkpoint().position()], [(Era(1), Height(1)); 2]);
     assert_eq!([header.next_epoch(), source.header.next_epoch()], [Epoch(1), Epoch(2)]);
@@ -125,7 +125,8 @@ fn evidence_is_about_the_first_checkpoint_that_validators_signed() {
     };
     let heights = [(false, false), (false, true), (true, false), (true, true)].map(|(a, b)| {
         let (first, second) = (attest(&low, a), attest(&high, b));
-        let evidence = Evidence { first, second, clash: ConflictKind::TimeFell, committee: None };
+        let evidence =
+            Evidence { first, second, conflict: ConflictKind::TimeFell, committee: None };
         assert_eq!(evidence.source(), TO);
         evidence.subject().height.0
     });

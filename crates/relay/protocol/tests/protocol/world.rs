@@ -30,7 +30,7 @@ pub fn forge(source: &TestSource, count: u64) -> TestSource {
 
 /// Any bodies, numbered from `first`.
 pub fn run(lane: Lane, first: u64, bodies: &[&[u8]]) -> MessageBatch {
-    let mut run = RunBuilder::new(lane, Sequence(first));
+    let mut run = MessageBatchBuilder::new(lane, Sequence(first));
     bodies.iter().for_each(|body| _ = run.push(body));
     run.finish()
 }
@@ -48,8 +48,8 @@ pub fn name(refusal: &VerifyError) -> String {
 }
 
 /// The seats that `conviction` names.
-pub fn seats(conviction: &VerifiedEvidence) -> Vec<u16> {
-    conviction.guilty().iter().map(|culprit| culprit.seat.0).collect()
+pub fn indices(conviction: &VerifiedEvidence) -> Vec<u16> {
+    conviction.offenders().iter().map(|culprit| culprit.signer.0).collect()
 }
 
 /// A committee decoded from `members`, whose possession has not been checked.

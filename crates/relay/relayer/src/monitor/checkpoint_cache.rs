@@ -72,8 +72,8 @@ impl CheckpointCache {
     pub fn rewritten_by(&self, next: &CheckpointUpdate) -> Option<&VerifiedHeader> {
         let tip = self.0.values().next_back()?;
         let rewrites = next.excerpts.iter().any(|excerpt| {
-            let first = excerpt.run.first().0;
-            let head = tip.checkpoint.lane(excerpt.run.lane().destination);
+            let first = excerpt.messages.first().0;
+            let head = tip.checkpoint.lane(excerpt.messages.lane().destination);
             head.filter(|head| head.size == first).is_some_and(|head| {
                 excerpt.proof.frontier(first).is_none_or(|it| it.head() != *head)
             })

@@ -393,7 +393,7 @@ impl Monitor {
         let finals = finals.into_iter().flatten().chain(&self.newest).chain([&request.tip]);
         let truths =
             rivals.chain(self.ending(claimed).cloned()).chain(finals.map(Attestation::from));
-        truths.filter(|it| !(it.is_finality() && suspect.is_disputed)).find_map(|truth| {
+        truths.filter(|it| !(it.is_header() && suspect.is_disputed)).find_map(|truth| {
             let committee = Some(&suspect.committee);
             Evidence::find(&self.genesis, &suspect.certified, truth, committee, &inputs.read)
         })

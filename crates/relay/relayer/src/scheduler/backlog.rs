@@ -214,7 +214,7 @@ pub(super) fn first_of(sequences: Range<Sequence>, count: u64) -> Range<Sequence
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::{Lane, LedgerId, RunBuilder};
+    use tidewater_protocol::{Lane, LedgerId, MessageBatchBuilder};
 
     use super::*;
 
@@ -224,7 +224,7 @@ mod tests {
         backlog.on_claim(now, response, Sequence(0)..Sequence(9));
         let Some(chunk) = backlog.next_read(now, Sequence(0)) else { return false };
         let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
-        let mut run = RunBuilder::new(lane, chunk.start);
+        let mut run = MessageBatchBuilder::new(lane, chunk.start);
         run.push(b"body");
         backlog.on_read(now, chunk, Some(&run.finish()));
         true

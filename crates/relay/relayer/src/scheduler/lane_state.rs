@@ -120,8 +120,8 @@ impl LaneState {
     ) -> Option<Action> {
         let excerpt =
             excerpt.filter(|_| self.is_acceptable(&read_request.certified) && !self.is_paused());
-        self.backlog.on_read(now, read_request.sequences, excerpt.as_ref().map(|it| &it.run));
-        let needed = excerpt.filter(|excerpt| excerpt.run.end() > self.awaited().start)?;
+        self.backlog.on_read(now, read_request.sequences, excerpt.as_ref().map(|it| &it.messages));
+        let needed = excerpt.filter(|excerpt| excerpt.messages.end() > self.awaited().start)?;
         Some(self.delivery(&read_request.certified, needed))
     }
 
@@ -150,10 +150,11 @@ impl LaneState {
         if (retransmission.is_some() || !self.retransmit.is_stuck_at(cursor))
             && let Some(excerpt) = self.next_batch(&head)
         {
-            if retransmission.is_some() || excerpt.run.packed().len() >= LARGE_DELIVERY {
+            if retransmission.is_some() || excerpt.messages.packed().len() >= LARGE_DELIVERY {
                 actions.push(self.delivery(&certified, excerpt));
             } else {
-                bundled = Some(Delivery { certificate: certified.certificate().clone(), excerpt });
+                bundled =
+                    Some(Delivery { certificate: certified.certificate().clone(), batch: excerpt });
             }
         }
         if let Some(retransmission) = retransmission.filter(|_| self.draining) {
@@ -226,7 +227,7 @@ impl LaneState {
     }
 
     fn delivery(&self, certified: &VerifiedCertificate, excerpt: BatchWithProof) -> Action {
-        let delivery = Delivery { certificate: certified.certificate().clone(), excerpt };
+        let delivery = Delivery { certificate: certified.certificate().clone(), batch: excerpt };
         Action::Submit(self.lane.destination, Box::new(Submission::Delivery(delivery)))
     }
 }

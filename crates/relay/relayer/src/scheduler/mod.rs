@@ -70,7 +70,7 @@ impl DeliveryScheduler {
         let Some(source_state) = self.sources.get_mut(&header.ledger) else { return };
         source_state.pending.on_checkpoint(header.height);
         for excerpt in finalized.excerpts {
-            let destination = excerpt.run.lane().destination;
+            let destination = excerpt.messages.lane().destination;
             let head = header.outbound.get(destination.index());
             if let Some(((lane_state, _), head)) =
                 source_state.lanes.get_mut(&destination).zip(head)

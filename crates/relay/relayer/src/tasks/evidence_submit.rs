@@ -65,8 +65,8 @@ async fn keep(
 ) -> Result<(), Error> {
     context.storage.keep(&evidence).await?;
     context.metrics.evidence.inc();
-    let (source, guilty) = (conviction.source(), conviction.guilty().len());
-    tracing::warn!(%source, offence = %conviction.offence(), guilty, id = %evidence.id(), "evidence: {}", conviction.clash());
+    let (source, guilty) = (conviction.source(), conviction.offenders().len());
+    tracing::warn!(%source, offence = %conviction.offence(), guilty, id = %evidence.id(), "evidence: {}", conviction.conflict());
     Ok(())
 }
 

@@ -34,8 +34,8 @@ impl RelayerMetrics {
 
     pub fn count(&self, delivery: &Delivery) {
         self.deliveries.inc();
-        self.messages.inc_by(delivery.excerpt.run.len() as u64);
-        self.bytes.inc_by(delivery.excerpt.run.packed().len() as u64);
+        self.messages.inc_by(delivery.batch.messages.len() as u64);
+        self.bytes.inc_by(delivery.batch.messages.packed().len() as u64);
     }
 
     pub fn count_bundle(&self, deliveries: &[Delivery]) {

@@ -104,7 +104,7 @@ impl Post {
                 let pruned = height < self.pruned;
                 let header = self.headers.iter().find(|it| it.height == height && !pruned);
                 let read = request.reads.iter().map(|(to, range, head)| {
-                    self.source.excerpt(*to, range.start.0..range.end.0, head.size)
+                    self.source.batch(*to, range.start.0..range.end.0, head.size)
                 });
                 let inputs = EvidenceInputs {
                     finality: header.map(|it| self.proven(it)),
@@ -122,7 +122,7 @@ impl Post {
     fn guilty(&mut self) -> Vec<u16> {
         let [conviction] = &self.evidence()[..] else { panic!("not exactly one piece") };
         assert!(conviction.freezes());
-        conviction.guilty().iter().map(|culprit| culprit.seat.0).collect()
+        conviction.offenders().iter().map(|culprit| culprit.signer.0).collect()
     }
 }
 
@@ -232,7 +232,10 @@ fn a_far_forgery_against_an_idle_source_is_disputed_by_a_header_that_is_no_check
     post.cut(0);
     post.show(forged);
     let [dispute] = &post.evidence()[..] else { panic!("not exactly one piece") };
-    assert_eq!((dispute.offence(), dispute.clash()), (Offence::Dispute, &ConflictKind::TimeFell));
+    assert_eq!(
+        (dispute.offence(), dispute.conflict()),
+        (Offence::Dispute, &ConflictKind::TimeFell)
+    );
 }
 
 #[test]
@@ -260,7 +263,7 @@ fn certificates_of_an_invented_epoch_do_not_crowd_out_the_handover_that_invented
     let handover = fork.hand_over(&members);
     let mut client =
         LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
-    client.follow(&handover).unwrap();
+    client.apply_handover(&handover).unwrap();
     post.show(handover.certificate);
     fork.header.time_ms = 0;
     for _ in 0..16 {
@@ -311,7 +314,7 @@ fn a_forgery_by_a_committee_that_only_its_destination_knows_freezes_that_lane() 
     let mut fork = post.source.clone();
     let mut client =
         LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
-    (0..3).for_each(|_| client.follow(&fork.hand_over(&puppets)).unwrap());
+    (0..3).for_each(|_| client.apply_handover(&fork.hand_over(&puppets)).unwrap());
     fork.send(TO, b"forged");
     let forged = fork.cut().checkpoint();
     post.rely(TO, &fork.certify(&forged), &puppets);
@@ -365,10 +368,10 @@ fn a_forked_source_convicts_its_replicas_and_no_validator() {
     (0..3).for_each(|_| _ = fork.send(TO, b"other"));
     fork.cut();
     let finality = finalize_by(&fork.cut(), 1..4).verify(&post.net.genesis).unwrap();
-    let excerpts = vec![fork.excerpt(TO, 2..3, 3)];
+    let excerpts = vec![fork.batch(TO, 2..3, 3)];
     post.monitor.on_finalized(&CheckpointUpdate { finality, growth: None, excerpts });
     let [conviction] = &post.evidence()[..] else { panic!("not exactly one piece") };
-    assert_eq!((conviction.replicas().len(), conviction.guilty().len()), (2, 0));
+    assert_eq!((conviction.replicas().len(), conviction.offenders().len()), (2, 0));
 }
 
 #[test]
@@ -394,7 +397,7 @@ fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, 
     };
     let committee = Some(source.committee().clone());
     let evidence =
-        Evidence { first, second: lie.into(), clash: ConflictKind::SameHeight, committee };
+        Evidence { first, second: lie.into(), conflict: ConflictKind::SameHeight, committee };
     let conviction = evidence.verify(&net.genesis).unwrap();
     assert_eq!(conviction.offence(), offence);
     (evidence, conviction)
@@ -429,13 +432,13 @@ fn the_largest_evidence_fits_in_a_submission() {
     // Each signer has a longest path of its own.
     let [first, second] = [1, 2].map(|time_ms| {
         let checkpoint = Checkpoint { time_ms, ..header.checkpoint() };
-        let votes = Vec::from_iter(largest.seats().map(|seat| {
+        let votes = Vec::from_iter(largest.indices().map(|seat| {
             let other = Checkpoint { height: Height(seat.0.into()), ..header.checkpoint() };
             let batch = [checkpoint.clone()].into_iter().chain(vec![other; MAX_BATCH - 1]);
             let batch = Vec::from_iter(batch.map(|it| (it, seat)));
             Vote::sign_batch(&batch, &testing::vote_key(seat.0)).swap_remove(0)
         }));
-        let votes = votes.iter().map(|vote| (vote.seat, &vote.signature));
+        let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
         Certificate::from_votes(checkpoint, &largest, votes).unwrap()
     });
     let (evidence, _) = Evidence::find(&net.genesis, first, second, Some(&largest), &[]).unwrap();

@@ -86,7 +86,7 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
         source.send(to, b"body");
         let header = source.cut();
         let finality = finalize(&header).verify(&net.genesis).unwrap();
-        let excerpts = vec![source.excerpt(to, 0..1, 1)];
+        let excerpts = vec![source.batch(to, 0..1, 1)];
         scheduler.on_finalized(STEP, CheckpointUpdate { finality, growth: None, excerpts });
         if id != LedgerId(2) {
             let certificate = source.certify(&header.checkpoint());

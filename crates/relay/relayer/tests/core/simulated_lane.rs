@@ -87,7 +87,7 @@ impl SimulatedLane {
         let size = self.size();
         let gained = std::mem::replace(&mut self.cut_at, size)..size;
         let streamed = (1..=5_000).contains(&messages);
-        let excerpts = streamed.then(|| self.source.excerpt(LANE.destination, gained, size));
+        let excerpts = streamed.then(|| self.source.batch(LANE.destination, gained, size));
         let finality = finalize(&header).verify(&self.net.genesis).unwrap();
         let certificate = self.source.certify(&header.checkpoint());
         let certified = certificate.verify(self.source.committee()).unwrap();
@@ -183,7 +183,7 @@ impl SimulatedLane {
                 let certified = certify(&self.client, &delivery.certificate).ok().filter(|_| near);
                 let proven = delivery.prove().unwrap();
                 self.held.extend(certified.map(|certified| (proven, certified)));
-                self.held.sort_by_key(|(proven, _)| proven.run().first());
+                self.held.sort_by_key(|(proven, _)| proven.messages().first());
                 if self.mood != Mood::Slow {
                     self.apply(usize::MAX);
                 }
@@ -192,22 +192,23 @@ impl SimulatedLane {
                 let certified = certify(&self.client, &certificate).unwrap();
                 self.client.acknowledge(&certified, Era(0), u64::MAX).unwrap();
             }
-            Submission::Handover(handover) => self.client.follow(&handover).unwrap(),
+            Submission::Handover(handover) => self.client.apply_handover(&handover).unwrap(),
             other => panic!("a courier carries no {other:?}"),
         }
     }
 
     fn apply(&mut self, mut deliveries: usize) {
         self.held.retain(|(proven, certified)| {
-            let admission = (deliveries > 0).then(|| self.client.admit(proven, certified));
-            deliveries -= usize::from(matches!(admission, Some(Ok(Admission::Fresh(_)))));
-            matches!(admission, None | Some(Ok(Admission::Gap { .. })))
+            let admission =
+                (deliveries > 0).then(|| self.client.accept_delivery(proven, certified));
+            deliveries -= usize::from(matches!(admission, Some(Ok(RangeStatus::Fresh(_)))));
+            matches!(admission, None | Some(Ok(RangeStatus::Gap { .. })))
         });
     }
 
     fn verdict(&self, range: &Range<Sequence>) -> SubmitResult {
         let first = range.start.max(self.client.cursor());
-        let mut runs = self.held.iter().map(|(proven, _)| proven.run());
+        let mut runs = self.held.iter().map(|(proven, _)| proven.messages());
         let is_held = runs.any(|run| run.first() <= first && range.end <= run.end());
         if is_held || range.end <= first { SubmitResult::Redundant } else { SubmitResult::Taken }
     }
@@ -215,7 +216,8 @@ impl SimulatedLane {
     pub fn grant(&mut self, size: u64) -> ClaimResponse {
         let cursor = self.client.cursor().0;
         let starts = (cursor / CHUNK * CHUNK..size.min(cursor + WINDOW)).step_by(CHUNK as usize);
-        let is_held = |start| self.held.iter().any(|(proven, _)| proven.run().first().0 == start);
+        let is_held =
+            |start| self.held.iter().any(|(proven, _)| proven.messages().first().0 == start);
         let is_free = |start| self.claimed.get(&start).is_none_or(|at| *at + OVERDUE <= self.now);
         match (self.mood, starts.into_iter().find(|start| is_free(*start) && !is_held(*start))) {
             (Mood::Down, _) => ClaimResponse::Unanswered,
@@ -254,7 +256,7 @@ impl SimulatedLane {
             Event::Arrives(from, Action::Read(read_request)) => {
                 self.reads += 1;
                 let range = read_request.sequences.start.0..read_request.sequences.end.0;
-                let excerpt = self.source.excerpt(LANE.destination, range, read_request.head.size);
+                let excerpt = self.source.batch(LANE.destination, range, read_request.head.size);
                 Event::Read(from, read_request, excerpt)
             }
             Event::Read(to, read_request, excerpt) => {

@@ -28,7 +28,7 @@ impl Ballots {
     /// Files a vote, unless it repeats one or its seat already has two at that height.
     /// `certified` is the height of the newest certificate.
     pub fn cast(&mut self, vote: Vote, certified: Option<Height>) -> Option<Ballot> {
-        let (height, seat) = (vote.checkpoint.height, vote.seat);
+        let (height, seat) = (vote.checkpoint.height, vote.signer);
         // Only the first vote for a checkpoint hashes it.
         let is_for_it = |ballot: &Ballot| {
             self.votes(*ballot).next().is_some_and(|held| held.checkpoint == vote.checkpoint)

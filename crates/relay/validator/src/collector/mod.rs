@@ -72,7 +72,7 @@ impl VoteAggregator {
             ledgers: genesis.ledgers.len(),
             source,
             epoch,
-            records: committee.seats().map(|seat| (seat, Record::default())).collect(),
+            records: committee.indices().map(|seat| (seat, Record::default())).collect(),
             committee,
             ballots: Ballots::default(),
             ripe: BTreeSet::new(),
@@ -85,7 +85,7 @@ impl VoteAggregator {
     /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
     pub fn on_vote(&mut self, from: ValidatorIndex, vote: Vote) {
         let checkpoint = &vote.checkpoint;
-        let belongs = vote.seat == from
+        let belongs = vote.signer == from
             && (checkpoint.network, checkpoint.source) == (self.network, self.source)
             && (checkpoint.epoch, checkpoint.committee) == (self.epoch, self.committee.digest())
             && checkpoint.adopted.len() == checkpoint.applied.len()
@@ -160,17 +160,17 @@ impl VoteAggregator {
     /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
     fn certify(&mut self, ballot: Ballot) -> Option<VerifiedCertificate> {
         loop {
-            let trusted = |vote: &&Vote| !self.records[&vote.seat].suspect;
+            let trusted = |vote: &&Vote| !self.records[&vote.signer].suspect;
             let votes =
                 choose(self.ballots.votes(ballot).filter(trusted), self.committee.quorum())?;
             let checkpoint = votes.first()?.checkpoint.clone();
-            let signatures = votes.iter().map(|vote| (vote.seat, &vote.signature));
+            let signatures = votes.iter().map(|vote| (vote.signer, &vote.signature));
             let certificate = Certificate::from_votes(checkpoint, &self.committee, signatures);
             if let Ok(certified) = certificate.and_then(|made| made.verify(&self.committee)) {
                 return Some(certified);
             }
             let (offenders, others): (Vec<_>, Vec<_>) =
-                votes.iter().map(|vote| vote.seat).partition(|seat| self.records[seat].offended);
+                votes.iter().map(|vote| vote.signer).partition(|seat| self.records[seat].offended);
             if self.all_valid(ballot, offenders) && self.all_valid(ballot, others) {
                 return None;
             }

@@ -32,7 +32,7 @@ impl Prosecutor {
         let committee = roster.committee(one.checkpoint().epoch).cloned();
         let voter = match (&one, &committee) {
             (Attestation::Vote(vote), Some(committee)) => {
-                committee.member(vote.seat).map(|it| it.key)
+                committee.member(vote.signer).map(|it| it.key)
             }
             _ => None,
         };

@@ -132,7 +132,7 @@ impl CommitteeChain {
     /// The last epoch in which `key` had a seat, if a change has since dropped it.
     pub fn dropped_after(&self, key: &PublicKey) -> Option<Epoch> {
         let has_seat =
-            |epoch: &Epoch| self.committee(*epoch).is_some_and(|it| it.seat_of(key).is_some());
+            |epoch: &Epoch| self.committee(*epoch).is_some_and(|it| it.index_of(key).is_some());
         let last = (self.anchor.epoch.0..=self.epoch().0).map(Epoch).rfind(has_seat)?;
         (last < self.epoch()).then_some(last)
     }

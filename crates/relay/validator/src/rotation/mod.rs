@@ -95,7 +95,7 @@ impl Rotation {
             (Reply::Undecided(epoch, committee, report), Some(agreement))
                 if (epoch, committee) == (self.chain.epoch(), sitting.digest()) =>
             {
-                sitting.seat_of(from).map_or(Ok(()), |seat| agreement.on_report(seat, report))
+                sitting.index_of(from).map_or(Ok(()), |seat| agreement.on_report(seat, report))
             }
             _ => Ok(()),
         }
@@ -141,7 +141,7 @@ impl Rotation {
 
     fn begin_epoch(&mut self, state: State) {
         let (genesis, sitting) = (self.chain.genesis().clone(), self.chain.sitting());
-        let seat = sitting.seat_of(&self.key);
+        let seat = sitting.index_of(&self.key);
         self.agreement = seat.map(|seat| Agreement::new(genesis, sitting.clone(), seat, state));
     }
 }

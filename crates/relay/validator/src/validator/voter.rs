@@ -119,7 +119,7 @@ impl Voter {
         let permit = self.bls_permit.clone().lock_owned().await;
         let key = self.with_signer(|signer| Some(signer.key()))?;
         let signing = tokio::task::spawn_blocking(move || {
-            let (_permit, Vote { checkpoint, seat, .. }) = (permit, &posted.vote);
+            let (_permit, Vote { checkpoint, signer: seat, .. }) = (permit, &posted.vote);
             posted
                 .bls
                 .get_or_init(|| Vote::sign(checkpoint.clone(), *seat, &key).to_bytes())

@@ -95,7 +95,7 @@ fn floods_of_future_and_false_checkpoints_neither_evict_nor_shadow_honest_votes(
     cast(&mut collector, &checkpoint, 14..40);
     let mut flood = vote(&checkpoint, 0);
     for (round, attacker) in (0..1000).flat_map(|round| ATTACKERS.map(move |seat| (round, seat))) {
-        flood.seat = ValidatorIndex(attacker);
+        flood.signer = ValidatorIndex(attacker);
         flood.checkpoint.block = Digest::of(&round.to_bytes());
         for height in [checkpoint.height, Height(u64::MAX - round)] {
             flood.checkpoint.height = height;
@@ -173,7 +173,7 @@ fn each_equivocator_is_accused_once_and_a_lone_false_vote_never() {
         cast(&mut collector, &checkpoint, 1..40);
         for outcome in collector.poll(START) {
             if let Outcome::Equivocation(vote, _) = outcome {
-                accused.push(vote.seat);
+                accused.push(vote.signer);
             }
         }
     }

@@ -37,7 +37,7 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
     let owed = core.signer.on_roster(history.roster());
     core.signer.on_final(&owed[0], NO_PROOFS).unwrap();
     core.signer.on_final(&tip, NO_PROOFS).unwrap();
-    let seats: Vec<_> = core.flush().iter().map(|vote| vote.seat).collect();
+    let seats: Vec<_> = core.flush().iter().map(|vote| vote.signer).collect();
     assert_eq!(seats, [ValidatorIndex(1), ValidatorIndex(0)]);
 }
 

@@ -233,8 +233,9 @@ async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
     assert_eq!(certified.checkpoint().epoch, Epoch(2));
     until(async || (1..4).all(|number| !site.config(number).vote_key.exists())).await;
     for (id, ledger) in [SOURCE, DESTINATION].into_iter().zip(&site.ledgers) {
-        let term = EpochState::reached(&site.genesis, id, &ledger.handovers.lock().clone().into())
-            .unwrap();
+        let term =
+            EpochState::from_chain(&site.genesis, id, &ledger.handovers.lock().clone().into())
+                .unwrap();
         assert_eq!(term.epoch(), Epoch(2));
     }
     assert!((4..8).all(|number| site.config(number).vote_key.exists()));
@@ -263,7 +264,7 @@ async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
         }
     };
     let conviction = evidence.verify(&site.genesis).unwrap();
-    assert!(conviction.guilty().iter().map(|culprit| culprit.seat).eq([ValidatorIndex(3)]));
+    assert!(conviction.offenders().iter().map(|culprit| culprit.signer).eq([ValidatorIndex(3)]));
 }
 
 /// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then

@@ -107,7 +107,7 @@ impl History {
         }
         (self.awaited, self.changes) = Default::default();
         self.recoveries =
-            vec![RecoveryProof { recovery, finality: self.seal(None).proof().clone() }];
+            vec![RecoveryProof { recovery, signed_header: self.seal(None).proof().clone() }];
     }
 
     pub fn handovers(&self) -> Handovers {

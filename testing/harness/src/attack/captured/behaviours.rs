@@ -139,7 +139,7 @@ impl Attacker {
         };
         let (first, second) = (certificate.into(), finality.into());
         let committee = Some(self.network.genesis().committee.clone());
-        let evidence = Evidence { first, second, clash: ConflictKind::SameHeight, committee };
+        let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
         self.submit(Submission::Evidence(evidence), tally).await;
         Some(())
     }

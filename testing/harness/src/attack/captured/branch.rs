@@ -10,7 +10,7 @@ use tidewater_ledger_store::Store;
 use tidewater_net::pb;
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Digest, Encode, Header, Height, Lane, LedgerId, MemoryTree,
-    MessageId, RunBuilder, Sequence, SignedHeader, SigningKey, quorum,
+    MessageBatchBuilder, MessageId, Sequence, SignedHeader, SigningKey, quorum,
 };
 use tokio::sync::watch;
 
@@ -46,7 +46,8 @@ impl LaneTree {
         while copy.end() < size {
             let wanted = Sequence(copy.end())..Sequence(size);
             let excerpt = store.excerpt(lane.destination, wanted, size, 1 << 20)?.here();
-            let BatchWithProof { run, proof } = excerpt.context("the messages are pruned")?;
+            let BatchWithProof { messages: run, proof } =
+                excerpt.context("the messages are pruned")?;
             if copy.bodies.is_empty() {
                 copy.tree = MemoryTree::resume(proof.frontier(first).context("a false proof")?);
             }
@@ -146,7 +147,7 @@ impl Branch {
         size: u64,
     ) -> Option<BatchWithProof> {
         let LaneTree { lane, tree, first, bodies } = self.lanes.get(destination)?;
-        let mut run = RunBuilder::new(*lane, Sequence(range.start));
+        let mut run = MessageBatchBuilder::new(*lane, Sequence(range.start));
         for sequence in range {
             run.push(bodies.get(usize::try_from(sequence.checked_sub(*first)?).ok()?)?);
         }

@@ -44,7 +44,7 @@ async fn load(source: &dyn Source, committee: &Committee, ammunition: &Ammunitio
     while let Some(finalized) = checkpoints.next().await {
         let truth = finalized.finality.header().checkpoint();
         let certificate = certificate.get_or_insert_with(|| unsigned(truth.clone(), committee));
-        committee.seats().for_each(|seat| _ = certificate.signers.insert(seat));
+        committee.indices().for_each(|seat| _ = certificate.signers.insert(seat));
         ammunition.send_replace(Some((truth, certificate.clone())));
     }
 }
@@ -87,7 +87,7 @@ async fn relay(
             certificate.checkpoint = forgery::checkpoint(&truth);
             // No two alike, so that no cache can answer for the check.
             certificate.checkpoint.block = Digest(rand::random());
-            let delivery = Delivery { certificate, excerpt: forgery::excerpt(&truth, ledger) };
+            let delivery = Delivery { certificate, batch: forgery::excerpt(&truth, ledger) };
             tally.sent(1);
             if in_bundles {
                 return pb::RelayRequest {

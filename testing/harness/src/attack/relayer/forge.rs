@@ -62,13 +62,13 @@ async fn forge(
         let lies = join_all(destinations.map(|to| forgery::continuation(source, &truth, to))).await;
         let (mut checkpoint, mut excerpts) = (truth.clone(), Vec::new());
         for (lie, excerpt) in lies.into_iter().flatten() {
-            let lane = excerpt.run.lane().destination.index();
+            let lane = excerpt.messages.lane().destination.index();
             checkpoint.outbound[lane] = lie.outbound[lane];
             excerpts.push(excerpt);
         }
         let certificate = certify(conspiracy, committee, checkpoint);
         for excerpt in excerpts {
-            smuggler.deliver(Delivery { certificate: certificate.clone(), excerpt });
+            smuggler.deliver(Delivery { certificate: certificate.clone(), batch: excerpt });
         }
     }
 }

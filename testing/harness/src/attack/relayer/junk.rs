@@ -46,9 +46,9 @@ fn junk(Opening { lane, certified, head, .. }: &Opening) -> Option<Bytes> {
     let packed = vec![0; 4 * (head.size - first) as usize];
     let run = MessageBatch::from_packed(*lane, Sequence(first), packed.into()).ok()?;
     let left = vec![Digest::default(); first.count_ones() as usize];
-    let excerpt = BatchWithProof { run, proof: RangeProof { left, right: Vec::new() } };
+    let excerpt = BatchWithProof { messages: run, proof: RangeProof { left, right: Vec::new() } };
     let certificate = certified.certificate().clone();
-    Some(Submission::Delivery(Delivery { certificate, excerpt }).to_bytes())
+    Some(Submission::Delivery(Delivery { certificate, batch: excerpt }).to_bytes())
 }
 
 async fn queue(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, target: &Target) {

@@ -23,7 +23,7 @@ pub(super) async fn attack(smuggler: &Smuggler) {
         smuggler.spawn(|smuggler| async move {
             let mut delivery = smuggler.prove(&opening, opening.next.clone()).await?;
             if lane.destination == opening.lane.destination || rand::random() {
-                let run = &mut delivery.excerpt.run;
+                let run = &mut delivery.batch.messages;
                 *run =
                     MessageBatch::from_packed(lane, Sequence(size), run.packed().clone()).ok()?;
             }

@@ -123,11 +123,11 @@ impl Openings {
         let certified = seen.certified.clone()?;
         let head = *certified.checkpoint().lane(lane.destination)?;
         let ends_the_lane =
-            |it: &&BatchWithProof| (it.run.lane(), it.run.end().0) == (lane, head.size);
+            |it: &&BatchWithProof| (it.messages.lane(), it.messages.end().0) == (lane, head.size);
         let at_hand = self.excerpts.iter().find(ends_the_lane).cloned();
         let first = match &at_hand {
             Some(newest) if head.size <= seen.cursor.saturating_add(BACKLOG) => {
-                newest.run.first().0
+                newest.messages.first().0
             }
             _ => seen.cursor,
         };

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::RunBuilder;
+use tidewater_protocol::MessageBatchBuilder;
 
 use super::{
     Smuggler,
@@ -37,10 +37,10 @@ async fn reverse_the_pieces(smuggler: Smuggler, opening: Opening) -> Option<()> 
 
 async fn reverse_the_bodies(smuggler: Smuggler, opening: Opening) -> Option<()> {
     let mut delivery = smuggler.prove(&opening, opening.next.clone()).await?;
-    let mut reversed = RunBuilder::new(opening.lane, delivery.range().start);
-    let bodies: Vec<_> = delivery.excerpt.run.iter().collect();
+    let mut reversed = MessageBatchBuilder::new(opening.lane, delivery.range().start);
+    let bodies: Vec<_> = delivery.batch.messages.iter().collect();
     bodies.into_iter().rev().for_each(|(_, body)| _ = reversed.push(body));
-    delivery.excerpt.run = reversed.finish();
+    delivery.batch.messages = reversed.finish();
     smuggler.deliver(delivery);
     Some(())
 }

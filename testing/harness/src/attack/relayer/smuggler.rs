@@ -83,22 +83,26 @@ impl Smuggler {
         let Opening { lane, head, certified, at_hand, .. } = opening;
         let range = Some(range.start..range.end.min(head.size)).filter(|it| !it.is_empty())?;
         let sequences = Sequence(range.start)..Sequence(range.end);
-        let excerpt = match at_hand.as_ref().filter(|it| it.run.first() <= sequences.start) {
+        let excerpt = match at_hand.as_ref().filter(|it| it.messages.first() <= sequences.start) {
             Some(whole) => cut(whole, sequences)?,
             None => {
                 let source = &self.sources[lane.source.index()];
                 source.read(lane.destination, sequences, *head, CHUNK_BYTES).await.ok()?
             }
         };
-        Some(Delivery { certificate: certified.certificate().clone(), excerpt })
+        Some(Delivery { certificate: certified.certificate().clone(), batch: excerpt })
     }
 }
 
 /// Part of an excerpt that ends where its lane does.
 fn cut(whole: &BatchWithProof, part: Range<Sequence>) -> Option<BatchWithProof> {
-    let mut tree = MemoryTree::resume(whole.proof.frontier(whole.run.first().0)?);
-    whole.run.leaf_hashes().for_each(|leaf| tree.append(leaf));
-    BatchWithProof::build(&tree, whole.run.skip_to(part.start).split_at(part.end).0, tree.size())
+    let mut tree = MemoryTree::resume(whole.proof.frontier(whole.messages.first().0)?);
+    whole.messages.leaf_hashes().for_each(|leaf| tree.append(leaf));
+    BatchWithProof::build(
+        &tree,
+        whole.messages.skip_to(part.start).split_at(part.end).0,
+        tree.size(),
+    )
 }
 
 #[cfg(test)]
@@ -111,11 +115,11 @@ mod tests {
     fn any_part_of_the_messages_at_hand_gets_the_proof_that_the_source_would_give() {
         let (mut source, to) = (Testnet::new(4, 2).source(LedgerId(0)), LedgerId(1));
         (0..21).for_each(|body| _ = source.send(to, &[body]));
-        let whole = source.excerpt(to, 6..21, 21);
+        let whole = source.batch(to, 6..21, 21);
         for (first, end) in (6..21).flat_map(|first| (first + 1..=21).map(move |end| (first, end)))
         {
             let part = cut(&whole, Sequence(first)..Sequence(end));
-            assert_eq!(part, Some(source.excerpt(to, first..end, 21)));
+            assert_eq!(part, Some(source.batch(to, first..end, 21)));
         }
     }
 }

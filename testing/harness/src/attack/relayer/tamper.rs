@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Delivery, MessageBatch, RunBuilder, ValidatorIndex};
+use tidewater_protocol::{Delivery, MessageBatch, MessageBatchBuilder, ValidatorIndex};
 
 use super::{Smuggler, openings::Openings};
 
@@ -23,7 +23,7 @@ pub(super) async fn attack(smuggler: &Smuggler) {
 }
 
 fn alter_a_body(delivery: &mut Delivery) -> Option<()> {
-    let run = &mut delivery.excerpt.run;
+    let run = &mut delivery.batch.messages;
     let mut packed = run.packed().to_vec();
     *packed.last_mut()? ^= 1;
     *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).ok()?;
@@ -31,13 +31,13 @@ fn alter_a_body(delivery: &mut Delivery) -> Option<()> {
 }
 
 fn alter_the_proof(delivery: &mut Delivery) -> Option<()> {
-    delivery.excerpt.proof.left.first_mut()?.0[0] ^= 1;
+    delivery.batch.proof.left.first_mut()?.0[0] ^= 1;
     Some(())
 }
 
 fn add_a_message(delivery: &mut Delivery) -> Option<()> {
-    let run = &mut delivery.excerpt.run;
-    let mut longer = RunBuilder::new(run.lane(), run.first());
+    let run = &mut delivery.batch.messages;
+    let mut longer = MessageBatchBuilder::new(run.lane(), run.first());
     run.iter().chain(run.iter().last()).for_each(|(_, body)| _ = longer.push(body));
     *run = longer.finish();
     Some(())
@@ -45,7 +45,7 @@ fn add_a_message(delivery: &mut Delivery) -> Option<()> {
 
 /// Offers the same messages as the ones after them, to have them paid twice.
 fn renumber(delivery: &mut Delivery) -> Option<()> {
-    let run = &mut delivery.excerpt.run;
+    let run = &mut delivery.batch.messages;
     *run = MessageBatch::from_packed(run.lane(), run.end(), run.packed().clone()).ok()?;
     Some(())
 }

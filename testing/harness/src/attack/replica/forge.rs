@@ -8,8 +8,8 @@ use tidewater_ledger_state::{Block, Item};
 use tidewater_net::Mesh;
 use tidewater_net::tonic::service::Routes;
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Checkpoint, Delivery, Digest, Height, LightClient, RangeProof,
-    RunBuilder, Submission, ValidatorIndex, VoteKey,
+    BatchWithProof, Certificate, Checkpoint, Delivery, Digest, Height, LightClient,
+    MessageBatchBuilder, RangeProof, Submission, ValidatorIndex, VoteKey,
 };
 
 use super::bad_leader::BadLeader;
@@ -61,7 +61,7 @@ fn forgeries(replica: &Replica, view: u64) -> Vec<Item> {
         let excerpt = empty_messages(client, messages, &mut checkpoint)?;
         let votes = (0..committee.len() as u16).map(|seat| (ValidatorIndex(seat), &signature));
         let certificate = Certificate::aggregate(checkpoint, committee, votes).ok()?;
-        Some(Submission::Delivery(Delivery { certificate, excerpt }).into())
+        Some(Submission::Delivery(Delivery { certificate, batch: excerpt }).into())
     };
     clients.iter().cycle().take(DELIVERIES).enumerate().filter_map(forge).collect()
 }
@@ -73,7 +73,7 @@ fn empty_messages(
     checkpoint: &mut Checkpoint,
 ) -> Option<BatchWithProof> {
     let (lane, first) = (client.lane(), client.cursor());
-    let mut run = RunBuilder::new(lane, first);
+    let mut run = MessageBatchBuilder::new(lane, first);
     (0..count).for_each(|_| _ = run.push(&[]));
     let left = vec![Digest::default(); first.0.count_ones() as usize];
     let (run, proof) = (run.finish(), RangeProof { left, right: Vec::new() });
@@ -81,5 +81,5 @@ fn empty_messages(
     run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
     checkpoint.source = lane.source;
     checkpoint.outbound[lane.destination.index()] = frontier.head();
-    Some(BatchWithProof { run, proof })
+    Some(BatchWithProof { messages: run, proof })
 }

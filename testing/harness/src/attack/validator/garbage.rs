@@ -27,7 +27,8 @@ pub async fn attack(impostor: &Impostor) {
     while let Some(duty) = duties.next().await {
         let signature = &signatures[rand::random_range(0..signatures.len())];
         let vote = |seat| {
-            Vote { checkpoint: duty.truth.clone(), seat, signature: signature.clone() }.to_bytes()
+            Vote { checkpoint: duty.truth.clone(), signer: seat, signature: signature.clone() }
+                .to_bytes()
         };
         let victim = ValidatorIndex(rand::random_range(0..duty.committee.len() as u16));
         let own = vote(duty.seat);
@@ -41,7 +42,7 @@ pub async fn attack(impostor: &Impostor) {
         if rand::random_ratio(1, OVERSIZED) {
             impostor.pulpit.tell(|_| true, vec![Bytes::from(vec![0; 1 << 20])]);
         }
-        let everybody = duty.committee.seats().map(|seat| (seat, signature));
+        let everybody = duty.committee.indices().map(|seat| (seat, signature));
         impostor
             .press(|| Certificate::from_votes(duty.truth.clone(), &duty.committee, everybody).ok());
     }

@@ -78,7 +78,7 @@ impl Impostor {
                             roster = read_roster(roster.clone(), &*source).await.unwrap_or(roster);
                         }
                         if let Some(committee) = roster.committee(header.epoch).cloned()
-                            && let Some(seat) = committee.seat_of(&public)
+                            && let Some(seat) = committee.index_of(&public)
                         {
                             let duty = Duty { truth: header.checkpoint(), header, committee, seat };
                             return Some((duty, (source, blocks, roster, tally)));

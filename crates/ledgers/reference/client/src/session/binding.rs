@@ -51,7 +51,7 @@ pub async fn look_up(
     // Otherwise the lane may be forged, and a forged tree may hold some of our messages too.
     let wanted = covered.start..covered.end.min(Sequence(covered.start.0 + COMPARED));
     let sent = match source.read(lane.destination, wanted, anchor, COMPARED_BYTES).await {
-        Ok(sent) => sent.run,
+        Ok(sent) => sent.messages,
         Err(LedgerError::Pruned) => {
             return vec![Finding::Unproven(receipt), Finding::TooOld(first)];
         }

@@ -141,7 +141,7 @@ impl StandIn {
             )?;
             // A block's digest covers its deliveries' bodies only through their proofs.
             for delivery in block.deliveries() {
-                delivery.excerpt.verify_under(&delivery.certificate.checkpoint)?;
+                delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
             }
             let submissions = block.items.into_iter().filter_map(|item| match item {
                 Item::Submission(submission) => Some(Submission::clone(&submission)),

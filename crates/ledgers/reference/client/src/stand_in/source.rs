@@ -86,7 +86,7 @@ impl Source for StandIn {
             let mut stub = stub.max_decoding_message_size(largest);
             let excerpt =
                 BatchWithProof::from_bytes(stub.read(request).await?.into_inner().excerpt)?;
-            let run = &excerpt.run;
+            let run = &excerpt.messages;
             let fits = run.len() == 1 || run.packed().len() / 2 <= max_bytes;
             let asked_for = run.lane() == lane && run.first() == first && run.end() <= end;
             ReplicaError::unless(asked_for && fits, "other messages than were asked for")?;

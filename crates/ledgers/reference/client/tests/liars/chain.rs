@@ -8,8 +8,8 @@ use tidewater_ledger_state::{
     Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier,
 };
 use tidewater_protocol::{
-    BatchWithProof, Genesis, Lane, LedgerId, MemoryTree, MessageBatch, RunBuilder, Sequence,
-    SignedHeader, testing,
+    BatchWithProof, Genesis, Lane, LedgerId, MemoryTree, MessageBatch, MessageBatchBuilder,
+    Sequence, SignedHeader, testing,
 };
 use tokio::sync::watch;
 
@@ -47,7 +47,7 @@ impl Chain {
         let last = books.header().clone();
         let (parent, height) = (last.block, last.height.next());
         let block = Block { parent, height, cut: true, items, ..Block::default() };
-        self.delivered.lock().extend(block.deliveries().map(|it| it.excerpt.clone()));
+        self.delivered.lock().extend(block.deliveries().map(|it| it.batch.clone()));
         let executed = books.execute(&block, &mut UncachedVerifier(last.network));
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
         let bodies = runs.flat_map(MessageBatch::iter);
@@ -61,7 +61,7 @@ impl Chain {
     }
 
     pub fn run(&self, start: u64, end: u64) -> MessageBatch {
-        let mut run = RunBuilder::new(self.lane, Sequence(start));
+        let mut run = MessageBatchBuilder::new(self.lane, Sequence(start));
         self.outbox.lock()[start as usize..end as usize].iter().for_each(|body| _ = run.push(body));
         run.finish()
     }

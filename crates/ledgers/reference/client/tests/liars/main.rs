@@ -111,7 +111,7 @@ async fn a_source_yields_only_what_is_final() {
         assert_eq!(*source.final_at(tip.header.height).await.unwrap().proof(), tip);
         assert_eq!(source.final_at(Height(99)).await, Err(LedgerError::NotYet));
         let read = source.read(LedgerId(1), Sequence(2)..Sequence(6), tip.header.outbound[1], 4096);
-        assert_eq!(read.await.unwrap().run, chain.run(2, 6));
+        assert_eq!(read.await.unwrap().messages, chain.run(2, 6));
     })
     .await;
 }
@@ -148,7 +148,7 @@ async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
     let head = world.chains[0].tip().header.outbound[1];
     for end in [6, 10, 99] {
         let read = sources[0].read(LedgerId(1), Sequence(2)..Sequence(end), head, 1536 << 10);
-        assert_eq!(read.await.unwrap().run, world.chains[0].run(2, end.min(10)));
+        assert_eq!(read.await.unwrap().messages, world.chains[0].run(2, end.min(10)));
     }
 }
 

@@ -124,8 +124,7 @@ impl World {
         let size = checkpoint.outbound[1].size;
         let delivery = Delivery {
             certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
-            excerpt: BatchWithProof::build(&source.tree(), source.run(0, size), size)
-                .expect("held"),
+            batch: BatchWithProof::build(&source.tree(), source.run(0, size), size).expect("held"),
         };
         destination.finalize(vec![Submission::Delivery(delivery).into()]);
     }

@@ -108,6 +108,6 @@ impl RpcState {
             .stored(|store| store.excerpt(destination, range, new, EXCERPT_BYTES))
             .ok()?
             .here()?;
-        (excerpt.run.end() == Sequence(new)).then(|| excerpt.to_bytes())
+        (excerpt.messages.end() == Sequence(new)).then(|| excerpt.to_bytes())
     }
 }

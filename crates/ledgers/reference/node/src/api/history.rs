@@ -306,7 +306,7 @@ impl RpcState {
         let prover = block.and_then(|block| {
             let mut carriers =
                 block.deliveries().filter(|it| applied.is_carried_by(it, header.ledger));
-            carriers.find_map(|it| InclusionProver::new(&it.excerpt, applied.head)).map(Arc::new)
+            carriers.find_map(|it| InclusionProver::new(&it.batch, applied.head)).map(Arc::new)
         });
         let mut provers = provers.lock();
         provers.extend(prover.clone().map(|prover| (header.height, index, prover)));

@@ -114,7 +114,8 @@ impl RpcState {
             if finality.is_none() {
                 finality = self.stored(|store| store.finality(header.height))?.here();
             }
-            let proof = finality.map(|finality| RecoveryProof { recovery, finality });
+            let proof =
+                finality.map(|finality| RecoveryProof { recovery, signed_header: finality });
             reply.recovery = proof.map(|proof| proof.to_bytes()).unwrap_or_default();
         }
         for mut ending in endings {

@@ -50,7 +50,7 @@ impl Candidate {
                 None => unproven.push(delivery),
             }
         }
-        let bytes: usize = unproven.iter().map(|d| d.excerpt.run.packed().len()).sum();
+        let bytes: usize = unproven.iter().map(|d| d.batch.messages.packed().len()).sum();
         let least = unproven.len().div_ceil(1 + bytes / BYTES_A_THREAD).max(1);
         for fresh in
             spread(&unproven, least, |all| all.iter().map(|&d| d.clone().prove()).collect())
@@ -91,7 +91,7 @@ impl Candidate {
 
     /// Whether [`Self::new`] might take long enough to be worth another thread.
     pub fn is_heavy(block: &Block) -> bool {
-        block.deliveries().map(|d| d.excerpt.run.packed().len()).sum::<usize>() > BYTES_A_THREAD
+        block.deliveries().map(|d| d.batch.messages.packed().len()).sum::<usize>() > BYTES_A_THREAD
     }
 
     /// Puts the blocks on disk with one sync, unless they are there.
@@ -112,7 +112,7 @@ impl Candidate {
     /// The messages that it delivers under certificates which have been found true so far.
     pub fn certified_runs(&self) -> impl Iterator<Item = &MessageBatch> {
         let deliveries = self.block.deliveries().zip(&self.is_certified);
-        deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.excerpt.run)
+        deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.batch.messages)
     }
 
     /// Checks every signature ahead of execution, which then finds the answers ready.

@@ -15,7 +15,7 @@ use crate::mempool::{Mempool, block_limits};
 
 /// Smaller deliveries cost less to repeat than to wait for, so a proposal includes their messages.
 pub fn is_large(delivery: &Delivery) -> bool {
-    delivery.excerpt.run.packed().len() >= tidewater_net::LARGE_DELIVERY
+    delivery.batch.messages.packed().len() >= tidewater_net::LARGE_DELIVERY
 }
 
 /// A block with some deliveries left out.
@@ -42,8 +42,7 @@ impl CompactBlock {
     pub(crate) fn of(block: &Block) -> Option<Self> {
         let gap = |(position, item): (u32, &Item)| {
             let delivery = item.delivery().filter(|delivery| is_large(delivery))?;
-            let (certificate, proof) =
-                (delivery.certificate.clone(), delivery.excerpt.proof.clone());
+            let (certificate, proof) = (delivery.certificate.clone(), delivery.batch.proof.clone());
             Some(Gap { position, certificate, range: delivery.range(), proof })
         };
         let gaps: Vec<Gap> = (0..).zip(&block.items).filter_map(gap).collect();
@@ -66,9 +65,9 @@ impl CompactBlock {
         let runs: Vec<_> = self.gaps.iter().map(run).collect::<Option<_>>()?;
         let mut block = self.rest.clone();
         for (Gap { position, certificate, proof, .. }, run) in self.gaps.iter().zip(runs) {
-            let excerpt = BatchWithProof { run, proof: proof.clone() };
+            let excerpt = BatchWithProof { messages: run, proof: proof.clone() };
             let delivery =
-                Submission::Delivery(Delivery { certificate: certificate.clone(), excerpt });
+                Submission::Delivery(Delivery { certificate: certificate.clone(), batch: excerpt });
             block.items.insert(block.items.len().min(*position as usize), delivery.into());
         }
         Some(block)

@@ -59,7 +59,7 @@ pub fn wasted_bytes(
     let mut wasted_in = |submission: &Submission| match submission {
         Submission::Delivery(delivery) if is_valid(&delivery.certificate) => {
             let applied = take_applied_bytes(ledger, delivery, &mut others)?;
-            Some(delivery.excerpt.run.packed().len().saturating_sub(2 * applied + OVERLAP_BYTES))
+            Some(delivery.batch.messages.packed().len().saturating_sub(2 * applied + OVERLAP_BYTES))
         }
         Submission::Acknowledgement(certificate) if is_valid(certificate) => {
             let subject = (certificate.checkpoint.source, certificate.checkpoint.height);
@@ -92,6 +92,7 @@ fn take_applied_bytes(
         }
         _ => true,
     });
-    applied
-        .map(|it| block_limits::weight(&delivery.excerpt.run.skip_to(it.start).split_at(it.end).0))
+    applied.map(|it| {
+        block_limits::weight(&delivery.batch.messages.skip_to(it.start).split_at(it.end).0)
+    })
 }

@@ -66,7 +66,7 @@ pub fn size(block: &Block) -> usize {
 pub fn item_size(item: &Item) -> usize {
     match (item, item.delivery()) {
         (Item::Transaction(transaction), _) => 1 + transaction.bytes().len(),
-        (_, Some(Delivery { certificate, excerpt: BatchWithProof { run, proof } })) => {
+        (_, Some(Delivery { certificate, batch: BatchWithProof { messages: run, proof } })) => {
             let tags_and_length = (0u8, 0u8, 0u32);
             let rest = (tags_and_length, certificate, run.lane(), run.first(), proof);
             rest.to_bytes().len() + run.packed().len()

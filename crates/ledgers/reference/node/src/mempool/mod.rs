@@ -186,7 +186,7 @@ impl Mempool {
 
     /// The messages of a lane, if one waiting delivery has them all.
     pub fn run(&self, source: LedgerId, range: &Range<Sequence>) -> Option<MessageBatch> {
-        let run = self.lanes.get(source.index())?.next(range.start)?.run();
+        let run = self.lanes.get(source.index())?.next(range.start)?.messages();
         (run.end() >= range.end).then(|| run.skip_to(range.start).split_at(range.end).0)
     }
 
@@ -216,7 +216,7 @@ impl Mempool {
             let before = items.len();
             for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
                 let Some(proven) = lane.next(*cursor) else { continue };
-                let (run, source) = (proven.run(), proven.run().lane().source);
+                let (run, source) = (proven.messages(), proven.messages().lane().source);
                 let is_exempt = proven.delivery().is_complete() || *cursor == lane.cursor();
                 let fits = bytes + block_limits::weight(run) <= room
                     || (turn == 0 && is_exempt && bytes <= block_limits::DELIVERY_BYTES);
@@ -225,7 +225,7 @@ impl Mempool {
                     && let Some(fuel_room) = fuel.room(source)
                     && let Some((delivery, granted)) = lane.next_to_propose(*cursor, fuel_room)
                 {
-                    bytes += block_limits::weight(&delivery.excerpt.run);
+                    bytes += block_limits::weight(&delivery.batch.messages);
                     fuel.add(source, granted);
                     *cursor = delivery.range().end;
                     items.push(Submission::Delivery(delivery).into());
@@ -337,7 +337,7 @@ mod tests {
     }
 
     fn select(pool: &Mempool, pending: &[Arc<Block>]) -> Vec<Item> {
-        let runs = pending.iter().flat_map(|block| block.deliveries()).map(|it| &it.excerpt.run);
+        let runs = pending.iter().flat_map(|block| block.deliveries()).map(|it| &it.batch.messages);
         pool.select_submissions(pending, &Vec::from_iter(runs), usize::MAX)
     }
 
@@ -345,7 +345,7 @@ mod tests {
         let header = net.source(LedgerId(source)).cut();
         let (first, second) = (finalize(&header), finalize(&Header { time_ms, ..header }));
         let (first, second, clash) = (first.into(), second.into(), ConflictKind::SameHeight);
-        Submission::Evidence(Evidence { first, second, clash, committee: None })
+        Submission::Evidence(Evidence { first, second, conflict: clash, committee: None })
     }
 
     fn handover(net: &Testnet, source: u16, time_ms: u64) -> Submission {
@@ -409,7 +409,7 @@ mod tests {
                 _ => None,
             });
             assert!(applied.eq(block.deliveries().map(Delivery::range)));
-            stored.push(Vec::from_iter(block.deliveries().map(|it| it.excerpt.run.len())));
+            stored.push(Vec::from_iter(block.deliveries().map(|it| it.batch.messages.len())));
             pool.on_executed(&block, &[], &executed.header, &[]);
         }
         assert_eq!(stored, [&[48, 4][..], &[48, 4], &[48, 2], &[6], &[]]);

@@ -92,8 +92,8 @@ impl Lane {
     /// A source's budget counts only what a block applies, so the block must store little else.
     pub fn next_to_propose(&self, cursor: Sequence, room: u64) -> Option<(Delivery, u64)> {
         let held = self.reaching(cursor)?;
-        let Delivery { certificate, excerpt } = held.proven.delivery();
-        let (applied, rest) = excerpt.run.split_at(cursor);
+        let Delivery { certificate, batch: excerpt } = held.proven.delivery();
+        let (applied, rest) = excerpt.messages.split_at(cursor);
         if held.fuel <= room && weight(&applied) <= weight(&rest).max(SMALL_OVERLAP) {
             return Some((held.proven.delivery().clone(), held.fuel));
         }
@@ -104,7 +104,7 @@ impl Lane {
         let (end, fuel) = sums.take_while(|(_, sum)| *sum <= room).last()?;
         let head = *certificate.checkpoint.lane(rest.lane().destination)?;
         let excerpt = InclusionProver::new(excerpt, head)?.prove_part(cursor..end)?;
-        Some((Delivery { certificate: certificate.clone(), excerpt }, fuel))
+        Some((Delivery { certificate: certificate.clone(), batch: excerpt }, fuel))
     }
 
     fn reaching(&self, from: Sequence) -> Option<&Held> {
@@ -137,7 +137,7 @@ impl Lane {
 
     /// Holds a delivery in place of those that it contains. When full, the furthest give way.
     pub fn hold(&mut self, proven: ProvenDelivery) -> Room {
-        let run = &proven.delivery().excerpt.run;
+        let run = &proven.delivery().batch.messages;
         let (first, end) = (run.first(), run.end());
         let room = self.room(&(first..end));
         if room != Room::Wanted {
@@ -158,7 +158,7 @@ impl Lane {
 
     /// The size of the messages that it holds.
     pub fn bytes(&self) -> usize {
-        self.held.values().map(|held| held.proven.delivery().excerpt.run.packed().len()).sum()
+        self.held.values().map(|held| held.proven.delivery().batch.messages.packed().len()).sum()
     }
 
     /// Follows an executed block. A delivery that was next, was tried and moved nothing has been

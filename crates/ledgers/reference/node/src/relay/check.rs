@@ -26,7 +26,7 @@ fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
     let Submission::Delivery(delivery) = submission else {
         return pool.holds_twin_of(submission).then_some(SubmitResult::Taken);
     };
-    if block_limits::weight(&delivery.excerpt.run) > block_limits::LARGEST_DELIVERY {
+    if block_limits::weight(&delivery.batch.messages) > block_limits::LARGEST_DELIVERY {
         return Some(SubmitResult::Refused(VerifyError::DeliveryTooLarge));
     }
     let found = delivery.lane();
@@ -44,7 +44,7 @@ pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
     let mut passed = Vec::new();
     for submission in submissions {
         let checked = check(node, submission);
-        let is_false = checked.as_ref().is_err_and(|refusal| !refusal.is_untimely());
+        let is_false = checked.as_ref().is_err_and(|refusal| !refusal.is_transient());
         passed.push(
             checked.unwrap_or_else(|refusal| Checked::Decided(SubmitResult::Refused(refusal))),
         );
@@ -103,8 +103,8 @@ fn check_delivery(node: &Node, delivery: Delivery) -> Result<ProvenDelivery, Ver
     let proven = delivery.prove()?;
     // Whether it continues what was applied costs no hashing of messages if it begins at the cursor.
     // For any other delivery, execution decides.
-    node.ask_light_client(proven.run().lane().source, |client| {
-        match client.cursor() == proven.run().first() {
+    node.ask_light_client(proven.messages().lane().source, |client| {
+        match client.cursor() == proven.messages().first() {
             true => client.check(&proven, &certified),
             false => Ok(()),
         }
@@ -115,7 +115,7 @@ fn check_delivery(node: &Node, delivery: Delivery) -> Result<ProvenDelivery, Ver
 fn hold(pool: &mut Mempool, checked: Checked) -> SubmitResult {
     match checked {
         Checked::Delivery(proven) => {
-            let found = proven.run().lane();
+            let found = proven.messages().lane();
             let held = pool.lane(found.source).map(|lane| verdict(lane.hold(proven), found.source));
             held.unwrap_or(SubmitResult::Refused(VerifyError::WrongLane { found }))
         }

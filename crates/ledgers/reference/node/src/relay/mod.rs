@@ -151,7 +151,7 @@ impl Replica {
         };
         let verdicts = self.node.workers.run(work).await;
         match verdicts.last() {
-            Some(SubmitResult::Refused(refusal)) if !refusal.is_untimely() => {
+            Some(SubmitResult::Refused(refusal)) if !refusal.is_transient() => {
                 self.refused.count(refusal);
                 *standing = Standing::Caught;
                 self.node.workers.sleep(TIMERS.false_submission_penalty).await;

@@ -56,7 +56,7 @@ impl RpcState {
                 let delivery =
                     block.deliveries().find(|it| applied.is_carried_by(it, lane.destination));
                 let message = delivery.and_then(|delivery| {
-                    delivery.excerpt.run.iter().find(|(at, _)| *at == sequence)
+                    delivery.batch.messages.iter().find(|(at, _)| *at == sequence)
                 });
                 let Some((_, body)) = message else { continue };
                 let place = pb::NoticePlace {

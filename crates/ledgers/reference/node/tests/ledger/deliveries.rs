@@ -117,7 +117,7 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
         let pair = [Checkpoint { time_ms: 1, ..truth.clone() }, truth];
         let accuse = |[first, second]: [Attestation; 2]| {
             let (clash, committee) = (ConflictKind::SameHeight, Some(source.committee().clone()));
-            Submission::Evidence(Evidence { first, second, clash, committee })
+            Submission::Evidence(Evidence { first, second, conflict: clash, committee })
         };
         let replayed = accuse(pair.each_ref().map(|it| vote(it, source.committee(), 3).into()));
         let freezing = accuse(pair.each_ref().map(|it| source.certify(it).into()));

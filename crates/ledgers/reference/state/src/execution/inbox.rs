@@ -19,7 +19,7 @@ impl Execution<'_> {
             return;
         }
         let Ok(Some((proven, certified))) = self.trust.check(delivery, verifier) else { return };
-        let (run, checkpoint) = (proven.run(), certified.checkpoint());
+        let (run, checkpoint) = (proven.messages(), certified.checkpoint());
         let lane = run.lane();
         let client = &self.trust.light_clients()[lane.source.index()];
         let first = client.cursor();

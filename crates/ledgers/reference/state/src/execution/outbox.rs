@@ -2,7 +2,7 @@
 //! its tree. The books keep only the trees' frontiers: the bodies leave with the block's outcome.
 
 use tidewater_protocol::{
-    Encode, Frontier, Lane, LedgerId, MessageBatch, MessageId, RunBuilder, Sequence,
+    Encode, Frontier, Lane, LedgerId, MessageBatch, MessageBatchBuilder, MessageId, Sequence,
 };
 
 use crate::{Body, budget::MessageCost};
@@ -10,7 +10,7 @@ use crate::{Body, budget::MessageCost};
 pub(crate) struct Outbox<'a> {
     source: LedgerId,
     frontiers: &'a mut [Frontier],
-    runs: Vec<RunBuilder>,
+    runs: Vec<MessageBatchBuilder>,
     costs: Vec<MessageCost>,
 }
 
@@ -18,7 +18,7 @@ impl<'a> Outbox<'a> {
     pub fn open(source: LedgerId, frontiers: &'a mut [Frontier]) -> Self {
         let runs = frontiers.iter().zip(0..).map(|(frontier, destination)| {
             let lane = Lane { source, destination: LedgerId(destination) };
-            RunBuilder::new(lane, Sequence(frontier.size()))
+            MessageBatchBuilder::new(lane, Sequence(frontier.size()))
         });
         let costs = vec![MessageCost::default(); frontiers.len()];
         Self { source, runs: runs.collect(), costs, frontiers }
@@ -44,6 +44,10 @@ impl<'a> Outbox<'a> {
     }
 
     pub fn close(self) -> Vec<MessageBatch> {
-        self.runs.into_iter().filter(|run| !run.is_empty()).map(RunBuilder::finish).collect()
+        self.runs
+            .into_iter()
+            .filter(|run| !run.is_empty())
+            .map(MessageBatchBuilder::finish)
+            .collect()
     }
 }

@@ -7,10 +7,9 @@ mod tenure;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, Adoption, Attestation, Certificate, Chain, Checkpoint, Committee,
-    DecodeError, Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId,
-    LightClient, Offence, ProvenDelivery, Reader, Sequence, Submission, VerifiedCertificate,
-    VerifyError,
+    Addresses, Adoption, Attestation, Certificate, Chain, Checkpoint, Committee, DecodeError,
+    Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Offence,
+    ProvenDelivery, RangeStatus, Reader, Sequence, Submission, VerifiedCertificate, VerifyError,
 };
 
 use crate::{Applied, Block, LedgerConfig, LedgerEvent, Verifier};
@@ -192,7 +191,7 @@ impl RelayState {
             Submission::Handover(Handover { certificate, .. }) => {
                 self.tenure.keep_certificate(certificate, genesis, verifier)
             }
-            Submission::Finality(finality) => self.tenure.keep_finality(finality, genesis),
+            Submission::Header(finality) => self.tenure.keep_finality(finality, genesis),
             Submission::Evidence(evidence) => self.convict(evidence, entries),
             Submission::CommitteeChange(change) => self.tenure.change(change, genesis),
             Submission::Recovery { recovery, lost } => {
@@ -217,7 +216,9 @@ impl RelayState {
         let lane = delivery.lane();
         let client = self.light_client(lane.source).filter(|client| client.lane() == lane);
         let client = client.ok_or(VerifyError::WrongLane { found: lane })?;
-        let Admission::Fresh(_) = client.place(delivery.range()) else { return Ok(None) };
+        let RangeStatus::Fresh(_) = client.classify_range(delivery.range()) else {
+            return Ok(None);
+        };
         let committee = client.committee_for(&delivery.certificate.checkpoint)?;
         let certified = verifier.certify(&delivery.certificate, committee)?;
         let proven = verifier.prove(delivery)?;
@@ -233,9 +234,9 @@ impl RelayState {
         proven: &ProvenDelivery,
         certified: &VerifiedCertificate,
     ) -> Option<LedgerEvent> {
-        let source = proven.run().lane().source.index();
+        let source = proven.messages().lane().source.index();
         let client = &mut self.clients[source];
-        client.admit_before(end, proven, certified).expect("the delivery was checked");
+        client.accept_delivery_before(end, proven, certified).expect("the delivery was checked");
         // A count beyond what was sent acknowledges nothing, and is no reason to block the lane.
         acknowledge(client, certified, self.tenure.era(), self.sent[source]).ok()?
     }
@@ -270,7 +271,7 @@ impl RelayState {
         if (handover.era(), handover.epoch()) < (client.era(), client.epoch()) {
             return Ok(false);
         }
-        client.follow(handover)?;
+        client.apply_handover(handover)?;
         entries.push(LedgerEvent::Followed { source, epoch: client.epoch() });
         Ok(true)
     }

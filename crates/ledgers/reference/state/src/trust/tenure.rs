@@ -160,7 +160,10 @@ impl Tenure {
     /// The recovery that began `era`, once its proof is complete.
     pub fn recovery(&self, era: Era) -> Option<RecoveryProof> {
         let start = self.recoveries.iter().find(|it| it.recovery.era == era)?;
-        Some(RecoveryProof { recovery: start.recovery.clone(), finality: start.finality.clone()? })
+        Some(RecoveryProof {
+            recovery: start.recovery.clone(),
+            signed_header: start.finality.clone()?,
+        })
     }
 
     /// The handover that ended `epoch` of `era`, once it is complete.
@@ -186,7 +189,7 @@ impl Tenure {
         let recent = self.current_endings().iter().rev().take_while(is_recent);
         let seats = recent.map(|ending| ending.next().len()).sum();
         let may_end = epoch != self.epoch() || seats < SEATS_PER_DAY;
-        may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { seats })
+        may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { members: seats })
     }
 
     /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.

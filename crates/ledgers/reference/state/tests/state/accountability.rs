@@ -9,8 +9,8 @@ use crate::rotation::rotate;
 
 pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> Submission {
     let (first, second) = (first.into(), second.into());
-    let committee = (!first.is_finality() || !second.is_finality()).then(|| committee(0..4));
-    Submission::Evidence(Evidence { first, second, clash: ConflictKind::SameHeight, committee })
+    let committee = (!first.is_header() || !second.is_header()).then(|| committee(0..4));
+    Submission::Evidence(Evidence { first, second, conflict: ConflictKind::SameHeight, committee })
 }
 
 /// 500 from nowhere for Alice on B, as the first message from A.
@@ -29,7 +29,7 @@ pub fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> Recover
         header = net.execute_block(ledger, false, Vec::new()).header;
     }
     assert!(header.is_checkpoint && header.next.is_none());
-    RecoveryProof { recovery, finality: finalize(&header) }
+    RecoveryProof { recovery, signed_header: finalize(&header) }
 }
 
 #[test]
@@ -38,7 +38,7 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
     net.send(A, [transfer(B, BOB, 1)]);
     let forged = forged_payment(&net);
     let evidence = accuse(net.certificate(A), forged.certificate.clone());
-    let applied = forged.excerpt.run.leaf_hashes().collect();
+    let applied = forged.batch.messages.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
     assert_eq!(
         net.execute(B, evidence.clone()).entries.last(),
@@ -82,7 +82,7 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     (bodies[1], bodies[3]) = (lie.clone(), lie.clone());
     bodies.push(lie);
     let forged = net.forge(&bodies);
-    let applied = forged.excerpt.run.leaf_hashes().collect();
+    let applied = forged.batch.messages.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
     assert_eq!(net.balance(B, BOB), OPENING + 101);
 
@@ -150,7 +150,12 @@ fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction()
     let twins = |it: &Checkpoint| [it.clone(), Checkpoint { time_ms: 0, ..it.clone() }];
     let piece = |[first, second]: [Attestation; 2], committee: &Committee| {
         let committee = Some(committee.clone());
-        Submission::Evidence(Evidence { first, second, clash: ConflictKind::SameHeight, committee })
+        Submission::Evidence(Evidence {
+            first,
+            second,
+            conflict: ConflictKind::SameHeight,
+            committee,
+        })
     };
     let lone = |seat| piece(twins(&late).map(|it| vote(&it, &largest, seat).into()), &largest);
     let dispute =
@@ -195,7 +200,7 @@ fn a_source_that_signs_two_histories_freezes_itself_and_costs_others_one_record_
     assert!(trust.light_client(A).unwrap().is_frozen() && !trust.is_disputed_since(0));
     let verdict = |evidence: &Evidence| {
         let conviction = evidence.verify(&net.keys.genesis).unwrap();
-        (conviction.offence(), conviction.guilty().len())
+        (conviction.offence(), conviction.offenders().len())
     };
     let verdicts = Vec::from_iter(trust.evidence().iter().map(verdict));
     assert_eq!(verdicts, [(Offence::Dispute, 0), (Offence::Fork, 0)]);
@@ -240,7 +245,10 @@ fn an_adoption_is_frozen_at_once_only_by_a_recorded_fork_of_its_own_source_and_e
     for (ledger, era, is_frozen) in [(A, 1, true), (A, 0, false), (C, 1, false)] {
         let mut net = Network::new();
         let proof = recover(&mut net, A, &committee(4..8));
-        net.execute(B, fork_at(&Header { ledger, era: Era(era), ..proof.finality.header.clone() }));
+        net.execute(
+            B,
+            fork_at(&Header { ledger, era: Era(era), ..proof.signed_header.header.clone() }),
+        );
         let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
         let entries = net.execute(B, Submission::Adoption(adoption)).entries;
         assert_eq!(entries[0], LedgerEvent::Followed { source: A, epoch: Epoch(1) });
@@ -268,7 +276,7 @@ fn a_ledger_records_its_own_fork_whatever_committee_the_headers_name() {
 #[test]
 fn a_ledger_keeps_old_messages_for_a_while_after_its_own_recovery() {
     let mut net = Network::new();
-    let began_ms = recover(&mut net, A, &committee(4..8)).finality.header.time_ms;
+    let began_ms = recover(&mut net, A, &committee(4..8)).signed_header.header.time_ms;
     let is_disputed = [0, 1].map(|later| net.of(A).trust().is_disputed_since(began_ms + later));
     assert_eq!(is_disputed, [true, false]);
 }
@@ -277,7 +285,7 @@ fn a_ledger_keeps_old_messages_for_a_while_after_its_own_recovery() {
 fn source_and_destination_give_the_one_link_that_seated_each_committee_that_they_know() {
     let mut net = Network::new();
     let proof = recover(&mut net, A, &committee(4..8));
-    net.execute(A, Submission::Finality(proof.finality.clone()));
+    net.execute(A, Submission::Header(proof.signed_header.clone()));
     let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
     net.execute(B, Submission::Adoption(adoption));
     let submission = rotate(&mut net, &committee(5..9));

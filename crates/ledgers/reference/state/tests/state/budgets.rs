@@ -87,11 +87,11 @@ fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
     let mut net = Network::with(|charter| charter.limits.budget.bytes_per_s = 1000);
     let flood = net.forge(&vec![notice(MAX_DATA).body(ALICE).to_bytes(); 100]);
     let head = flood.certificate.checkpoint.outbound[B.index()];
-    let prover = InclusionProver::new(&flood.excerpt, head).unwrap();
+    let prover = InclusionProver::new(&flood.batch, head).unwrap();
     let mut offer_next = |ms| {
         net.time_ms += ms;
         let excerpt = prover.prove(Sequence(net.cursor(A, B))).unwrap();
-        net.execute(B, Submission::Delivery(Delivery { excerpt, ..flood.clone() }));
+        net.execute(B, Submission::Delivery(Delivery { batch: excerpt, ..flood.clone() }));
         (net.cursor(A, B), net.of(B).pause(A))
     };
     // Two backlogs are 4 MB at this rate, and the bursts that an honest source may have are 84 MiB.

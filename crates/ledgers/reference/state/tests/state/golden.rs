@@ -75,7 +75,7 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
     net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
     let applied = &receipt(&net.carry(A, B), 0);
-    let excerpts = [1, 2, 3].map(|number| delivery(&net, B, A, number).excerpt);
+    let excerpts = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
     let returned = &receipt(&net.carry(B, A), 0);
     let [refund, anothers, third] =
         &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: returned.clone() });
@@ -85,14 +85,14 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
     let returning = delivery(&net, B, A, 5);
     let turned_back = &receipt(&net.carry(B, A), 0);
-    let excerpts = [5, 6].map(|number| delivery(&net, A, B, number).excerpt);
+    let excerpts = [5, 6].map(|number| delivery(&net, A, B, number).batch);
     let arrival = receipt(&net.carry(A, B), 0);
     let [suspended, anothers_suspended] =
         &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: arrival.clone() });
 
     let sent = |it: &Delivery| OutcomeProof::Sent {
         finality: finality.clone(),
-        excerpt: it.excerpt.clone(),
+        excerpt: it.batch.clone(),
     };
     let mut twin = net.keys.source(A);
     (0..6).for_each(|_| _ = twin.send(B, &transfer(B, BOB, 900).body(ALICE).to_bytes()));
@@ -111,7 +111,7 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
         certify_by(&paid.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
     let unfinal = OutcomeProof::Sent {
         finality: finalize_by(&finality.header, 0..2),
-        excerpt: paid.excerpt.clone(),
+        excerpt: paid.batch.clone(),
     };
     let mut unsigned_refund = refund.clone();
     unsigned_refund.receipt.finality.signatures.pop();
@@ -123,7 +123,7 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let (mut elsewhere, body) = (net.keys.source(B), refund.excerpt.only_message().unwrap().body);
     (0..2).for_each(|_| _ = elsewhere.send(C, &body));
     let misdirected = BoundReceipt {
-        excerpt: elsewhere.excerpt(C, 1..2, 2),
+        excerpt: elsewhere.batch(C, 1..2, 2),
         receipt: fabricated(returned, |header, it| {
             (header.ledger, it.head) = (C, elsewhere.tree(C).head());
         }),

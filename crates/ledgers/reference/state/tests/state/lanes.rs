@@ -21,10 +21,10 @@ fn a_lying_proposer_gets_no_bad_delivery_applied() {
     net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, 1)]);
     let Submission::Delivery(honest) = net.delivery(A, B, 0..1) else { unreachable!() };
     let minority = certify_by(&honest.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
-    let invented = net.forge(&[transfer(B, BOB, 500).body(ALICE).to_bytes()]).excerpt;
+    let invented = net.forge(&[transfer(B, BOB, 500).body(ALICE).to_bytes()]).batch;
     for bad in [
         Submission::Delivery(Delivery { certificate: minority, ..honest.clone() }),
-        Submission::Delivery(Delivery { excerpt: invented, ..honest }),
+        Submission::Delivery(Delivery { batch: invented, ..honest }),
         net.delivery(A, C, 0..1),
     ] {
         assert!(net.wants(B, &bad).is_err());

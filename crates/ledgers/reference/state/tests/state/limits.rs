@@ -200,7 +200,7 @@ fn caps_positions_and_suspense_accounts_survive_an_adoption() {
     let forged = net.forge(&[pay(ALICE, 90), refund(50)]);
     net.execute(B, Submission::Delivery(forged.clone()));
     let before = net.limits(B, A);
-    net.adopt(&forged.excerpt.run.leaf_hashes().collect());
+    net.adopt(&forged.batch.messages.leaf_hashes().collect());
     assert_eq!((net.cursor(A, B), net.limits(B, A)), (0, before));
     assert_eq!((before.position, before.suspense), (90, 50));
     assert_eq!(reasons(&net.carry(A, B)), [MessageError::OverCap]);
@@ -213,7 +213,7 @@ fn a_refused_transfer_that_comes_again_after_an_adoption_is_not_credited_or_refu
     net.send(A, [90, 50].map(|amount| transfer(B, BOB, amount)));
     let Submission::Delivery(delivery) = net.delivery(A, B, 0..2) else { unreachable!() };
     net.carry(A, B);
-    net.adopt(&delivery.excerpt.run.leaf_hashes().collect());
+    net.adopt(&delivery.batch.messages.leaf_hashes().collect());
     net.govern(set_cap(999));
     net.send(A, [transfer(B, BOB, 1)]);
     net.carry(A, B);

@@ -170,12 +170,9 @@ impl Network {
         destination: LedgerId,
         range: Range<u64>,
     ) -> Submission {
-        let excerpt = self.outboxes[source.index()].excerpt(
-            destination,
-            range,
-            self.sent(source, destination),
-        );
-        Submission::Delivery(Delivery { certificate: self.certificate(source), excerpt })
+        let excerpt =
+            self.outboxes[source.index()].batch(destination, range, self.sent(source, destination));
+        Submission::Delivery(Delivery { certificate: self.certificate(source), batch: excerpt })
     }
 
     /// Delivers all that is waiting on a lane.

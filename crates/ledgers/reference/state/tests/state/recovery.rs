@@ -125,7 +125,7 @@ fn conflict_after(handovers: u16, mut source: TestSource) -> (Vec<Handover>, Sub
         Submission::Evidence(Evidence {
             first,
             second,
-            clash: ConflictKind::SameHeight,
+            conflict: ConflictKind::SameHeight,
             committee,
         }),
     )
@@ -172,7 +172,8 @@ fn a_forgery_between_a_recovery_and_its_adoption_is_refused() {
     net.execute_block(A, true, Vec::new());
     let proof = recover(&mut net, A, &committee(4..8));
     let mut forger = net.keys.source(A);
-    (forger.header.height, forger.header.time_ms) = (proof.finality.header.height, net.time_ms);
+    (forger.header.height, forger.header.time_ms) =
+        (proof.signed_header.header.height, net.time_ms);
     forger.send(B, &transfer(B, ALICE, 500).body(ALICE).to_bytes());
     let checkpoint = forger.cut().checkpoint();
     let forged = forger.delivery(&checkpoint, B, 0..1);

@@ -101,12 +101,12 @@ fn the_source_keeps_its_handovers_proofs_for_ever() {
     let header = net.of(A).header().clone();
     let minority = certify_by(&header.checkpoint(), &committee(0..4), 0..2);
     net.execute(A, Submission::Handover(Handover::certified(minority, next)));
-    net.execute(A, Submission::Finality(finalize(net.of(A).header())));
+    net.execute(A, Submission::Header(finalize(net.of(A).header())));
     let ending = &net.of(A).trust().endings()[0];
     assert!(ending.awaits_certificate() && ending.finality.is_none());
 
     net.execute(A, submission.clone());
-    net.execute(A, Submission::Finality(finalize(&header)));
+    net.execute(A, Submission::Header(finalize(&header)));
     let ending = &net.of(A).trust().endings()[0];
     assert_eq!(ending.handover().map(Submission::Handover), Some(submission));
     assert_eq!(ending.finality, Some(finalize(&header)));
@@ -131,7 +131,7 @@ fn a_source_keeps_only_a_valid_finality_proof_of_a_handover_or_recovery_that_it_
     let mut net = Network::new();
     let certified = rotate(&mut net, &committee(1..5));
     let header = net.of(A).header().clone();
-    let offer = |net: &Network, finality| net.wants(A, &Submission::Finality(finality));
+    let offer = |net: &Network, finality| net.wants(A, &Submission::Header(finality));
     assert!(offer(&net, testing::finalize_by(&header, 0..2)).is_err());
     let at = |height| finalize(&Header { height: Height(height), time_ms: 0, ..header.clone() });
     assert_eq!(offer(&net, at(header.height.0)), Err(VerifyError::NotAHandover));

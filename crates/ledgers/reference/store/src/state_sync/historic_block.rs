@@ -25,7 +25,7 @@ impl HistoricBlock {
     pub(super) fn verify(self, trusted: &Digest, genesis: &Genesis) -> Option<Fetched> {
         let Self { finality, entries, block } = self;
         let proves = |delivery: &Delivery| {
-            delivery.excerpt.verify_under(&delivery.certificate.checkpoint).is_ok()
+            delivery.batch.verify_under(&delivery.certificate.checkpoint).is_ok()
         };
         let is_true = finality.header.digest() == *trusted
             && finality.header.block == block.digest()
@@ -52,7 +52,7 @@ fn notices_in(
     delivery: &Delivery,
     applied: &Applied,
 ) -> impl Iterator<Item = (AccountId, MessageId)> {
-    delivery.excerpt.run.iter().filter_map(|(sequence, body)| {
+    delivery.batch.messages.iter().filter_map(|(sequence, body)| {
         let took_effect =
             applied.sequences.contains(&sequence) && applied.refusal(sequence).is_none();
         let body = Body::parse(body).filter(|body| took_effect && body.content.is_notice())?;

@@ -109,8 +109,8 @@ async fn refill(
                 log.insert(LaneLog::open(volume.clone(), store.options.segment_bytes, start)?)
             }
         };
-        log.append(&excerpt.run, Boundaries::Unknown)?;
-        (next, mark) = (excerpt.run.end().0, log.sync()?);
+        log.append(&excerpt.messages, Boundaries::Unknown)?;
+        (next, mark) = (excerpt.messages.end().0, log.sync()?);
     }
     Ok(Some(mark))
 }
@@ -124,7 +124,7 @@ async fn excerpt(
 ) -> Option<(Frontier, BatchWithProof)> {
     let verify = |response| {
         let Response::Excerpt(excerpt) = response else { return None };
-        let run = &excerpt.run;
+        let run = &excerpt.messages;
         // A peer that doles out true messages a few at a time is no help either.
         let is_full =
             run.end().0 == head.size || run.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;

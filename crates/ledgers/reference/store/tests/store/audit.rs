@@ -79,7 +79,7 @@ fn lane(store: &Store, to: LedgerId) -> Result<()> {
             for under in [then, tip] {
                 match store.excerpt(to, run.range(), under.size, usize::MAX)? {
                     Lookup::Found(excerpt) => {
-                        assert_eq!((&excerpt.run, excerpt.verify(&under)), (run, Ok(())));
+                        assert_eq!((&excerpt.messages, excerpt.verify(&under)), (run, Ok(())));
                         begun = true;
                     }
                     absent => {

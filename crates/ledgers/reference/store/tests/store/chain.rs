@@ -144,6 +144,6 @@ impl Ledger {
         let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];
         let certificate = certify(&self.books.header().checkpoint(), &GENESIS.committee);
-        Some(Delivery { certificate, excerpt: BatchWithProof::build(tree, run, tree.size())? })
+        Some(Delivery { certificate, batch: BatchWithProof::build(tree, run, tree.size())? })
     }
 }

@@ -83,7 +83,7 @@ fn snatch(item: &mut Item) {
     if let Item::Submission(submission) = item
         && let Submission::Delivery(delivery) = &mut **submission
     {
-        let run = &mut delivery.excerpt.run;
+        let run = &mut delivery.batch.messages;
         let mut packed = run.packed().to_vec();
         packed[4] ^= 1;
         *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).unwrap();

@@ -4,7 +4,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewater_ledger_state::{Applied, Block, LedgerEvent};
 use tidewater_ledger_store::{Lookup, MemoryDisk};
-use tidewater_protocol::{Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, RunBuilder, Sequence};
+use tidewater_protocol::{
+    Epoch, Frontier, Height, Lane, LedgerId, MAX_BODY, MessageBatchBuilder, Sequence,
+};
 
 use crate::chain::*;
 
@@ -18,8 +20,8 @@ fn an_excerpt_keeps_to_its_bytes_and_no_range_upsets_it() {
     };
     for (start, bytes) in [(0, 0), (63, 100), (64, 5_000), (1_000, 20_000)] {
         let excerpt = read(start, u64::MAX, tip.size, bytes).unwrap().here().unwrap();
-        let length = excerpt.run.packed().len();
-        assert!(excerpt.run.len() == 1 || length <= bytes && length + 100 > bytes);
+        let length = excerpt.messages.packed().len();
+        assert!(excerpt.messages.len() == 1 || length <= bytes && length + 100 > bytes);
         excerpt.verify(&tip).unwrap();
     }
     for (start, end, size) in [(5, 5, 9), (9, 5, 9), (9, 10, 9), (0, 1, u64::MAX), (u64::MAX, 0, 0)]
@@ -90,7 +92,7 @@ fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
     let (_, store) = played(0);
     let (lane, mut tree) = (Lane { source: LedgerId(0), destination: STUCK }, Frontier::new());
     let mut executed = step(1).executed.clone();
-    let mut run = RunBuilder::new(lane, Sequence(0));
+    let mut run = MessageBatchBuilder::new(lane, Sequence(0));
     (0..700_usize).for_each(|n| _ = run.push(&vec![n as u8; n * 97 % MAX_BODY]));
     let run = run.finish();
     run.leaf_hashes().for_each(|leaf| tree.append(leaf));
@@ -101,8 +103,8 @@ fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
     while let Lookup::Found(excerpt) =
         store.excerpt(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
     {
-        assert_eq!((excerpt.run.first(), excerpt.verify(&tree.head())), (next, Ok(())));
-        next = excerpt.run.end();
+        assert_eq!((excerpt.messages.first(), excerpt.verify(&tree.head())), (next, Ok(())));
+        next = excerpt.messages.end();
     }
     assert_eq!(next, Sequence(700));
 }

@@ -87,10 +87,10 @@ fn an_honest_key_cannot_be_seated_with_anothers_batch_key() {
     let vote = Vote::sign_batch(&[(lie.clone(), ValidatorIndex(0))], &attacker).remove(0);
     let certificate =
         Certificate::from_votes(lie, &puppets, [(ValidatorIndex(0), &vote.signature)]).unwrap();
-    assert_eq!(vote.verify(&puppets), Err(VerifyError::NoPossession { seat: ValidatorIndex(0) }));
+    assert_eq!(vote.verify(&puppets), Err(VerifyError::NoPossession { signer: ValidatorIndex(0) }));
     assert_eq!(
         certificate.verify(&puppets),
-        Err(VerifyError::NoPossession { seat: ValidatorIndex(0) })
+        Err(VerifyError::NoPossession { signer: ValidatorIndex(0) })
     );
 }
 

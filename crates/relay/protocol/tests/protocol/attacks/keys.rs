@@ -46,7 +46,7 @@ fn a_key_or_its_negation_cannot_take_a_second_seat() {
         );
         assert_eq!(
             Committee::new(members),
-            Err(VerifyError::SeatedTwice { seat: ValidatorIndex(1) })
+            Err(VerifyError::SeatedTwice { signer: ValidatorIndex(1) })
         );
     }
 }
@@ -75,10 +75,10 @@ fn a_rogue_key_cannot_sign_for_an_honest_member() {
     assert_eq!(attacker.sign(&digest).verify(&digest.0, [&honest.key, &rogue]), Ok(()));
 
     let members = vec![honest, changed(&member(1), |member| member.key = rogue)];
-    let refusal = VerifyError::NoPossession { seat: ValidatorIndex(1) };
+    let refusal = VerifyError::NoPossession { signer: ValidatorIndex(1) };
     let decoded = unchecked_committee(&members);
     assert_eq!(
-        decoded.verify(&digest, decoded.seats(), &attacker.sign(&digest)),
+        decoded.verify(&digest, decoded.indices(), &attacker.sign(&digest)),
         Err(refusal.clone())
     );
     assert_eq!(Committee::new(members), Err(refusal));
@@ -147,8 +147,8 @@ fn nobody_can_install_a_committee_without_possession() {
         member(3),
     ]);
     let (genesis, refused) =
-        (&NET.genesis, Err(VerifyError::NoPossession { seat: ValidatorIndex(0) }));
-    assert_eq!(client.follow(&source.hand_over(&unproved)), refused);
+        (&NET.genesis, Err(VerifyError::NoPossession { signer: ValidatorIndex(0) }));
+    assert_eq!(client.apply_handover(&source.hand_over(&unproved)), refused);
     assert_eq!(NET.recovery(LedgerId(0), Era(1), Epoch(0), &unproved).verify(genesis), refused);
     let change = NET.change(Epoch(0), &genesis.committee, &unproved);
     assert_eq!(change.verify(genesis, &genesis.committee), refused);

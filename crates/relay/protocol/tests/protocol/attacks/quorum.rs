@@ -20,7 +20,7 @@ fn wormhole_outsiders_cannot_bring_their_own_committee() {
     let certified = certificate.verify(&outsiders).unwrap();
     let proven = Delivery { certificate, ..target.honest }.prove().unwrap();
     assert!(matches!(
-        target.client.admit(&proven, &certified),
+        target.client.accept_delivery(&proven, &certified),
         Err(VerifyError::WrongCommittee { .. })
     ));
 }
@@ -63,8 +63,11 @@ fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
     assert_ne!(certificate.id(), target.honest.certificate.id());
 
     let certified = target.honest.certificate.verify(&NET.genesis.committee).unwrap();
-    let proven = Delivery { certificate, excerpt: fork.excerpt(TO, 0..3, 3) }.prove().unwrap();
-    assert_eq!(target.client.admit(&proven, &certified), Err(VerifyError::WrongCheckpoint));
+    let proven = Delivery { certificate, batch: fork.batch(TO, 0..3, 3) }.prove().unwrap();
+    assert_eq!(
+        target.client.accept_delivery(&proven, &certified),
+        Err(VerifyError::WrongCheckpoint)
+    );
 }
 
 #[test]

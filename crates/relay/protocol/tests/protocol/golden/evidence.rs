@@ -6,14 +6,19 @@ use tidewater_protocol::testing::{certify, certify_by, committee, finalize, fina
 use tidewater_protocol::*;
 
 use super::{Cases, pin};
-use crate::world::{TO, changed, forge, seats, send, source};
+use crate::world::{TO, changed, forge, indices, send, source};
 
 fn accuse(
     first: impl Into<Attestation>,
     second: impl Into<Attestation>,
     clash: ConflictKind,
 ) -> OfflineEvidence {
-    OfflineEvidence { first: first.into(), second: second.into(), clash, chain: Chain::EMPTY }
+    OfflineEvidence {
+        first: first.into(),
+        second: second.into(),
+        conflict: clash,
+        chain: Chain::EMPTY,
+    }
 }
 
 #[test]
@@ -25,8 +30,8 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         let conviction = OfflineEvidence::from_bytes(bytes)?.verify(&net.genesis)?;
         let replicas: Vec<_> = conviction.replicas().iter().map(|(index, _)| index).collect();
         Ok(json!({
-            "seats": seats(&conviction),
-            "names": conviction.guilty().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
+            "seats": indices(&conviction),
+            "names": conviction.offenders().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
             "replicas": replicas,
             "offence": conviction.offence(),
             "freezes": conviction.freezes(),
@@ -44,7 +49,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     send(&mut honest, 4);
     let (true_2, false_2, true_3) = (honest.cut(), fork.cut(), honest.cut());
     let shrank = LaneShrank { destination: TO };
-    let excerpts = [honest.excerpt(TO, 5..6, 11)];
+    let excerpts = [honest.batch(TO, 5..6, 11)];
     let (diverge, _) =
         OfflineEvidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &excerpts)
             .unwrap();
@@ -196,7 +201,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         "BadSignature",
         &accuse(low(&true_1), padded, SameHeight),
     );
-    let framed = changed(&cast(&false_1, 6), |vote| vote.seat = ValidatorIndex(0));
+    let framed = changed(&cast(&false_1, 6), |vote| vote.signer = ValidatorIndex(0));
     cases.refused(
         "a vote in another's name",
         "BadSignature",

@@ -67,7 +67,7 @@ fn in_order(net: &Testnet) -> Vec<Value> {
         &Submission::Delivery(source.delivery(&new, LedgerId(2), 0..1)),
     );
     let forged = changed(&source.delivery(&new, TO, 6..10), |d| {
-        d.excerpt = forge(&crate::world::source(net, 9), 1).excerpt(TO, 6..10, 10)
+        d.batch = forge(&crate::world::source(net, 9), 1).batch(TO, 6..10, 10)
     });
     story.refused("a forged last message", "WrongRoot", &Submission::Delivery(forged));
     let latest_ms = NOW_MS + net.genesis.max_clock_skew_ms;
@@ -178,8 +178,8 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     );
     let honest = Checkpoint { outbound: truth.outbound.clone(), ..forged.clone() };
     for (about, first) in [("a true message after a forged one", 4), ("and with an overlap", 1)] {
-        let excerpt = source.excerpt(TO, first..5, 5);
-        let delivery = Delivery { certificate: fork.certify(&honest), excerpt };
+        let excerpt = source.batch(TO, first..5, 5);
+        let delivery = Delivery { certificate: fork.certify(&honest), batch: excerpt };
         story.refused(about, "Diverges", &Submission::Delivery(delivery));
     }
     story.refused("the invented committee, in an epoch that is over", "UnknownCommittee", &framed);
@@ -222,7 +222,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
         &altered(&|r| r.from.root.0[0] ^= 1),
     );
     story.refused("skipping a message", "CannotReopen", &adopt(adoption(TO, &recovery, resume(5))));
-    let pending = changed(&recovery, |it| it.finality = finalize(&truth));
+    let pending = changed(&recovery, |it| it.signed_header = finalize(&truth));
     story.refused(
         "a recovery that has not taken effect",
         "NotARecovery",

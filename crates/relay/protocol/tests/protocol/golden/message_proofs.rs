@@ -28,7 +28,7 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     let good = source.delivery(&checkpoint, TO, 6..7);
     let with = |change: &dyn Fn(&mut Delivery)| proof(&[], &changed(&good, change));
     let signed = |certificate: Certificate| with(&|d| d.certificate = certificate.clone());
-    let carrying = |run: MessageBatch| with(&|d| d.excerpt.run = run.clone());
+    let carrying = |run: MessageBatch| with(&|d| d.batch.messages = run.clone());
 
     cases.valid("a message in the middle", &proof(&[], &good));
     cases.valid("the first message", &proof(&[], &source.delivery(&checkpoint, TO, 0..1)));
@@ -63,10 +63,10 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused(
         "a hash too many",
         "ProofShape",
-        &with(&|d| d.excerpt.proof.right.push(Digest::default())),
+        &with(&|d| d.batch.proof.right.push(Digest::default())),
     );
-    cases.refused("a hash too few", "ProofShape", &with(&|d| _ = d.excerpt.proof.left.pop()));
-    cases.refused("hashes reversed", "WrongRoot", &with(&|d| d.excerpt.proof.right.reverse()));
+    cases.refused("a hash too few", "ProofShape", &with(&|d| _ = d.batch.proof.left.pop()));
+    cases.refused("hashes reversed", "WrongRoot", &with(&|d| d.batch.proof.right.reverse()));
 
     cases.refused(
         "four signers of seven",
@@ -241,13 +241,13 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused(
         "a recovery that is not final",
         "TooFewSigners",
-        &altered(&|it| it.finality.signatures.truncate(2)),
+        &altered(&|it| it.signed_header.signatures.truncate(2)),
     );
     let waiting = finalize(&puppet.cut());
     cases.refused(
         "a recovery that has not taken effect",
         "NotARecovery",
-        &altered(&|it| it.finality = waiting.clone()),
+        &altered(&|it| it.signed_header = waiting.clone()),
     );
     let lone = puppet.recover(&committee(10..11));
     let signed_alone = puppet.cut().checkpoint();

@@ -15,7 +15,8 @@ use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::tonic::{Streaming, service::Routes};
 use tidewater_net::{Mesh, pb};
 use tidewater_protocol::{
-    BatchWithProof, Decode, Digest, Encode, Height, LedgerId, RunBuilder, SignedHeader, SigningKey,
+    BatchWithProof, Decode, Digest, Encode, Height, LedgerId, MessageBatchBuilder, SignedHeader,
+    SigningKey,
 };
 
 use super::booth::{Clerk, Frames};
@@ -126,10 +127,12 @@ impl Falsify for LedgerEvent {
 /// Forged messages under the true ones' proof.
 impl Falsify for BatchWithProof {
     fn falsify(&mut self, _: &Liar) {
-        let (mut run, body) =
-            (RunBuilder::new(self.run.lane(), self.run.first()), forgery::BODY.to_bytes());
-        self.run.iter().for_each(|_| _ = run.push(&body));
-        self.run = run.finish();
+        let (mut run, body) = (
+            MessageBatchBuilder::new(self.messages.lane(), self.messages.first()),
+            forgery::BODY.to_bytes(),
+        );
+        self.messages.iter().for_each(|_| _ = run.push(&body));
+        self.messages = run.finish();
     }
 }
 

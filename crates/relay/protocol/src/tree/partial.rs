@@ -9,7 +9,7 @@ use super::{ConsistencyProof, MemoryTree, Nodes, RangeProof, TreeHead, node_hash
 use crate::Digest;
 
 /// The part of a tree that is known to someone who does not hold it.
-pub(crate) struct Revealed {
+pub(crate) struct PartialTree {
     head: TreeHead,
     start: u64,
     /// The tree up to the end of the range, pruned before its start.
@@ -17,7 +17,7 @@ pub(crate) struct Revealed {
     after: Vec<(Range<u64>, Digest)>,
 }
 
-impl Revealed {
+impl PartialTree {
     /// What `proof` and its `leaves` show of `head`, if they verify.
     pub(crate) fn new(
         head: TreeHead,

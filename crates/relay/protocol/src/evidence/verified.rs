@@ -15,7 +15,7 @@ use crate::{
 #[cfg_attr(feature = "serde", derive(serde::Serialize))]
 pub struct Offender {
     /// Its seat in the accused committee.
-    pub seat: ValidatorIndex,
+    pub signer: ValidatorIndex,
     /// Its key as people are shown it: see [`Genesis::name_of`].
     pub name: String,
     /// The key that signed.
@@ -53,9 +53,9 @@ impl fmt::Display for Offence {
 pub struct VerifiedEvidence {
     /// See [`Evidence::subject`].
     subject: Checkpoint,
-    clash: ConflictKind,
+    conflict: ConflictKind,
     offence: Offence,
-    guilty: Vec<Offender>,
+    offenders: Vec<Offender>,
     replicas: Vec<(u16, VerifyingKey)>,
 }
 
@@ -66,21 +66,21 @@ impl VerifiedEvidence {
         genesis: &Genesis,
     ) -> Result<Self, VerifyError> {
         let Evidence { first, second, .. } = evidence;
-        let guilty: Vec<_> = (committee.seats().zip(committee.members()))
-            .filter(|&(seat, _)| first.is_signed_by(seat) && second.is_signed_by(seat))
-            .map(|(seat, &ValidatorInfo { key, .. })| Offender {
-                seat,
+        let offenders: Vec<_> = (committee.indices().zip(committee.members()))
+            .filter(|&(signer, _)| first.is_signed_by(signer) && second.is_signed_by(signer))
+            .map(|(signer, &ValidatorInfo { key, .. })| Offender {
+                signer,
                 name: genesis.name_of(&key),
                 key,
             })
             .collect();
-        let offence = match guilty.len() {
-            _ if first.is_finality() || second.is_finality() => Offence::Dispute,
+        let offence = match offenders.len() {
+            _ if first.is_header() || second.is_header() => Offence::Dispute,
             0 => return Err(VerifyError::NoCulprit),
             named if named <= committee.faults() => Offence::Equivocation,
             _ => Offence::GuiltyCommittee,
         };
-        Ok(Self { guilty, ..Self::of_nobody(evidence, offence) })
+        Ok(Self { offenders, ..Self::of_nobody(evidence, offence) })
     }
 
     pub(super) fn of_replicas(
@@ -97,8 +97,8 @@ impl VerifiedEvidence {
     }
 
     fn of_nobody(evidence: &Evidence, offence: Offence) -> Self {
-        let (subject, clash) = (evidence.subject(), evidence.clash.clone());
-        Self { subject, clash, offence, guilty: Vec::new(), replicas: Vec::new() }
+        let (subject, conflict) = (evidence.subject(), evidence.conflict.clone());
+        Self { subject, conflict, offence, offenders: Vec::new(), replicas: Vec::new() }
     }
 
     /// The network.
@@ -132,13 +132,13 @@ impl VerifiedEvidence {
     }
 
     /// How the two attestations conflict.
-    pub fn clash(&self) -> &ConflictKind {
-        &self.clash
+    pub fn conflict(&self) -> &ConflictKind {
+        &self.conflict
     }
 
     /// The guilty validators, by seat.
-    pub fn guilty(&self) -> &[Offender] {
-        &self.guilty
+    pub fn offenders(&self) -> &[Offender] {
+        &self.offenders
     }
 
     /// The indices and keys of the source's replicas that signed both sides of a fork.
@@ -160,7 +160,7 @@ impl VerifiedEvidence {
     /// Identifies the offence, whatever heights and signers show it. A source that signs a
     /// thousand forks in one era has committed one offence, whichever epochs its headers claim.
     pub fn summary(&self) -> Digest {
-        let is_by_validators = !self.guilty.is_empty();
+        let is_by_validators = !self.offenders.is_empty();
         let committee = is_by_validators.then(|| (self.epoch(), self.committee()));
         Digest::of(&(self.source(), self.era(), self.offence as u8, committee).to_bytes())
     }
@@ -169,7 +169,7 @@ impl VerifiedEvidence {
     /// evidence needs no piece whose findings it has already.
     pub fn findings(&self) -> impl Iterator<Item = Digest> {
         let summary = self.summary();
-        let validators = self.guilty.iter().map(move |it| (summary, it.key).to_bytes());
+        let validators = self.offenders.iter().map(move |it| (summary, it.key).to_bytes());
         let replicas = self.replicas.iter().map(move |(_, key)| (summary, key).to_bytes());
         validators.chain(replicas).map(|bytes| Digest::of(&bytes)).chain([summary])
     }

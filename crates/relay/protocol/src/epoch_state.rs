@@ -41,15 +41,21 @@ impl EpochState {
     }
 
     /// The term that `chain` leads to.
-    pub fn reached(
+    pub fn from_chain(
         genesis: &Genesis,
         source: LedgerId,
         chain: &Chain,
     ) -> Result<Self, VerifyError> {
         genesis.ledger(source)?;
         let first = Self::first(genesis, source);
-        let start = chain.recovery.iter().try_fold(first, |term, it| term.recover(it, genesis))?;
-        chain.handovers.iter().try_fold(start, |term, handover| term.follow(handover))
+        let start = chain
+            .recovery
+            .iter()
+            .try_fold(first, |epoch_state, it| epoch_state.recover(it, genesis))?;
+        chain
+            .handovers
+            .iter()
+            .try_fold(start, |epoch_state, handover| epoch_state.apply_handover(handover))
     }
 
     /// The network.
@@ -100,15 +106,18 @@ impl EpochState {
     }
 
     /// Checks that `certificate` belongs to this term and that its committee signed.
-    pub fn certify(&self, certificate: &Certificate) -> Result<VerifiedCertificate, VerifyError> {
+    pub fn verify_certificate(
+        &self,
+        certificate: &Certificate,
+    ) -> Result<VerifiedCertificate, VerifyError> {
         self.check(&certificate.checkpoint)?;
         certificate.verify(&self.committee)
     }
 
     /// The next term, if this one's committee certified `handover`.
-    pub fn follow(&self, handover: &Handover) -> Result<Self, VerifyError> {
+    pub fn apply_handover(&self, handover: &Handover) -> Result<Self, VerifyError> {
         let Handover { certificate, next } = handover;
-        self.certify(certificate)?;
+        self.verify_certificate(certificate)?;
         let last = &certificate.checkpoint;
         // A handover is kept for ever and travels in every later proof, so it must be an aggregate.
         if !certificate.is_aggregate()
@@ -127,7 +136,7 @@ impl EpochState {
     /// The first term of a later era. It does not depend on this term's epoch, committee or height,
     /// since a guilty committee may have chosen those.
     pub fn recover(&self, proof: &RecoveryProof, genesis: &Genesis) -> Result<Self, VerifyError> {
-        self.check_source(&proof.finality.header.checkpoint())?;
+        self.check_source(&proof.signed_header.header.checkpoint())?;
         let (era, epoch) = (proof.recovery.era, proof.recovery.epoch);
         // Eras only rise, so a recovery works once.
         if era <= self.era {

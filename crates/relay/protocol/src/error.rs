@@ -1,5 +1,5 @@
 //! Every reason for which a proof is refused, with the values that caused it.
-//! A lost race is not among them: see [`crate::Admission`].
+//! A lost race is not among them: see [`crate::RangeStatus`].
 
 use core::ops::Range;
 
@@ -29,15 +29,15 @@ pub enum VerifyError {
         "each member needs a number of its own and one address, of at most 255 printable ASCII characters"
     )]
     BadAddresses,
-    #[error("the key in seat {seat} already has a seat")]
-    SeatedTwice { seat: ValidatorIndex },
-    #[error("the member in seat {seat} has not proved that it holds its key")]
-    NoPossession { seat: ValidatorIndex },
+    #[error("the key in seat {signer} already has a seat")]
+    SeatedTwice { signer: ValidatorIndex },
+    #[error("the member in seat {signer} has not proved that it holds its key")]
+    NoPossession { signer: ValidatorIndex },
     #[error("ledger {ledger} needs distinct keys, a replica, and a quorum of 2 or more governors")]
     UnsoundLedger { ledger: LedgerId },
 
-    #[error("the committee has no seat {seat}")]
-    NoSuchSeat { seat: ValidatorIndex },
+    #[error("the committee has no seat {signer}")]
+    NoSuchSeat { signer: ValidatorIndex },
     #[error("the ledger has no replica or governor {index}")]
     NoSuchSigner { index: u16 },
     #[error("the signers are repeated or out of order")]
@@ -74,8 +74,8 @@ pub enum VerifyError {
     UnknownCommittee { era: Era, epoch: Epoch },
     #[error("not yet: the certificate's time is {found_ms} ms, and this ledger's is {now_ms} ms")]
     TimeAhead { found_ms: u64, now_ms: u64 },
-    #[error("not yet: this ledger's new committees of the last day have {seats} seats already")]
-    ChangesTooFast { seats: usize },
+    #[error("not yet: this ledger's new committees of the last day have {members} seats already")]
+    ChangesTooFast { members: usize },
     #[error("height {found} is not above the handover at {handover}")]
     BeforeHandover { found: Height, handover: Height },
     #[error("the checkpoint does not hand over to this committee")]
@@ -129,7 +129,7 @@ pub enum VerifyError {
 impl VerifyError {
     /// Whether an honest relayer can meet this refusal by being early or late, or through a captured source.
     /// Any other shows that the sender is broken or lying.
-    pub fn is_untimely(&self) -> bool {
+    pub fn is_transient(&self) -> bool {
         matches!(
             self,
             Self::EpochOver { .. }

@@ -87,7 +87,11 @@ impl ConflictKind {
         let whole = [Self::SameHeight, Self::PastHandover, Self::TimeFell, Self::EpochsDisagree];
         let sources = (0..=u16::MAX).map(LedgerId).take(first.applied.len());
         let by_source = sources.map(|source| Self::AppliedFell { source });
-        whole.into_iter().chain(by_lane).chain(by_source).find(|clash| clash.holds(first, second))
+        whole
+            .into_iter()
+            .chain(by_lane)
+            .chain(by_source)
+            .find(|conflict| conflict.holds(first, second))
     }
 
     /// Whether two checkpoints of one source clash in this way.
