@@ -1,5 +1,9 @@
 # Why the committee votes once
 
+**Summary.** Validators certify a checkpoint in one round of votes, with no leader. The source's finality already gives every
+honest validator the same input, so 27 votes are a complete Byzantine agreement, and two conflicting certificates always share 14
+signers. A leader-based engine was built too: it was no faster when healthy, and stalled for seconds behind silent leaders.
+
 **The problem.** Forty validators must agree on each source's checkpoints while 13 lie or stay silent, and two
 conflicting certificates must name 14. With 13 silent every honest validator is needed, so anything that waits
 for a particular one, or needs a second round trip, sets the tail latency.

@@ -1,3 +1,5 @@
+> **Partly superseded** by [cannot-tell.md](cannot-tell.md).
+
 # Answers that cannot be wrong
 
 Three faults had one cause: a client took something weaker than a proof for an answer.

@@ -1,5 +1,9 @@
 # One cost and one budget
 
+**Summary.** Each message has one cost, in bytes and fuel, which both ends compute alike. A destination announces a budget for
+each source, and the source shares it fairly among its senders. So no user of an honest source can make a lane fall behind. This
+replaced allowances for each account that had no bound in total.
+
 [ledger.md](../docs/ledger.md#budgets) has the rules. They replace those of [fair-shares.md](fair-shares.md) and
 [hostile-users-at-full-rate.md](hostile-users-at-full-rate.md). Every run here shared its machine with builds, at a load average
 of 50 to 150, so counts can be trusted and times are upper bounds.

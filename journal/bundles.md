@@ -1,3 +1,5 @@
+> **Partly superseded** by [rotating-leaders.md](rotating-leaders.md).
+
 # One bundle for each destination and round
 
 ## The problem

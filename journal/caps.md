@@ -1,5 +1,9 @@
 # Caps, and no held transfers
 
+**Summary.** A destination sets a cap on what each source can credit to it in each asset. A transfer over the cap fails and is
+refunded, and a refund over the cap goes to a suspense account. This replaced held transfers and a rate limit on value, which
+three accounts could use to pause whole lanes.
+
 This replaces most of [limits.md](limits.md). The rules are in [docs/limits.md](../docs/limits.md).
 
 **The problem.** A source did not know its destination's cap, a transfer over the cap was held, and a full held list paused the lane. So three

@@ -1,3 +1,5 @@
+> **Partly superseded** by [bundles.md](bundles.md) and [rotating-leaders.md](rotating-leaders.md).
+
 # When to check a signature
 
 Every replica checks every transaction and every certificate itself. That leaves open *when*. On one machine the answer decides the

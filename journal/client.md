@@ -1,3 +1,5 @@
+> **Partly superseded** by [submitting.md](submitting.md) and [rotating-leaders.md](rotating-leaders.md).
+
 # The client: when to send a transaction again
 
 ## The problem

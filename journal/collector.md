@@ -1,3 +1,5 @@
+> **Partly superseded** by [votes.md](votes.md) and [validators-only-sign.md](validators-only-sign.md).
+
 # From votes to certificates
 
 All figures are from one 32-core machine that other builds and networks were using heavily. They are good for

@@ -1,5 +1,9 @@
 # Who decides on the next committee
 
+**Summary.** The validators decide on their successor among themselves, by a single-shot Byzantine agreement with locks. At first
+one ledger ordered the proposals, and three of its keys could then seat any committee. The agreement sends nothing until a change
+is proposed.
+
 The rules are in `docs/protocol.md`, section 6. Timings here are from one machine with a load average of 150 to 220, and say nothing about latency.
 
 ## The problem

@@ -1,3 +1,5 @@
+> **Partly superseded** by [evidence-without-chains.md](evidence-without-chains.md).
+
 # Disputes, and time in checkpoints
 
 This replaces parts of [evidence.md](evidence.md) and [watch.md](watch.md).

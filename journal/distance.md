@@ -1,3 +1,5 @@
+> **Partly superseded** by [rotating-leaders.md](rotating-leaders.md).
+
 # Ledgers that span regions
 
 ## The problem

@@ -1,3 +1,5 @@
+> **Superseded** by [performance.md](../docs/performance.md).
+
 # Figures of earlier versions
 
 These were in [performance.md](../docs/performance.md) until newer ones replaced them. Times are in milliseconds, and every audit was clean.

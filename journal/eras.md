@@ -1,5 +1,9 @@
 # Eras: one recovery for a guilty committee, a fork, a restored backup and a missed handover
 
+**Summary.** One mechanism, the governance recovery, covers a guilty committee, a fork, a restored backup and a missed handover.
+It starts a new era for one source, after a public delay, and each destination follows it only when its own governors adopt it.
+Nothing in one era conflicts with anything in another.
+
 **The problem.** At `aace26a` governors could forge. Two of a source seated a committee of one key at once, after which offline proofs of anything
 verified. Two of a destination could list true messages as displaced, and have them minted again. Both were found by attacking the release binary. A recovery was also a
 handover (a "decree"), so it had to fit into the numbering of epochs and heights of whichever branch had lost. That took special rules in the signer, the list of

@@ -1,5 +1,9 @@
 # Evidence without chains
 
+**Summary.** Evidence carries one committee and no chain of handovers, and a ledger accepts it only if it has itself followed that
+committee. A guilty quorum controls the chain, and had used it in three ways to forge without causing a freeze. The monitor
+compares the certificates that a destination relies on with the source's headers.
+
 This replaces parts of [watch.md](watch.md) and [disputes-and-time.md](disputes-and-time.md).
 
 ## The problem

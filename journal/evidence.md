@@ -1,6 +1,6 @@
-# The rules of evidence
+> **Partly superseded** by [disputes-and-time.md](disputes-and-time.md).
 
-Partly replaced by [disputes-and-time.md](disputes-and-time.md).
+# The rules of evidence
 
 **The problem.** The design lists five kinds of evidence, and fixes that none may name an honest validator. Nothing
 here was settled by measurement: each rule comes from a story in which a looser one goes wrong, and each story is a

@@ -1,6 +1,6 @@
-# How long to wait for a leader
+> **Superseded** by [rotating-leaders.md](rotating-leaders.md).
 
-Replaced by the pacemaker of [stable-leaders.md](stable-leaders.md).
+# How long to wait for a leader
 
 ## The problem
 

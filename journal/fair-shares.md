@@ -1,6 +1,6 @@
-# Rates and quotas for users
+> **Superseded** by [budgets.md](budgets.md).
 
-These limits have since been replaced by [one cost and one budget](budgets.md).
+# Rates and quotas for users
 
 **Problem.** One transaction could hold a lane for minutes, 80 KB of calls wrote 2 GB of replies, and one account took
 every contract slot in two seconds. The limits must stop 50 funded accounts without touching honest load, in which the

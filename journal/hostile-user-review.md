@@ -1,3 +1,5 @@
+> **Partly superseded** by [budgets.md](budgets.md) and [two-listeners.md](two-listeners.md).
+
 # A review as a hostile user
 
 Someone who had not written the limits attacked them for an hour, with funded accounts and any number of addresses.

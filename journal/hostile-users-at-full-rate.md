@@ -1,6 +1,6 @@
-# Hostile users at their full rate, and what the review had left
+> **Superseded** by [budgets.md](budgets.md).
 
-These limits have since been replaced by [one cost and one budget](budgets.md).
+# Hostile users at their full rate, and what the review had left
 
 Every figure here is from one run on a machine that others were using, with a load average of 40 to 230. Counts and processor
 times can be trusted. Latencies are upper bounds.

@@ -1,3 +1,5 @@
+> **Partly superseded** by [caps.md](caps.md).
+
 # Limits on what one ledger can do to another
 
 [caps.md](caps.md) has since replaced the held transfers and the rate of value that this entry describes.

@@ -1,3 +1,5 @@
+> **Superseded** by [separate-machines.md](separate-machines.md).
+
 # Separate machines, with rotating leaders
 
 This is the record of an earlier version, with rotating leaders and BLS votes. [machines.md](../docs/machines.md) has the current figures.

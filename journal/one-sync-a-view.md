@@ -1,3 +1,5 @@
+> **Partly superseded** by [rotating-leaders.md](rotating-leaders.md).
+
 # One sync a view
 
 Written for rotating leaders. [stable-leaders.md](stable-leaders.md) makes the argument again, with a silence of 48 views instead of one.

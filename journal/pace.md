@@ -1,3 +1,5 @@
+> **Partly superseded** by [checkpoint-interval.md](checkpoint-interval.md) and [rotating-leaders.md](rotating-leaders.md).
+
 # When to make a block, and when to cut a checkpoint
 
 The stride and the rules of the beat were replaced: see [stable-leaders.md](stable-leaders.md).

@@ -1,6 +1,6 @@
-# Sharing a replica's processor among its callers
+> **Superseded** by [two-listeners.md](two-listeners.md).
 
-Superseded by [two-listeners.md](two-listeners.md).
+# Sharing a replica's processor among its callers
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # How relayers race without wasting the race
 
+**Summary.** No relayer owns a lane. Every relayer delivers all live traffic, and the destination drops duplicates before any
+cryptography. For a backlog, the destination hands out chunks as short claims, so that honest relayers do not all upload the same
+messages and a hostile one can delay a chunk only briefly.
+
 **The problem.** Anybody may relay, most relayers may be hostile, and one honest one must be enough. So nobody
 can own a lane. Yet eight honest ones must not upload a 12-million-message backlog eight times, and on the live
 path nobody may wait for anybody.

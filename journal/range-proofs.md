@@ -1,5 +1,9 @@
 # Range proofs, and how close hashing is to its floor
 
+**Summary.** A delivery proves a whole batch of consecutive messages with one Merkle range proof, whose shape is fixed by the
+range and the tree's size. The proof and certificate cost 1.3 bytes for each message in a batch of 1,000, and one core verifies
+about 3 million messages a second.
+
 **The problem.** After an outage a lane holds 12 million messages. A proof for each would be 24 hashes, nearly four
 times the size of a 200-byte message, and 24 hashes to compute where two will do.
 

@@ -1,3 +1,5 @@
+> **Superseded** by [eras.md](eras.md).
+
 # Recovering from a committee that lied
 
 *This describes `aace26a`. Decrees, displaced ranges and the rules for a fork's other branch have since given way to [eras](eras.md).*

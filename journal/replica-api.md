@@ -1,3 +1,5 @@
+> **Partly superseded** by [two-listeners.md](two-listeners.md).
+
 # A replica's service
 
 Nothing here was measured; it was reasoned from the attacks in which status queries took a network down.

@@ -1,5 +1,9 @@
 # A new leader for every block
 
+**Summary.** The reference ledger has a new leader for every block, and clients and relayers send to every replica. So no promise
+depends on detecting a bad leader. Stable leaders needed one detector for each kind of misbehaviour, and attackers kept finding
+kinds that had none. The price is that blocks are no longer pipelined.
+
 ## The problem
 
 [A stable leader](stable-leaders.md) kept its term for a day unless one of four detectors found fault with it. So every way to misbehave needed a detector, and attackers found three that had none:

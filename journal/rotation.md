@@ -1,3 +1,5 @@
+> **Partly superseded** by [committee-agreement.md](committee-agreement.md) and [late-handovers.md](late-handovers.md).
+
 # Changing the committee without stopping
 
 The rules are in `docs/protocol.md`. This is how a validator lives by them. The options below were reasoned about;

@@ -1,3 +1,5 @@
+> **Partly superseded** by [narrow-links-on-machines.md](narrow-links-on-machines.md).
+
 # Stable leaders on separate machines
 
 ## The problem

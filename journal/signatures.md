@@ -1,3 +1,5 @@
+> **Superseded** by [votes.md](votes.md).
+
 # One aggregate signature, or a list
 
 [A later decision](votes.md) took lists for deliveries, and kept aggregates behind them.

@@ -1,6 +1,6 @@
-# Finding a slow leader quickly
+> **Superseded** by [rotating-leaders.md](rotating-leaders.md).
 
-Replaced by [a new leader for every block](rotating-leaders.md).
+# Finding a slow leader quickly
 
 ## The problem
 

@@ -1,6 +1,6 @@
-# Stable leaders
+> **Superseded** by [rotating-leaders.md](rotating-leaders.md).
 
-Replaced by [a new leader for every block](rotating-leaders.md).
+# Stable leaders
 
 ## The problem
 

@@ -1,3 +1,5 @@
+> **Partly superseded** by [two-listeners.md](two-listeners.md).
+
 # What strangers and liars can make a node spend
 
 From a review of the code by someone who did not write it. The options were reasoned about, not measured, unless a

@@ -1,3 +1,5 @@
+> **Partly superseded** by [rotating-leaders.md](rotating-leaders.md).
+
 # Submitting a transaction
 
 All runs here used the development profile on a shared machine whose load average was 65 to 290, on 32 cores.

@@ -1,5 +1,9 @@
 # One vote a round for all sources
 
+**Summary.** A validator signs one Ed25519 signature on a Merkle root over all sources' checkpoints, and deliveries carry a list
+of those signatures. BLS aggregates are kept for handovers and for proofs that must be small. This removed about half of a round's
+processor time. Since this entry, BLS votes are cast only for handovers and on request.
+
 ## The problem
 
 A round of checkpoints cost 610 ms of CPU, and about half of that was BLS: each of 40 validators signed six checkpoints, and each

@@ -1,6 +1,6 @@
-# How a relayer finds a forged certificate
+> **Partly superseded** by [evidence-without-chains.md](evidence-without-chains.md).
 
-Partly replaced by [disputes-and-time.md](disputes-and-time.md) and [evidence-without-chains.md](evidence-without-chains.md).
+# How a relayer finds a forged certificate
 
 **The problem.** A quorum that lies need not publish two votes. It can sign one false checkpoint in private and show it to
 one destination, at any height, while the honest relayer is down. Vote streams never see that, so the watch starts from what
