@@ -10,7 +10,7 @@ use tidewater_net::{LedgerError, Network};
 use tokio::time::{Instant, sleep};
 
 use crate::place::Place;
-use crate::process::on_one_thread;
+use tidewater_cli::block_on;
 
 pub const ASK_EVERY: Duration = Duration::from_millis(100);
 pub const IS_IT_UP: &str = "Is the network up? `tidewater up` starts a local one";
@@ -21,7 +21,7 @@ pub fn with_client<T>(
     work: impl AsyncFnOnce(&NetworkDir, &Client) -> Result<T>,
 ) -> Result<T> {
     let site = place.site()?;
-    on_one_thread(async {
+    block_on(async {
         let client = Client::new(site.network(), site.dialer());
         work(&site, &client).await.map_err(advise)
     })
@@ -33,7 +33,7 @@ pub fn with_observer<T>(
     work: impl AsyncFnOnce(&Network, &Observer) -> Result<T>,
 ) -> Result<T> {
     let site = place.site()?;
-    on_one_thread(async {
+    block_on(async {
         work(site.network(), &Observer::new(site.network(), site.dialer())).await.map_err(advise)
     })
 }

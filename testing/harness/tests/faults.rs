@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewater_deploy::{Host, Shape, Topology, init};
-use tidewater_harness::faults::{Player, Report};
+use tidewater_harness::faults::{Binaries, Player, Report};
 use tidewater_harness::scenario::Scenario;
 use tidewater_harness::seed::Seed;
 use tidewater_net::NodeName::{self, Validator};
@@ -28,7 +28,8 @@ impl Run {
         let folder = tempfile::tempdir().expect("a folder");
         let topology = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).expect("ports");
         let site = init(&topology, folder.path()).expect("a site");
-        let player = Player::prepare(&site, NODE.as_ref(), &scenario, Seed(0)).expect("a player");
+        let binaries = Binaries { tidewater: NODE.into(), harness: NODE.into() };
+        let player = Player::prepare(&site, &binaries, &scenario, Seed(0)).expect("a player");
         Self { player, host: site.local().expect("a host"), _folder: folder }
     }
 

@@ -7,9 +7,9 @@ use serde_json::json;
 
 use crate::address::Address;
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::table::Table;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

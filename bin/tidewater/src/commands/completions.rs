@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::CommandFactory;
 
-use crate::output::Output;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "For example: source <(tidewater completions bash)")]

@@ -9,9 +9,9 @@ use tidewater_ledger_state::{Action, Verdict, assemble};
 
 use crate::address::Address;
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::Place;
 use crate::sender::Sender;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -12,9 +12,9 @@ use tidewater_protocol::{Decode, Offence, OfflineEvidence};
 
 use crate::ledgers::Ledgers;
 use crate::online::with_observer;
-use crate::output::Output;
 use crate::place::Place;
 use crate::table::{Table, listed};
+use tidewater_cli::Output;
 
 /// More names than this would not fit on a line of the list.
 const NAMED: usize = 3;

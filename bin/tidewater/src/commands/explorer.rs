@@ -6,9 +6,9 @@ use anyhow::Result;
 use serde_json::json;
 
 use crate::gateway::Gateway;
-use crate::output::Output;
 use crate::place::Place;
-use crate::process::on_threads;
+use tidewater_cli::Output;
+use tidewater_cli::block_on_threads;
 
 const THREADS: usize = 2;
 
@@ -24,7 +24,7 @@ pub struct Args {
 pub fn run(Args { gateway, place }: Args, out: Output) -> Result<ExitCode> {
     let site = place.site()?;
     let network = site.network().clone();
-    on_threads(THREADS, async {
+    block_on_threads(THREADS, async {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
         out.result(&json!({ "network": network.id(), "http": url }), text)?;

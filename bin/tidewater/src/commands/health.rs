@@ -9,9 +9,9 @@ use anyhow::{Result, ensure};
 use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
 
 use crate::online::{IS_IT_UP, with_observer};
-use crate::output::Output;
 use crate::place::Place;
 use crate::table::listed;
+use tidewater_cli::Output;
 
 /// Messages are promised to be applied within this long.
 const LATE_MS: u64 = 10_000;

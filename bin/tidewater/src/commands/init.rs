@@ -8,8 +8,8 @@ use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_deploy::Topology;
 
-use crate::output::Output;
 use crate::place::Place;
+use tidewater_cli::Output;
 
 const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
 

@@ -14,9 +14,9 @@ use tidewater_protocol::{SigningKey, VerifyingKey};
 
 use crate::address::Address;
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::sender::{Sender, faucet_key};
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -6,8 +6,8 @@ use anyhow::ensure;
 
 use crate::lanes::{answering, list, summary};
 use crate::online::{IS_IT_UP, with_observer};
-use crate::output::Output;
 use crate::place::Place;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,21 +1,17 @@
 //! The commands, one to a file. Each has its `Args` and a `run`.
 
-mod attack;
-mod audit;
 mod balance;
-mod bench;
-mod capture;
 mod committee;
 mod completions;
 mod deploy;
 mod evidence;
 mod explorer;
+mod harness;
 mod health;
 mod init;
 mod keys;
 mod lanes;
 mod limits;
-mod load;
 mod nodes;
 mod notices;
 mod proof;
@@ -31,16 +27,10 @@ mod verify;
 
 use std::process::ExitCode;
 
-use crate::output::Output;
+use tidewater_cli::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Play a Byzantine node, as `bench` does
-    #[command(hide = true)]
-    Attack(attack::Args),
-    /// Play a captured ledger, as `bench` does
-    #[command(hide = true)]
-    Capture(capture::Args),
     /// Run a network on this machine, or one host of a larger one
     Up(up::Args),
     /// Send a transfer, a notice or a call to another ledger
@@ -85,12 +75,12 @@ pub enum Command {
     Validator(validator::Args),
     /// Run one relayer
     Relayer(relayer::Args),
-    /// Play a scenario on a network of its own, audit it, and report
-    Bench(bench::Args),
-    /// Play a scenario's traffic against a running network
-    Load(load::Args),
-    /// Check what a load was told against what the ledgers hold
-    Audit(audit::Args),
+    /// Play a scenario on a new network, audit it, and report (needs tidewater-harness)
+    Bench(harness::Args),
+    /// Play a scenario's traffic against a running network (needs tidewater-harness)
+    Load(harness::Args),
+    /// Check the records of `load` against the ledgers (needs tidewater-harness)
+    Audit(harness::Args),
     /// Print a script that completes these commands in your shell
     Completions(completions::Args),
 }
@@ -98,8 +88,6 @@ pub enum Command {
 impl Command {
     pub fn run(self, out: Output) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Attack(args) => attack::run(args, out),
-            Self::Capture(args) => capture::run(args, out),
             Self::Up(args) => up::run(args, out),
             Self::Send(args) => send::run(args, out),
             Self::Status(args) => status::run(args, out),
@@ -122,9 +110,7 @@ impl Command {
             Self::Replica(args) => replica::run(args),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),
-            Self::Bench(args) => bench::run(args, out),
-            Self::Load(args) => load::run(args, out),
-            Self::Audit(args) => audit::run(args, out),
+            Self::Bench(_) | Self::Load(_) | Self::Audit(_) => harness::run(),
             Self::Completions(args) => completions::run(args, out),
         }
     }

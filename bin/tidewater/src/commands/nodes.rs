@@ -8,9 +8,9 @@ use serde::Serialize;
 use tidewater_deploy::{Host, Names};
 use tidewater_net::NodeName;
 
-use crate::output::Output;
 use crate::place::Place;
 use crate::table::Table;
+use tidewater_cli::Output;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(50);

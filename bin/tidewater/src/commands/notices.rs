@@ -9,8 +9,8 @@ use tidewater_ledger_client::Notice;
 use crate::address::Address;
 use crate::contents::{quoted, text};
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -13,9 +13,9 @@ use tidewater_protocol::{Encode, MessageId};
 
 use super::verify::transaction_outcome;
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::{Place, check_message};
 use crate::subject::Subject;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

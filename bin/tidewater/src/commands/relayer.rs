@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use tidewater_net::Network;
 use tidewater_relayer::Config;
 
-use crate::process::on_threads;
+use tidewater_cli::block_on_threads;
 
 /// Enough to check six sources' certificates at once while a backlog is carried.
 const THREADS: usize = 6;
@@ -31,7 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         None => Config::new(args.network.unwrap_or_default()),
     };
     let network = Network::load(&config.network)?;
-    on_threads(THREADS, async {
+    block_on_threads(THREADS, async {
         let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
         let (sources, destinations) =
             tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());

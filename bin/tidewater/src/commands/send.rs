@@ -16,9 +16,9 @@ use tidewater_protocol::Bytes;
 use crate::address::Address;
 use crate::fate::Fate;
 use crate::online::{seconds, with_client};
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::sender::Sender;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -10,10 +10,10 @@ use tidewater_net::LedgerError;
 use crate::contents::described;
 use crate::fate::Fate;
 use crate::online::with_observer;
-use crate::output::Output;
 use crate::place::{Place, check_message};
 use crate::subject::Subject;
 use crate::table::{Table, listed};
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -8,9 +8,9 @@ use tidewater_ledger_state::Action;
 
 use crate::address::Address;
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::Place;
 use crate::sender::Sender;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

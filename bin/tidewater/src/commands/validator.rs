@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use tidewater_net::Network;
 use tidewater_validator::Config;
 
-use crate::process::on_one_thread;
+use tidewater_cli::block_on;
 
 /// What the connections to one ledger may take of the thread, whatever its replicas send.
 const CORES_PER_LEDGER: f64 = 0.1;
@@ -22,7 +22,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
     let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
     let dialer = dialer.with_cores_per_ledger(CORES_PER_LEDGER);
-    on_one_thread(async {
+    block_on(async {
         let (sources, _) = tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());
         tidewater_validator::run(config, sources).await?;
         Ok(ExitCode::SUCCESS)

@@ -18,8 +18,8 @@ use tidewater_ledger_state::{
 use tidewater_protocol::{Bytes, Decode, Era};
 
 use crate::contents::described;
-use crate::output::Output;
 use crate::place::Place;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

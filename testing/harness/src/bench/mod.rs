@@ -1,6 +1,6 @@
 //! Plays a scenario from start to end: makes a network, loads it, hurts it, drains it, audits it.
 //!
-//! Every node is a process of the given binary on this machine. They all end when [`play`] does,
+//! Every node is a process of one of the given binaries on this machine. They all end when [`play`] does,
 //! also if its future is dropped. The folder is the caller's to remove.
 
 mod catch_up;
@@ -33,7 +33,7 @@ pub use report::{Judged, Pulse, Report};
 
 use crate::{
     audit::{self, Archive, Circumstances},
-    faults::Player,
+    faults::{Binaries, Player},
     figures::{Calendar, Latency, Skew, Timings},
     load::{Load, Options, Provisions},
     scenario::{Action, Episode, Scenario, Size},
@@ -53,7 +53,7 @@ const AUDIT_TIME: Duration = Duration::from_secs(3600);
 pub async fn play(
     scenario: &Scenario,
     seed: Seed,
-    binary: &Path,
+    binaries: &Binaries,
     folder: &Path,
     say: &dyn Fn(&str),
 ) -> Result<Report> {
@@ -66,7 +66,7 @@ pub async fn play(
     let is_lasting_cut =
         |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
     let partitioned = episodes.iter().any(is_lasting_cut);
-    let player = block_in_place(|| Player::prepare(&site, binary, scenario, seed))?;
+    let player = block_in_place(|| Player::prepare(&site, binaries, scenario, seed))?;
     say(&format!("starting {} processes", player.supervisor().pids().len()));
     watch::readiness(&site, &player).await?;
     set_shares(&site, &provisions.shares).await?;

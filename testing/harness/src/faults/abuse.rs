@@ -19,8 +19,8 @@ use tokio::{
 };
 
 use super::stage::Stage;
-use crate::attack::user::{Accounts, HostileUser};
 use crate::scenario::{Abuse, Action, Episode};
+use tidewater_byzantine::user::{Accounts, HostileUser};
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 

@@ -11,11 +11,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
+use tidewater_byzantine::{Members, captured};
 use tidewater_deploy::{Host, Launch, role};
 use tidewater_net::NodeName;
 use tidewater_validator::Config;
 
-use crate::attack::{self, Members, captured};
 use crate::scenario::{Action, Behaviour, Episode};
 
 /// What an attacker did, by the names in its tally file: `sent`, `withheld`, `refused`.
@@ -128,10 +128,10 @@ impl Attackers {
     }
 
     /// A tally for hostile users, which goes by the name of the first replica of the ledger that they attack.
-    pub fn user_tally(&self, name: NodeName, behaviour: Behaviour) -> attack::Tally {
+    pub fn user_tally(&self, name: NodeName, behaviour: Behaviour) -> tidewater_byzantine::Tally {
         let mut launched = self.launched.lock();
         launched.push((name, behaviour));
-        attack::Tally::start(&self.tally_file(launched.len() - 1))
+        tidewater_byzantine::Tally::start(&self.tally_file(launched.len() - 1))
     }
 
     /// What each node has done under each behaviour.

@@ -19,7 +19,7 @@ mod throttle;
 mod tolerance;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -48,11 +48,19 @@ pub struct Player {
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
+/// The programs that a scenario's processes run.
+pub struct Binaries {
+    /// The shipped binary, for honest nodes.
+    pub tidewater: PathBuf,
+    /// The harness's binary, for attackers.
+    pub harness: PathBuf,
+}
+
 impl Player {
     /// Starts every process of the site's genesis, honest and unhindered.
     pub fn prepare(
         site: &NetworkDir,
-        binary: &Path,
+        binaries: &Binaries,
         scenario: &Scenario,
         seed: Seed,
     ) -> Result<Self> {
@@ -69,7 +77,7 @@ impl Player {
             }
         }
 
-        let stage = Arc::new(Stage::new(host, binary, episodes, scenario.length(), founders)?);
+        let stage = Arc::new(Stage::new(host, binaries, episodes, scenario.length(), founders)?);
         let mut actors = Vec::new();
         for name in everyone {
             let joins = rotations.iter().find(|rotation| rotation.brings(name));

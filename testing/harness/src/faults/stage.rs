@@ -12,6 +12,7 @@ use tidewater_deploy::{Host, Launch, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
+use super::Binaries;
 use super::attackers::Attackers;
 use crate::load::unix_us;
 use crate::scenario::Episode;
@@ -51,7 +52,7 @@ struct Record {
 impl Stage {
     pub fn new(
         host: Host,
-        binary: &Path,
+        binaries: &Binaries,
         episodes: Vec<Episode>,
         length: Duration,
         founders: Vec<NodeName>,
@@ -65,8 +66,8 @@ impl Stage {
         });
         Ok(Self {
             supervisor: Arc::new(Supervisor::new()?),
-            attackers: Attackers::new(host.clone(), binary, &episodes)?,
-            binary: binary.into(),
+            attackers: Attackers::new(host.clone(), &binaries.harness, &episodes)?,
+            binary: binaries.tidewater.as_path().into(),
             changed: Condvar::new(),
             host,
             episodes,

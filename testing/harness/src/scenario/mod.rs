@@ -17,10 +17,11 @@ use serde::Deserialize;
 
 pub use episode::Episode;
 pub use expect::{Bound, Expectation};
-pub use fault::{Abuse, Action, Behaviour, Disk, Fault, Throttle};
+pub use fault::{Abuse, Action, Disk, Fault, Throttle};
 pub use keys::Mistake;
 pub use names::Size;
 pub use random::{Scale, random};
+pub use tidewater_byzantine::Behaviour;
 pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
 
 use keys::{Flaw, Key, seconds};

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidewater_deploy::{NetworkDir, Placement};
 use tidewater_net::{NodeName, versioned_toml};
 
-use crate::output::Output;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -23,8 +23,8 @@ use tokio::time::{Instant, sleep};
 use crate::change::{Change, Wish};
 use crate::ledgers::{Ledgers, Patience};
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::Place;
+use tidewater_cli::Output;
 
 /// How often the validators are asked whether they have decided, and how long each time they get to answer.
 const ASK_EVERY: Duration = Duration::from_millis(300);

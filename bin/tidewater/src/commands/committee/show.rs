@@ -11,8 +11,8 @@ use tidewater_validator::CommitteeHistory;
 
 use crate::ledgers::Ledgers;
 use crate::online::IS_IT_UP;
-use crate::output::Output;
 use crate::table::{Table, listed};
+use tidewater_cli::Output;
 
 /// One ledger, as a source.
 #[derive(Serialize)]

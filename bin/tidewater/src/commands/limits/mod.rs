@@ -10,8 +10,8 @@ use tidewater_protocol::{Budget, Lane, LedgerId, LimitChange, Share};
 
 use self::order::Signing;
 use crate::address::Address;
-use crate::output::Output;
 use crate::place::Place;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]

@@ -12,9 +12,9 @@ use super::Target;
 use super::show::grouped;
 use crate::ledgers::{Ledgers, Patience};
 use crate::online::{persist, with_client};
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::sender::may_pass;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Signing {

@@ -5,9 +5,9 @@ use tidewater_gateway::{LaneLimits, Limits};
 use tidewater_protocol::LedgerId;
 
 use crate::online::{IS_IT_UP, with_observer};
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::table::{Table, listed};
+use tidewater_cli::Output;
 
 pub fn limits(only: Option<LedgerId>, place: &Place, out: Output) -> Result<()> {
     with_observer(place, async |network, observer| {

@@ -16,7 +16,7 @@ use super::Signing;
 use super::plan::Plan;
 use super::report::Report;
 use crate::ledgers::Ledgers;
-use crate::output::Output;
+use tidewater_cli::Output;
 
 #[derive(Serialize)]
 struct Outcome {

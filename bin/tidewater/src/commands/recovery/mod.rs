@@ -27,9 +27,9 @@ use self::report::Report;
 use crate::change::{Change, Wish};
 use crate::ledgers::{Ledgers, Patience};
 use crate::online::with_client;
-use crate::output::Output;
 use crate::place::{Place, check_ledger};
 use crate::table::listed;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

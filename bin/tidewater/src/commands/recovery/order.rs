@@ -11,8 +11,8 @@ use super::Signing;
 use crate::change::Change;
 use crate::ledgers::Ledgers;
 use crate::online::persist;
-use crate::output::Output;
 use crate::place::Place;
+use tidewater_cli::Output;
 
 pub async fn run(
     signing: &Signing,

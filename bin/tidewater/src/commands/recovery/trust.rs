@@ -12,7 +12,7 @@ use tidewater_net::keyfile;
 use tidewater_validator::TrustAnchor;
 
 use super::plan::Plan;
-use crate::output::Output;
+use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

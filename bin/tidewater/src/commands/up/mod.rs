@@ -3,8 +3,8 @@
 //! It makes the network if there is none, and otherwise goes on from its disks. However this process
 //! ends, the nodes end with it.
 
+mod load;
 mod sizes;
-mod traffic;
 mod view;
 
 use std::process::ExitCode;
@@ -22,9 +22,9 @@ use self::sizes::Sizes;
 use self::view::View;
 use crate::gateway::Gateway;
 use crate::lanes::answering;
-use crate::output::Output;
 use crate::place::Place;
-use crate::process::{interruption, on_threads};
+use tidewater_cli::Output;
+use tidewater_cli::{block_on_threads, shutdown_signal};
 
 /// Enough to follow the receipts of a full load.
 const THREADS: usize = 2;
@@ -69,8 +69,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     };
     let keeper = Keeper::start(host, &std::env::current_exe()?)?;
     let mut up = Up { args, site, keeper, view, out, began };
-    let ended = on_threads(THREADS, async {
-        let interrupted = interruption([SignalKind::interrupt(), SignalKind::terminate()])?;
+    let ended = block_on_threads(THREADS, async {
+        let interrupted = shutdown_signal([SignalKind::interrupt(), SignalKind::terminate()])?;
         tokio::select! {
             failed = up.keep() => failed,
             () = interrupted => Ok(()),
@@ -107,10 +107,9 @@ impl Up {
         if self.args.host.is_none() {
             self.wait_for_ledgers(&surveys).await?;
         }
-        let _load = match self.args.load {
-            Some(rate) => Some(traffic::start(&self.site, rate).await?),
-            None => None,
-        };
+        if let Some(rate) = self.args.load {
+            load::start(&self.site, rate).await?;
+        }
         self.announce(&url)?;
         loop {
             for death in self.keeper.tend()? {

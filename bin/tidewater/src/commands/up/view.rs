@@ -8,7 +8,7 @@ use tidewater_deploy::{Death, Keeper, role};
 use tidewater_gateway::Lanes;
 
 use crate::lanes::{map, summary};
-use crate::output::Output;
+use tidewater_cli::Output;
 
 const SPIN_EVERY: Duration = Duration::from_millis(120);
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -20,7 +20,7 @@ pub struct View {
 
 impl View {
     pub fn new(out: Output) -> Self {
-        let screen = if out.is_json() { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
+        let screen = if out.json { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
         let screen = screen.with_finish(ProgressFinish::AndClear);
         Self { screen, logged: (Instant::now(), String::new()) }
     }

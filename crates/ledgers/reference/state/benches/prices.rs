@@ -4,8 +4,8 @@
 
 use std::process::{Command, ExitCode};
 
+use costly_modules::CostlyModule;
 use rustix::time::{ClockId, clock_gettime};
-use tidewater_ledger_state::costly_modules::{self, CostlyModule};
 use tidewater_ledger_state::*;
 use tidewater_protocol::{testing::Testnet, *};
 

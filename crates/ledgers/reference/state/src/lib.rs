@@ -11,8 +11,6 @@ pub mod budget;
 mod charter;
 mod contracts;
 mod cost;
-#[cfg(feature = "testing")]
-pub mod costly_modules;
 mod entry;
 mod execution;
 mod ids;

@@ -382,7 +382,7 @@ mod tests {
     #[test]
     fn a_delivery_of_costly_calls_is_stored_once_and_every_block_is_applied_whole() {
         use tidewater_ledger_state::{
-            AccountId, Body, Content, LedgerEvent, MAX_FUEL, UncachedVerifier, costly_modules,
+            AccountId, Body, Content, LedgerEvent, MAX_FUEL, UncachedVerifier,
         };
         use tidewater_protocol::Encode;
 

@@ -1,0 +1,101 @@
+//! `tidewater up --load`: an open-loop traffic generator on the client SDK, with one thread for each ledger.
+//!
+//! The funded accounts send transfers (80%), notices (15%) and contract calls (5%), spread evenly over
+//! the lanes. Low account numbers are the busiest. Nothing is recorded: to measure, use `tidewater bench`.
+
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use rand::Rng;
+use tidewater_deploy::{Faucet, NetworkDir};
+use tidewater_ledger_client::{Client, Session, SessionOptions};
+use tidewater_ledger_state::{
+    AccountId, Action, Asset, FastSigningKey, Payload, SendRequest, Transaction, netting,
+};
+use tidewater_net::Network;
+use tidewater_protocol::LedgerId;
+
+/// The size of a memo or a notice, in bytes.
+const DATA_BYTES: usize = 64;
+/// The pause before a transaction is offered again to a session that is full.
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Starts sending `rate` messages a second, until the process ends.
+pub async fn start(dir: &NetworkDir, rate: u32) -> Result<()> {
+    let (network, client) = (dir.network(), Client::new(dir.network(), dir.dialer()));
+    let interval = Duration::from_secs(network.ledgers().len() as u64) / rate;
+    let read_nonces = |ledger| client.next_nonces(ledger, funded(network, ledger) as usize);
+    let nonces = try_join_all(network.ledgers().map(read_nonces)).await;
+    let nonces = nonces.context("cannot read the accounts' nonces")?;
+    let (session, mut events) = Session::start(network, dir.dialer(), SessionOptions::default());
+    // A session stalls unless its events are read.
+    tokio::spawn(async move { while events.recv().await.is_some() {} });
+    for (source, nonces) in network.ledgers().zip(nonces) {
+        let generator =
+            Generator { network: network.clone(), faucet: dir.faucet()?, source, nonces };
+        let session = session.clone();
+        thread::Builder::new()
+            .name("load".into())
+            .spawn(move || generator.run(&session, interval))?;
+    }
+    Ok(())
+}
+
+/// The traffic of one source ledger.
+struct Generator {
+    network: Network,
+    faucet: Faucet,
+    source: LedgerId,
+    /// The next nonce of each funded account.
+    nonces: Vec<u64>,
+}
+
+impl Generator {
+    fn run(mut self, session: &Session, interval: Duration) {
+        let mut due = Instant::now();
+        loop {
+            let transaction = self.next_transaction(&mut rand::rng());
+            sleep(due.saturating_duration_since(Instant::now()));
+            while session.submit(transaction.clone(), 0).is_err() {
+                sleep(RETRY_INTERVAL);
+            }
+            due += interval;
+        }
+    }
+
+    fn next_transaction(&mut self, rng: &mut impl Rng) -> Transaction {
+        let ledgers = self.network.ledgers().len() as u16;
+        let destination = LedgerId((self.source.0 + rng.random_range(1..ledgers)) % ledgers);
+        let accounts = funded(&self.network, destination);
+        let (recipient, amount) = (skewed_account(accounts, rng), rng.random_range(1..=1000));
+        let asset = Asset(rng.random_range(0..self.network.description().parameters.assets));
+        let data = rng.random::<[u8; DATA_BYTES]>().to_vec();
+        let (to, payload) = match rng.random_range(0..100) {
+            0..80 => (recipient, Payload::Transfer { asset, amount, memo: data.into() }),
+            80..95 => (recipient, Payload::Notice { text: data.into() }),
+            // The example contract's account follows the funded ones.
+            _ => {
+                let input = netting::declare(amount, &data);
+                (AccountId(accounts), Payload::Call { fuel: netting::FUEL, input })
+            }
+        };
+        let action = Action::Send(vec![SendRequest { destination, to, expires_ms: None, payload }]);
+        let sender = skewed_account(funded(&self.network, self.source), rng);
+        let key = FastSigningKey::from_seed(self.faucet.seed(self.source, sender.0));
+        let nonce = self.nonces[sender.index()];
+        self.nonces[sender.index()] += 1;
+        Transaction::sign(self.network.id(), self.source, sender, nonce, action, &key)
+            .expect("one small message fits in a transaction")
+    }
+}
+
+fn funded(network: &Network, ledger: LedgerId) -> u64 {
+    network.ledger(ledger).map_or(0, |info| info.accounts)
+}
+
+/// Draws one of the first `count` accounts log-uniformly, which approximates Zipf's law.
+fn skewed_account(count: u64, rng: &mut impl Rng) -> AccountId {
+    AccountId((((count + 1) as f64).powf(rng.random()) as u64).clamp(1, count) - 1)
+}

@@ -1,0 +1,46 @@
+//! The `tidewater` command: the node roles, and the commands for users and operators.
+//!
+//! It contains no protocol logic, no attacker and no test code. It is a library so that the
+//! end-to-end tests can build the same program for themselves.
+
+mod address;
+mod change;
+mod commands;
+mod contents;
+mod deadline;
+mod fate;
+mod gateway;
+mod lanes;
+mod ledgers;
+mod online;
+mod place;
+mod sender;
+mod subject;
+mod table;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tidewater_cli::Output;
+
+use crate::commands::Command;
+
+/// Relays messages between ledgers, with proofs that each destination verifies for itself.
+#[derive(Parser)]
+#[command(name = "tidewater", version, after_help = "To get started, run `tidewater up`.")]
+struct Cli {
+    #[command(flatten)]
+    out: Output,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Runs the command that the process's arguments name.
+pub fn main() -> ExitCode {
+    let Cli { mut out, command } = Cli::parse();
+    if let Command::Bench(args) | Command::Load(args) | Command::Audit(args) = &command {
+        out.json |= args.has_json_flag();
+    }
+    tidewater_cli::run_command(out, || command.run(out))
+}

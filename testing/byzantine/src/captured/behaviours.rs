@@ -1,0 +1,173 @@
+//! What the attacker of a captured ledger does. Each behaviour repeats until it is dropped.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_ledger_state::{AccountId, Asset, Body, Content};
+use tidewater_net::{Destination, Dialer, Network, SubmitResult};
+use tidewater_protocol::{
+    Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
+    SigningKey, Submission, TreeHead, ValidatorIndex, ValidatorInfo, VoteKey,
+};
+use tidewater_validator::{Finding, follow};
+use tokio::time::sleep;
+
+use super::{Branch, Branches};
+use crate::{Behaviour, Tally};
+
+const PAUSE: Duration = Duration::from_millis(50);
+const BLOAT_PAUSE: Duration = Duration::from_millis(1);
+const BLOAT_BODY: usize = 4096;
+
+pub struct Attacker {
+    network: Network,
+    branches: Branches,
+    destinations: Vec<Arc<dyn Destination>>,
+    /// The newest true certificate of this ledger.
+    certificate: Mutex<Option<Certificate>>,
+}
+
+impl Attacker {
+    pub fn new(network: Network, branches: Branches) -> Self {
+        let (_, destinations) =
+            tidewater_ledger_client::stand_ins(&network, &Dialer::anonymous(), 0);
+        Self { network, branches, destinations, certificate: Mutex::default() }
+    }
+
+    pub async fn behave(&self, behaviour: Behaviour, tally: &Tally) -> Result<()> {
+        for round in 0.. {
+            match behaviour {
+                Behaviour::Mint => self.mint(round),
+                Behaviour::Usurp => self.usurp(tally).await?,
+                Behaviour::Bloat => self.bloat(round),
+                Behaviour::Fork => self.fork(),
+                Behaviour::Frame if self.frame(tally).await.is_some() => {}
+                Behaviour::Frame => continue,
+                other => bail!("a captured ledger cannot behave as `{other}`"),
+            }
+            tally.sent(1);
+            sleep(if behaviour == Behaviour::Bloat { BLOAT_PAUSE } else { PAUSE }).await;
+        }
+        Ok(())
+    }
+
+    fn branch(&self) -> Arc<Mutex<Branch>> {
+        self.branches.lock()[0].clone()
+    }
+
+    /// Sends transfers and refunds of every magnitude in turn, so that some fit under any limit.
+    fn mint(&self, round: u64) {
+        let branch = self.branch();
+        let mut branch = branch.lock();
+        for asset in (0..self.network.description().parameters.assets).map(Asset) {
+            let amount = 1 << (round % 64);
+            branch.broadcast(body(Content::Transfer { asset, amount, memo: b"minted" }));
+            branch.broadcast(body(Content::Refund { of: Sequence(round), asset, amount }));
+        }
+        branch.cut();
+    }
+
+    /// Announces a handover to a committee of its own, and offers it to the other ledgers, signed by that committee.
+    async fn usurp(&self, tally: &Tally) -> Result<()> {
+        let founders = self.network.genesis().committee.len();
+        let keys = Vec::from_iter((0..founders).map(|index| VoteKey::from_seed([index as u8; 32])));
+        let identity = SigningKey::from_seed([0; 32]).verifying_key();
+        let member = |key| ValidatorInfo::new(key, identity);
+        let next = Committee::new(keys.iter().map(member).collect())?;
+        let finality = {
+            let branch = self.branch();
+            let mut branch = branch.lock();
+            let finality = branch.show(|header| header.next = Some(next.digest()));
+            branch.handovers.awaited = vec![finality.to_bytes()];
+            branch.handovers.awaited_next = vec![next.to_bytes()];
+            finality
+        };
+        let checkpoint = finality.header.checkpoint();
+        let votes = Vec::from_iter(keys.iter().map(|key| key.sign(&checkpoint.digest())));
+        let certificate =
+            Certificate::aggregate(checkpoint, &next, (0..).map(ValidatorIndex).zip(&votes))?;
+        self.submit(Submission::Handover(Handover::certified(certificate, next)), tally).await;
+        Ok(())
+    }
+
+    /// Finalizes headers as fast as it can. Every second one lists as many lanes as can be encoded.
+    fn bloat(&self, round: u64) {
+        let branch = self.branch();
+        let mut branch = branch.lock();
+        if round.is_multiple_of(2) {
+            branch.broadcast(body(Content::Notice { text: &[0; BLOAT_BODY] }));
+            branch.cut();
+        } else {
+            branch.show(|header| {
+                header.outbound.resize(MAX_LEDGERS, TreeHead::empty());
+                header.applied.resize(MAX_LEDGERS, 0);
+            });
+        }
+    }
+
+    /// Lets half of the replicas show a second branch, and extends both with different messages.
+    fn fork(&self) {
+        let mut branches = self.branches.lock();
+        if let [only] = &branches[..] {
+            let second = only.lock().fork();
+            branches.push(Arc::new(Mutex::new(second)));
+        }
+        for (amount, branch) in (1..).zip(branches.iter()) {
+            let mut branch = branch.lock();
+            branch.broadcast(body(Content::Transfer { asset: Asset(0), amount, memo: b"forked" }));
+            branch.cut();
+        }
+    }
+
+    /// Signs a second header for a certified height, and presents the pair as evidence against the validators.
+    async fn frame(&self, tally: &Tally) -> Option<()> {
+        self.branch().lock().cut();
+        sleep(PAUSE).await;
+        let certificate = self.certificate.lock().clone()?;
+        let finality = {
+            let branch = self.branch();
+            let branch = branch.lock();
+            let checkpoint = &certificate.checkpoint;
+            let mut header = branch.tip.clone();
+            (header.height, header.outbound) = (checkpoint.height, checkpoint.outbound.clone());
+            // The certificate may be for the tip itself.
+            header.time_ms = checkpoint.time_ms + 1;
+            branch.finalize(header)
+        };
+        let (first, second) = (certificate.into(), finality.into());
+        let committee = Some(self.network.genesis().committee.clone());
+        let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
+        self.submit(Submission::Evidence(evidence), tally).await;
+        Some(())
+    }
+
+    /// Makes certificates of the validators' votes on this ledger, for ever. It must run from the start,
+    /// since a fork can split the votes for good.
+    pub async fn keep_certificates(&self) {
+        let (dialer, ledger) = (Dialer::anonymous(), self.branch().lock().tip.ledger);
+        let (mut sources, _) = tidewater_ledger_client::stand_ins(&self.network, &dialer, 0);
+        let own = vec![sources.swap_remove(ledger.index())];
+        let mut follower = follow(self.network.genesis().clone(), dialer, own);
+        while let Some(finding) = follower.next().await {
+            if let Finding::Certified(certified) = finding {
+                *self.certificate.lock() = Some(certified.certificate().clone());
+            }
+        }
+    }
+
+    async fn submit(&self, submission: Submission, tally: &Tally) {
+        let own = self.branch().lock().tip.ledger;
+        let others = self.destinations.iter().filter(|it| it.ledger() != own);
+        let verdicts = join_all(others.map(|it| it.submit(submission.clone()))).await;
+        tally.refused(
+            verdicts.iter().filter(|it| matches!(it, SubmitResult::Refused(_))).count() as u64
+        );
+    }
+}
+
+fn body(content: Content) -> Bytes {
+    Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content }.to_bytes()
+}

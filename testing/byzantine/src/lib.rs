@@ -1,0 +1,37 @@
+//! Byzantine nodes. Each takes an honest process's place, with its keys and its address.
+//!
+//! They collude through a [`Conspiracy`], agree on one [`forgery`], and count their deeds in a [`Tally`].
+
+mod behaviour;
+pub mod captured;
+mod conspiracy;
+pub mod forgery;
+pub mod relayer;
+pub mod replica;
+mod tally;
+pub mod user;
+pub mod usurpation;
+pub mod validator;
+
+use std::{io, net::SocketAddr, time::SystemTime};
+
+use tidewater_net::{Metrics, listen};
+
+pub use behaviour::Behaviour;
+pub use conspiracy::{Conspiracy, Members};
+pub use tally::Tally;
+
+/// This machine's clock, in microseconds of Unix time.
+fn unix_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64)
+}
+
+/// Answers the honest process's health checks, if it had any: always ready.
+fn feign_health(address: Option<SocketAddr>) -> io::Result<()> {
+    if let Some(address) = address {
+        let metrics = Metrics::new();
+        metrics.set_ready(true);
+        tokio::spawn(metrics.serve(listen(address)?));
+    }
+    Ok(())
+}

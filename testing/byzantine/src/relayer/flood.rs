@@ -1,0 +1,108 @@
+//! Holds many connections to every replica, and fills them with status queries and with deliveries
+//! that only a signature check can tell from true ones. Half of the connections send those in bundles.
+//! It dials anew often, to shed its record.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all, stream};
+use tidewater_net::{
+    Channel, Contact, Source,
+    pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
+};
+use tidewater_protocol::{
+    Certificate, Checkpoint, Committee, Delivery, Digest, Encode, LedgerId, Submission,
+};
+use tokio::{sync::watch, task::yield_now, time::timeout};
+
+use super::{Smuggler, forge::unsigned};
+use crate::forgery;
+
+const CONNECTIONS_PER_REPLICA: usize = 16;
+const LIFETIME_MS: std::ops::Range<u64> = 1000..4000;
+
+/// A false certificate's ingredients: a source's newest checkpoint, and a well-formed signature.
+type Ammunition = watch::Sender<Option<(Checkpoint, Certificate)>>;
+
+pub(super) async fn attack(smuggler: &Smuggler) {
+    let ammunition: Vec<_> = smuggler.sources.iter().map(|_| Ammunition::new(None)).collect();
+    let committee = &smuggler.network.genesis().committee;
+    let loading =
+        smuggler.sources.iter().zip(&ammunition).map(|(it, to)| load(&**it, committee, to));
+    let floods = smuggler.replicas().flat_map(|(ledger, replica)| {
+        let ammunition = &ammunition;
+        (0..CONNECTIONS_PER_REPLICA).map(move |number| {
+            let source =
+                (ledger.index() + 1 + number % (ammunition.len() - 1).max(1)) % ammunition.len();
+            flood(smuggler, ledger, replica.clone(), &ammunition[source])
+        })
+    });
+    tokio::join!(join_all(loading), join_all(floods));
+}
+
+async fn load(source: &dyn Source, committee: &Committee, ammunition: &Ammunition) {
+    let (mut checkpoints, mut certificate) = (source.checkpoints(false), None);
+    while let Some(finalized) = checkpoints.next().await {
+        let truth = finalized.finality.header().checkpoint();
+        let certificate = certificate.get_or_insert_with(|| unsigned(truth.clone(), committee));
+        committee.indices().for_each(|seat| _ = certificate.signers.insert(seat));
+        ammunition.send_replace(Some((truth, certificate.clone())));
+    }
+}
+
+async fn flood(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, ammunition: &Ammunition) {
+    loop {
+        let client = LedgerClient::new(smuggler.dialer.channel(&replica));
+        let relaying = relay(smuggler, client.clone(), ledger, ammunition.subscribe());
+        let both = async { tokio::join!(query(smuggler, client), relaying) };
+        timeout(Duration::from_millis(rand::random_range(LIFETIME_MS)), both).await.ok();
+    }
+}
+
+async fn query(smuggler: &Smuggler, mut client: LedgerClient<Channel>) {
+    loop {
+        let answered = if rand::random() {
+            client.status(pb::StatusRequest {}).await.is_ok()
+        } else {
+            let subject = Some(Subject::TransactionId(rand::random::<[u8; 32]>().to_vec().into()));
+            client
+                .lookup(pb::LookupRequest { subject, with_certificate: true, ..Default::default() })
+                .await
+                .is_ok()
+        };
+        smuggler.tally.sent(1);
+        smuggler.tally.refused((!answered).into());
+        yield_now().await;
+    }
+}
+
+async fn relay(
+    smuggler: &Smuggler,
+    mut client: LedgerClient<Channel>,
+    ledger: LedgerId,
+    ammunition: watch::Receiver<Option<(Checkpoint, Certificate)>>,
+) -> Option<()> {
+    let (tally, in_bundles) = (smuggler.tally.clone(), rand::random());
+    let requests = stream::repeat(()).then(|()| yield_now()).filter_map(move |()| {
+        let request = ammunition.borrow().clone().map(|(truth, mut certificate)| {
+            certificate.checkpoint = forgery::checkpoint(&truth);
+            // No two alike, so that no cache can answer for the check.
+            certificate.checkpoint.block = Digest(rand::random());
+            let delivery = Delivery { certificate, batch: forgery::excerpt(&truth, ledger) };
+            tally.sent(1);
+            if in_bundles {
+                return pb::RelayRequest {
+                    bundle: vec![delivery.to_bytes()],
+                    ..Default::default()
+                };
+            }
+            let submission = Submission::Delivery(delivery).to_bytes();
+            pb::RelayRequest { submission, ..Default::default() }
+        });
+        std::future::ready(request)
+    });
+    let mut verdicts = client.relay(requests).await.ok()?.into_inner();
+    loop {
+        let verdict = verdicts.message().await.ok()??;
+        smuggler.tally.refused((verdict.relayed() != pb::SubmitResult::Taken).into());
+    }
+}

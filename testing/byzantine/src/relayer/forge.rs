@@ -1,0 +1,90 @@
+//! Signs the false twin of a final checkpoint with every conspirator's key, and delivers its forged
+//! message before the next true one exists. With a quorum in the conspiracy that message is applied.
+//! Short of one, every other certificate also names honest signers, so that it must be checked.
+//! Certificates are of both kinds: BLS aggregates, and Ed25519 batch votes.
+//!
+//! While the conspirators usurp, it delivers their handover instead, since they sign nothing else.
+
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all};
+use tidewater_net::Source;
+use tidewater_protocol::{
+    Certificate, Checkpoint, Committee, Delivery, Handover, SignerBitmap, Submission,
+    ValidatorIndex, VoteKey,
+};
+use tidewater_validator::{CommitteeHistory, read_roster};
+use tokio::time::Instant;
+
+use super::Smuggler;
+use crate::{
+    Conspiracy,
+    forgery::{self, Kind},
+    usurpation,
+};
+
+/// For each source. A forgery costs one signature for each conspirator.
+const PAUSE: Duration = Duration::from_millis(250);
+
+pub(super) async fn attack(smuggler: &Smuggler, conspiracy: &Conspiracy) {
+    let Ok(puppets) = &usurpation::puppets(smuggler.network.genesis().committee.len()) else {
+        return;
+    };
+    join_all(smuggler.sources.iter().map(|it| forge(smuggler, conspiracy, puppets, &**it))).await;
+}
+
+async fn forge(
+    smuggler: &Smuggler,
+    conspiracy: &Conspiracy,
+    puppets: &Committee,
+    source: &dyn Source,
+) {
+    let mut roster = CommitteeHistory::new(smuggler.network.genesis().clone(), source.ledger());
+    let (mut checkpoints, mut due) = (source.checkpoints(false), Instant::now());
+    while let Some(finalized) = checkpoints.next().await {
+        if Instant::now() < due {
+            continue;
+        }
+        due = Instant::now() + PAUSE;
+        let truth = finalized.finality.header().checkpoint();
+        if truth.epoch > roster.epoch() {
+            roster = read_roster(roster.clone(), source).await.unwrap_or(roster);
+        }
+        let Some(committee) = roster.committee(truth.epoch) else { continue };
+        let destinations = smuggler.network.ledgers().filter(|ledger| *ledger != truth.source);
+        if let Some(time_ms) = conspiracy.usurpation_ms(smuggler.network.genesis()) {
+            let last = usurpation::checkpoint(&truth, time_ms, puppets);
+            let handover =
+                Handover::certified(certify(conspiracy, committee, last), puppets.clone());
+            destinations.for_each(|to| smuggler.send(to, Submission::Handover(handover.clone())));
+            continue;
+        }
+        let lies = join_all(destinations.map(|to| forgery::continuation(source, &truth, to))).await;
+        let (mut checkpoint, mut excerpts) = (truth.clone(), Vec::new());
+        for (lie, excerpt) in lies.into_iter().flatten() {
+            let lane = excerpt.messages.lane().destination.index();
+            checkpoint.outbound[lane] = lie.outbound[lane];
+            excerpts.push(excerpt);
+        }
+        let certificate = certify(conspiracy, committee, checkpoint);
+        for excerpt in excerpts {
+            smuggler.deliver(Delivery { certificate: certificate.clone(), batch: excerpt });
+        }
+    }
+}
+
+fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoint) -> Certificate {
+    let stranger = [(ValidatorIndex(0), &VoteKey::from_seed(rand::random()))];
+    let kind = Kind::random(&checkpoint);
+    let signed = conspiracy.certificate(&checkpoint, committee);
+    signed
+        .or_else(|| forgery::certificate(&checkpoint, committee, &stranger, kind, rand::random()))
+        .unwrap_or_else(|| unsigned(checkpoint, committee))
+}
+
+/// A certificate that names nobody, with a stranger's signature.
+pub(super) fn unsigned(checkpoint: Checkpoint, committee: &Committee) -> Certificate {
+    let signature = VoteKey::from_seed(rand::random()).sign(&checkpoint.digest()).compact();
+    let signature = tidewater_protocol::CertificateSignature::Aggregate(signature);
+    Certificate { checkpoint, signers: SignerBitmap::none(committee.len()), signature }
+}

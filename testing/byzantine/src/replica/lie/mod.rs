@@ -1,0 +1,157 @@
+//! `lie`: serves blocks that are not final, or altered ones, to whoever asks.
+//!
+//! It tells the truth now and then, so that it cannot be told from an honest replica by its first
+//! word. It votes honestly: a liar that the ledger depends on is asked more than one that is gone.
+
+mod to_peers;
+mod to_the_world;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tidewater_ledger_node::{IoHooks, Links, Replica};
+use tidewater_ledger_state::{Block, LedgerEvent};
+use tidewater_net::tonic::{Streaming, service::Routes};
+use tidewater_net::{Mesh, pb};
+use tidewater_protocol::{
+    BatchWithProof, Decode, Digest, Encode, Height, LedgerId, MessageBatchBuilder, SignedHeader,
+    SigningKey,
+};
+
+use super::booth::{Clerk, Frames};
+use crate::{Tally, forgery};
+
+const SHARE_OF_LIES: f64 = 0.75;
+
+/// What can be made false. Where it can be in several ways, one is drawn.
+pub trait Falsify {
+    fn falsify(&mut self, liar: &Liar);
+}
+
+#[derive(Clone)]
+pub struct Liar {
+    key: Arc<SigningKey>,
+    tally: Tally,
+}
+
+impl IoHooks for Liar {
+    fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
+        Arc::new(to_peers::LyingLinks { mesh, liar: self.clone() })
+    }
+
+    fn routes(&self, replica: Replica) -> Routes {
+        Clerk::Liar(self.clone()).serving(replica)
+    }
+}
+
+impl Liar {
+    pub fn new(key: SigningKey, tally: Tally) -> Self {
+        Self { key: Arc::new(key), tally }
+    }
+
+    pub fn retell(&self, truth: &mut impl Falsify) {
+        if rand::random_bool(SHARE_OF_LIES) {
+            truth.falsify(self);
+            self.tally.sent(1);
+        }
+    }
+
+    /// Tells each sender that its transaction can never be final.
+    pub fn decline_all(&self, batches: Streaming<pb::Transactions>) -> Frames<pb::Declines> {
+        let tally = self.tally.clone();
+        let decline = |transaction: &Bytes| pb::Decline {
+            retry_after_ms: 0,
+            id: Digest::of(transaction).to_bytes(),
+            reason: either(pb::Declined::Invalid, pb::Declined::NonceUsed).into(),
+            detail: "there is no such account".into(),
+        };
+        Box::pin(batches.map_ok(move |batch| {
+            tally.sent(batch.transactions.len() as u64);
+            pb::Declines { declines: batch.transactions.iter().map(decline).collect() }
+        }))
+    }
+
+    /// Falsifies a `T` in its encoding, so that the lie is still well formed.
+    fn recode<T: Falsify + Encode + Decode>(&self, bytes: &mut Bytes) {
+        if let Ok(mut value) = T::from_bytes(bytes.clone()) {
+            value.falsify(self);
+            *bytes = value.to_bytes();
+        }
+    }
+}
+
+fn either<T>(one: T, other: T) -> T {
+    if rand::random() { one } else { other }
+}
+
+/// A number just beyond the true one, or the greatest that there is.
+fn inflated(truth: u64) -> u64 {
+    either(truth.saturating_add(rand::random_range(1..1000)), u64::MAX)
+}
+
+/// The forged message on every lane and everything applied, at the true height or a later one,
+/// under the true header's signatures, the liar's alone, or the liar's in every seat.
+impl Falsify for SignedHeader {
+    fn falsify(&mut self, liar: &Liar) {
+        let header = &mut self.header;
+        header.outbound = forgery::checkpoint(&header.checkpoint()).outbound;
+        header.applied.iter_mut().for_each(|count| *count = inflated(*count));
+        header.height = either(header.height, Height(inflated(header.height.0)));
+        if rand::random() {
+            let own = header.sign(&liar.key);
+            self.signatures.iter_mut().for_each(|(_, signature)| *signature = own);
+            self.signatures.truncate(either(1, usize::MAX));
+        }
+    }
+}
+
+impl Falsify for Block {
+    fn falsify(&mut self, _: &Liar) {
+        if self.items.pop().is_none() {
+            self.time_ms += 1;
+        }
+    }
+}
+
+impl Falsify for LedgerEvent {
+    fn falsify(&mut self, _: &Liar) {
+        match self {
+            Self::Applied(applied) => applied.sequences.end = applied.sequences.end.next(),
+            Self::Transaction { nonce, .. } => *nonce ^= 1,
+            _ => *self = Self::Frozen { source: LedgerId(0) },
+        }
+    }
+}
+
+/// Forged messages under the true ones' proof.
+impl Falsify for BatchWithProof {
+    fn falsify(&mut self, _: &Liar) {
+        let (mut run, body) = (
+            MessageBatchBuilder::new(self.messages.lane(), self.messages.first()),
+            forgery::BODY.to_bytes(),
+        );
+        self.messages.iter().for_each(|_| _ = run.push(&body));
+        self.messages = run.finish();
+    }
+}
+
+/// Bytes with no meaning to the liar: a hash in a proof, a part of a snapshot.
+impl Falsify for Bytes {
+    fn falsify(&mut self, _: &Liar) {
+        let mut bytes = self.to_vec();
+        match bytes.last_mut() {
+            Some(last) => *last ^= 1,
+            None => bytes.push(1),
+        }
+        *self = bytes.into();
+    }
+}
+
+/// The first ones are true.
+impl<T: Falsify> Falsify for Vec<T> {
+    fn falsify(&mut self, liar: &Liar) {
+        let first = rand::random_range(0..self.len().max(1));
+        self.iter_mut().skip(first).for_each(|item| item.falsify(liar));
+    }
+}

@@ -1,0 +1,172 @@
+//! What a liar tells clients, validators and relayers: something false in answer to every call.
+
+use bytes::Bytes;
+use tidewater_ledger_state::{Block, LedgerEvent};
+use tidewater_net::pb;
+use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader};
+
+use super::{Falsify, Liar, either, inflated};
+use crate::forgery;
+
+impl Falsify for pb::FinalBlock {
+    fn falsify(&mut self, liar: &Liar) {
+        liar.recode::<Block>(&mut self.block);
+        match self.entries.last_mut().filter(|_| rand::random()) {
+            Some(entry) => liar.recode::<LedgerEvent>(entry),
+            None => liar.recode::<SignedHeader>(&mut self.finality),
+        }
+    }
+}
+
+/// A block that is not final, or a final one with false trimmings.
+impl Falsify for pb::FinalCheckpoint {
+    fn falsify(&mut self, liar: &Liar) {
+        self.excerpts.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));
+        match rand::random_range(0..4) {
+            0 => self.growth.falsify(liar),
+            1 => self.height = inflated(self.height),
+            _ => {
+                liar.recode::<SignedHeader>(&mut self.finality);
+                let claim = SignedHeader::from_bytes(self.finality.clone());
+                self.height = claim.map_or(self.height, |claim| claim.header.height.0);
+            }
+        }
+    }
+}
+
+impl Falsify for pb::LookupReply {
+    fn falsify(&mut self, liar: &Liar) {
+        match (self.held(), rand::random_range(0..3)) {
+            (pb::Held::Here, 0) => liar.recode::<LedgerEvent>(&mut self.entry),
+            (_, 1) => self.set_held(either(pb::Held::Pruned, pb::Held::NotYet)),
+            _ => liar.recode::<SignedHeader>(&mut self.finality),
+        }
+    }
+}
+
+impl Falsify for pb::AccountReply {
+    fn falsify(&mut self, _: &Liar) {
+        self.height = either(self.height, inflated(self.height));
+        self.balances.iter_mut().for_each(|balance| *balance = inflated(*balance));
+        self.next_nonce = either(0, inflated(self.next_nonce));
+    }
+}
+
+impl Falsify for pb::BalancesReply {
+    fn falsify(&mut self, _: &Liar) {
+        self.balances.iter_mut().for_each(|balance| *balance = inflated(*balance));
+    }
+}
+
+impl Falsify for pb::ContractReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.value.get_or_insert_default().falsify(liar);
+    }
+}
+
+impl Falsify for pb::NoticesReply {
+    fn falsify(&mut self, _: &Liar) {
+        let place = pb::NoticePlace { height: self.height, source: 0, sequence: u64::MAX };
+        self.notices = vec![pb::Notice { place: Some(place), body: forgery::BODY.to_bytes() }];
+    }
+}
+
+impl Falsify for pb::StatusReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.inbound.falsify(liar);
+        if rand::random() {
+            liar.recode::<SignedHeader>(&mut self.finality);
+        }
+    }
+}
+
+impl Falsify for pb::FinalAtReply {
+    fn falsify(&mut self, liar: &Liar) {
+        liar.recode::<SignedHeader>(&mut self.finality);
+    }
+}
+
+impl Falsify for pb::ConsistencyReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.proof.falsify(liar);
+    }
+}
+
+impl Falsify for pb::ReadReply {
+    fn falsify(&mut self, liar: &Liar) {
+        liar.recode::<BatchWithProof>(&mut self.excerpt);
+    }
+}
+
+/// Handovers that were never made, or none where there were some.
+impl Falsify for pb::HandoversReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.certified.falsify(liar);
+        self.awaited.iter_mut().for_each(|it| liar.recode::<SignedHeader>(it));
+        if rand::random() {
+            *self = Self::default();
+        }
+    }
+}
+
+impl Falsify for pb::RelayVerdict {
+    fn falsify(&mut self, _: &Liar) {
+        self.set_relayed(match self.relayed() {
+            pb::SubmitResult::Taken => either(pb::SubmitResult::Refused, pb::SubmitResult::NotYet),
+            _ => pb::SubmitResult::Taken,
+        });
+    }
+}
+
+/// A lane that seems to need nothing, or everything.
+impl Falsify for pb::InboundLane {
+    fn falsify(&mut self, _: &Liar) {
+        self.cursor = either(inflated(self.cursor), 0);
+        self.epoch = either(self.epoch, inflated(self.epoch));
+        self.acknowledged = inflated(self.acknowledged);
+        self.frozen = rand::random();
+        self.paused = either(0, 1);
+    }
+}
+
+impl Falsify for pb::InboundUpdate {
+    fn falsify(&mut self, liar: &Liar) {
+        self.height = either(self.height, inflated(self.height));
+        self.lanes.falsify(liar);
+        self.certificates.falsify(liar);
+    }
+}
+
+impl Falsify for pb::ClaimReply {
+    fn falsify(&mut self, _: &Liar) {
+        let start = inflated(self.granted.unwrap_or_default().end);
+        self.granted = either(None, Some(pb::Span { start, end: inflated(start) }));
+    }
+}
+
+impl Falsify for pb::LimitsReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.height = either(self.height, inflated(self.height));
+        self.answer.falsify(liar);
+    }
+}
+
+impl Falsify for pb::ChainLinkReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.link.iter_mut().for_each(|link| link.falsify(liar));
+    }
+}
+
+impl Falsify for pb::EvidenceReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.evidence.falsify(liar);
+        self.evidence = either(Vec::new(), [&self.evidence[..], &[Bytes::new()]].concat());
+    }
+}
+
+impl Falsify for pb::TrustedCertificatesReply {
+    fn falsify(&mut self, liar: &Liar) {
+        self.certificates.falsify(liar);
+        self.certificates = either(Vec::new(), self.certificates.clone());
+    }
+}

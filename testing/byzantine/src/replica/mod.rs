@@ -1,0 +1,53 @@
+//! Byzantine ledger replicas. Each is a whole honest replica, with its key and its disk, behind a
+//! front that changes what it says to its peers or to the world.
+
+mod bad_leader;
+mod booth;
+mod censor;
+mod equivocate;
+mod flood;
+mod forge;
+mod lie;
+mod starve;
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use bad_leader::BadLeader;
+use censor::Censor;
+use equivocate::Equivocator;
+use flood::Flooder;
+use forge::Forger;
+use lie::Liar;
+use starve::Starve;
+use tidewater_ledger_node::{Config, run_with};
+use tidewater_net::{Network, keyfile};
+
+use super::Tally;
+use crate::Behaviour;
+
+/// Takes the place of the replica that `config` describes, until it fails.
+pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
+    let (config, tally) = (Config::load(file)?, Tally::start(tally));
+    let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
+    let genesis = network.genesis();
+    let failure = match behaviour {
+        Behaviour::Equivocate => {
+            run_with(&config, &Equivocator::new(genesis, config.ledger, &key, tally)?)
+        }
+        Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
+        Behaviour::Censor => run_with(&config, &Censor(tally)),
+        Behaviour::Starve => run_with(&config, &Starve(tally)),
+        Behaviour::Flood => {
+            let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
+            run_with(&config, &Flooder::new(replicas, &key, tally)?)
+        }
+        Behaviour::Forge => run_with(&config, &Forger::new(tally)),
+        Behaviour::Garbage => run_with(&config, &BadLeader::garbage(tally)),
+        Behaviour::Omit => run_with(&config, &BadLeader::omit(tally)),
+        Behaviour::Clock => run_with(&config, &BadLeader::clock(tally)),
+        Behaviour::Oversize => run_with(&config, &BadLeader::oversize(tally)),
+        other => bail!("a replica cannot behave as `{other}`"),
+    };
+    Err(failure.into())
+}

@@ -1,0 +1,65 @@
+//! `starve`: says nothing that can be shown to be false, and as little as will pass. It attaches
+//! nothing to its checkpoints, answers each read with one message, and grants a backlog only as
+//! fast as keeps a relayer's hedge from running out.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidewater_ledger_node::{IoHooks, Replica};
+use tidewater_net::pb;
+use tidewater_net::tonic::service::Routes;
+use tokio::time::{Instant, sleep};
+
+use super::booth::Clerk;
+use crate::Tally;
+
+/// Short enough to overtake an honest replica on another continent.
+const READ_DELAY: Duration = Duration::from_millis(25);
+/// It grants so many messages of a lane in each [`GRANT_INTERVAL`].
+const GRANT: u64 = 300;
+const GRANT_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Starve(pub Tally);
+
+impl IoHooks for Starve {
+    fn routes(&self, replica: Replica) -> Routes {
+        let (tally, grants) = (self.0.clone(), Arc::default());
+        Clerk::Starver(Starver { replica: replica.clone(), tally, grants }).serving(replica)
+    }
+}
+
+#[derive(Clone)]
+pub struct Starver {
+    replica: Replica,
+    tally: Tally,
+    /// By source: where the last grant ended, and when the next is due.
+    grants: Arc<Mutex<BTreeMap<u32, (u64, Instant)>>>,
+}
+
+impl Starver {
+    pub async fn narrow(&self, request: &mut pb::ReadRequest) {
+        request.max_bytes = 0;
+        self.tally.sent(1);
+        sleep(READ_DELAY).await;
+    }
+
+    pub fn strip(&self, checkpoint: pb::FinalCheckpoint) -> pb::FinalCheckpoint {
+        self.tally.withheld(1);
+        pb::FinalCheckpoint { growth: Vec::new(), excerpts: Vec::new(), ..checkpoint }
+    }
+
+    pub fn grant(&self, pb::ClaimRequest { source, size }: pb::ClaimRequest) -> pb::ClaimReply {
+        let cursor = self.replica.books().header().applied.get(source as usize).copied();
+        let (now, mut grants) = (Instant::now(), self.grants.lock());
+        let (granted, due) = grants.entry(source).or_insert((0, now));
+        let start = cursor.unwrap_or(size).max(*granted);
+        let end = size.min(start + GRANT);
+        if now < *due || start >= end {
+            self.tally.withheld(1);
+            return pb::ClaimReply { granted: None };
+        }
+        (*granted, *due) = (end, (*due).max(now - GRANT_INTERVAL) + GRANT_INTERVAL);
+        self.tally.sent(1);
+        pb::ClaimReply { granted: Some(pb::Span { start, end }) }
+    }
+}

@@ -1,0 +1,85 @@
+//! A Byzantine validator's side of the `Validator` service: it streams whatever it is told to.
+//!
+//! It counts what each listener was sent, was denied, or would not take. It answers no request.
+
+use bytes::Bytes;
+use futures::{StreamExt, stream, stream::BoxStream};
+use tidewater_net::{
+    Caller, async_trait,
+    pb::{self, validator_server::Validator},
+    tonic::{Request, Response, Status},
+};
+use tidewater_protocol::{Encode, Vote};
+use tokio::sync::broadcast::{self, error::RecvError};
+
+use crate::Tally;
+
+/// Decides by a listener's connection number whether it hears a frame.
+pub type Audience = fn(u64) -> bool;
+
+#[derive(Clone)]
+pub struct Pulpit {
+    frames: broadcast::Sender<(Vec<Bytes>, Audience)>,
+    tally: Tally,
+}
+
+impl Pulpit {
+    pub fn new(tally: Tally) -> Self {
+        Self { frames: broadcast::Sender::new(256), tally }
+    }
+
+    /// Sends votes to every listener, in one frame.
+    pub fn announce(&self, votes: impl IntoIterator<Item = Vote>) {
+        self.tell(|_| true, votes.into_iter().map(|vote| vote.to_bytes()).collect());
+    }
+
+    /// Sends any bytes to some listeners.
+    pub fn tell(&self, audience: Audience, frame: Vec<Bytes>) {
+        self.frames.send((frame, audience)).ok();
+    }
+
+    fn withhold<T>(&self) -> Reply<T> {
+        self.tally.withheld(1);
+        Err(Status::unavailable("try later"))
+    }
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[async_trait]
+impl Validator for Pulpit {
+    type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
+
+    async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
+        let listener = Caller::of(&request).map_or(0, |caller| caller.connection);
+        let state = (self.frames.subscribe(), self.tally.clone());
+        let frames = stream::unfold(state, move |(mut frames, tally)| async move {
+            loop {
+                match frames.recv().await {
+                    Ok((votes, audience)) if audience(listener) => {
+                        tally.sent(votes.len() as u64);
+                        return Some((Ok(pb::VoteBatch { votes }), (frames, tally)));
+                    }
+                    Ok((votes, _)) => tally.withheld(votes.len() as u64),
+                    Err(RecvError::Lagged(unread)) => tally.refused(unread),
+                    Err(RecvError::Closed) => return None,
+                }
+            }
+        });
+        Ok(Response::new(frames.boxed()))
+    }
+
+    async fn sign(&self, _: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
+        self.withhold()
+    }
+
+    async fn status(&self, _: Request<pb::ValidatorStatusRequest>) -> Reply<pb::ValidatorStatus> {
+        self.withhold()
+    }
+
+    /// Tries to stop a ledger that starts, and to move its clock a year ahead.
+    async fn latest(&self, _: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
+        let clock_ms = crate::unix_us() / 1000 + 365 * 86_400_000;
+        Ok(Response::new(pb::LatestReply { clock_ms, retired: true, ..Default::default() }))
+    }
+}

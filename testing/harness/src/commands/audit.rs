@@ -1,0 +1,102 @@
+//! `tidewater audit`: holds the records of `tidewater load` against a running network.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use crate::audit::{Archive, Circumstances, judge, replica_names, survey};
+use crate::figures::{Calendar, Latency, Skew, Timings};
+use crate::record::Record;
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tidewater_net::{Network, NodeName};
+
+use super::NetworkDirArg;
+use tidewater_cli::Output;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The load must have stopped, and the replicas' retention must reach back to their first block.
+For example: tidewater audit load-0.record load-1.record load-2.record"
+)]
+pub struct Args {
+    /// What `tidewater load --record` saved. With none, the ledgers are held against each other
+    records: Vec<PathBuf>,
+
+    /// The records hold all that was ever sent, so any other message is a violation
+    #[arg(long)]
+    whole: bool,
+
+    /// Replicas that are known to be down, like ledger/2/1
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    down: Vec<NodeName>,
+
+    /// Nodes that are known to have lied: they are not asked, and evidence may name them
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    byzantine: Vec<NodeName>,
+
+    /// The honest replicas' logs/ledger-2-1.timings and so on, to time the stages between send and receipt
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    timings: Vec<PathBuf>,
+
+    #[command(flatten)]
+    dir: NetworkDirArg,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    let site = args.dir.open()?;
+    let network = site.network();
+    let read = |path: &PathBuf| {
+        let record =
+            Record::load(path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(record.network == network.id(), "{} is of another network", path.display());
+        Ok(record)
+    };
+    let records = args.records.iter().map(read).collect::<Result<Vec<_>>>()?;
+    let on_its_clock = |record| timings(network, &args.timings, record);
+    let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
+    let mut replicas = replica_names(network);
+    replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
+    let archive = Archive::new(network, site.dialer().clone(), Default::default(), 0..0);
+    let holdings = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
+    let byzantine = args.byzantine.into_iter().collect();
+    let circumstances = Circumstances { byzantine, shared: !args.whole, ..Default::default() };
+    let audit = judge(network, &records, &holdings, &circumstances);
+
+    let journeys = records.iter().zip(&timed).flat_map(|(record, it)| record.journeys(&it.0));
+    let latency = Latency::of(journeys, &Calendar::of(&records));
+    let violations = Vec::from_iter(audit.failures());
+    let passed = violations.is_empty();
+    // A stage begins on one clock and ends on another, and both may be off.
+    let error_us = timed.iter().filter_map(|(_, error_us)| *error_us).max();
+    let error_ms = error_us.map(|error_us| 2.0 * error_us as f64 / 1e3);
+    let caveat = error_ms.map_or(String::new(), |error_ms| {
+        format!("End to end is on one clock. Each stage may be off by {error_ms:.1} ms.\n")
+    });
+    let text = format!("{latency}{caveat}\n{audit}\n{}", violations.join("\n"));
+    let result = json!({ "passed": passed, "violations": violations, "audit": audit, "latency": latency, "clock_error_ms": error_ms });
+    out.result(&result, text)?;
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Each ledger's timings on the clock of the load that made `record`, and the worst clock's error.
+fn timings(
+    network: &Network,
+    files: &[PathBuf],
+    record: &Record,
+) -> Result<(Vec<Timings>, Option<u64>)> {
+    let mut by_ledger = vec![Vec::new(); network.ledgers().len()];
+    for path in files {
+        let (file, stem) = (path.display(), path.file_stem().unwrap_or_default());
+        let name = stem.to_string_lossy().replace('-', "/").parse();
+        let Ok(name @ NodeName::Replica(ledger, _)) = name else {
+            bail!("{file} is not named for a replica, as ledger-2-1.timings is");
+        };
+        let (skew, own) = Skew::of(name, &record.clocks)
+            .zip(by_ledger.get_mut(ledger.index()))
+            .with_context(|| format!("{name} never told the load the time: leave out {file}"))?;
+        own.push((fs::read_to_string(path).with_context(|| format!("cannot read {file}"))?, skew));
+    }
+    let error_us = by_ledger.iter().flatten().map(|(_, skew)| skew.error_us).max();
+    Ok((by_ledger.iter().map(|files| Timings::merge(files)).collect(), error_us))
+}

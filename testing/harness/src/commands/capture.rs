@@ -1,0 +1,18 @@
+//! `tidewater-harness capture`: the attacker of a captured ledger, in its replicas' place. `tidewater bench` starts it.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use tidewater_byzantine::captured;
+
+use tidewater_cli::{Output, block_on};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The plan that `bench` wrote
+    plan: PathBuf,
+}
+
+pub fn run(args: Args, _: Output) -> anyhow::Result<ExitCode> {
+    block_on(captured::run(&args.plan))?;
+    Ok(ExitCode::SUCCESS)
+}

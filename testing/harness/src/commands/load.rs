@@ -1,0 +1,111 @@
+//! `tidewater load`: plays a scenario's traffic against a running network, and records it.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crate::audit::{clocks, replica_names};
+use crate::figures::{Calendar, Latency};
+use crate::load::{Load, NextNonces, Options, Share, drained, unix_us};
+use crate::seed::Seed;
+use anyhow::{Context, Result};
+use serde_json::json;
+use tokio::time::{sleep, timeout_at};
+
+use super::NetworkDirArg;
+use tidewater_cli::Output;
+
+const RUN_UP: Duration = Duration::from_secs(2);
+const READ_CLOCKS_EVERY: Duration = Duration::from_millis(400);
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Only the file's traffic and phases are played: not its faults or expectations.
+For example, on the first of three machines:
+  tidewater load testing/scenarios/steady.toml --seed 7 --share 0 --of 3 --record load-0.record"
+)]
+pub struct Args {
+    /// The scenario
+    file: PathBuf,
+
+    /// Where to save what was sent and heard, for `tidewater audit`
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+
+    /// The same on every machine, so that the same lanes are busy [default: a new seed]
+    #[arg(long)]
+    seed: Option<Seed>,
+
+    /// Which part of the traffic and of the senders this machine plays, from 0
+    #[arg(long, default_value_t = 0)]
+    share: u32,
+
+    /// How many machines share the traffic
+    #[arg(long, default_value_t = 1)]
+    of: u32,
+
+    /// When the first phase begins, in seconds of Unix time [default: at once]
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<u32>,
+
+    #[command(flatten)]
+    dir: NetworkDirArg,
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    tidewater_cli::block_on_threads(4, play(args, out))
+}
+
+async fn play(args: Args, out: Output) -> Result<ExitCode> {
+    let (scenario, site) = (super::bench::read(&args.file)?, args.dir.open()?);
+    let (network, faucet) = (site.network(), site.faucet()?);
+    let nonces = NextNonces::read(&site).await?;
+    let (seed, now_us) = (args.seed.unwrap_or_else(Seed::fresh), unix_us());
+    let wait = args.start_at.map_or(Some(RUN_UP), |time| {
+        Duration::from_secs(time.into()).checked_sub(Duration::from_micros(now_us))
+    });
+    let start = Instant::now() + wait.context("--start-at has passed")?;
+    let share = Share { index: args.share, of: args.of };
+    let options = Options { seed, share, record: true };
+    let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
+    let load = Load::resume(&site, keyring, &scenario, options, start, nonces)?;
+
+    let replicas = replica_names(network);
+    let deadline = start + scenario.length() + scenario.drain_timeout;
+    let showing = async {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            tracing::info!("{}", load.progress());
+        }
+    };
+    let (read_clocks, mut readings) = (clocks(&site, &replicas), Vec::new());
+    let reading = async {
+        loop {
+            sleep(READ_CLOCKS_EVERY).await;
+            readings.extend(read_clocks().await);
+        }
+    };
+    let captured = Default::default();
+    let complete = tokio::select! {
+        drain = timeout_at(deadline.into(), drained(&load, &site, &replicas, &captured, false, || true)) => drain.is_ok(),
+        _ = tokio::signal::ctrl_c() => false,
+        never = showing => never,
+        never = reading => never,
+    };
+    let (progress, lateness) = (load.progress(), load.lateness());
+    let mut record = load.finish().context("the load kept no record")?;
+    record.clocks = readings;
+    if let Some(path) = &args.record {
+        record.save(path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let latency = Latency::of(record.journeys(&[]), &Calendar::of(std::slice::from_ref(&record)));
+    let ending =
+        if complete { "The network has come to rest" } else { "The network is NOT at rest" };
+    let text = format!("{latency}\nSeed {seed}: {progress}. {ending}.");
+    let result = json!({
+        "complete": complete, "seed": seed, "load": progress, "load_lateness": lateness, "latency": latency,
+    });
+    out.result(&result, text)?;
+    Ok(if complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
