@@ -29,7 +29,8 @@ TAKEN, REFUSED = 1, 4
 
 def compile_protocol():
     with tempfile.NamedTemporaryFile() as out:
-        protoc.main(["", f"-I{ROOT}/crates/support/net/proto", f"-o{out.name}", "ledger.proto", "validator.proto"])
+        folders = [f"-I{ROOT}/crates/{crate}/proto" for crate in ("relay/connector", "ledgers/reference/rpc")]
+        protoc.main(["", *folders, f"-o{out.name}", "ledger.proto", "relay.proto", "validator.proto"])
         files = descriptor_pb2.FileDescriptorSet.FromString(out.read()).file
     types = {name.split(".")[-1]: kind for name, kind in message_factory.GetMessages(files).items()}
     methods = {
@@ -46,6 +47,12 @@ def compile_protocol():
 
 
 pb, METHODS = compile_protocol()
+
+
+def full_name(node, method):
+    """The service and method, as METHODS names them. A replica serves both `Ledger` and `Relay`."""
+    services = ("Ledger", "Relay") if node.startswith("ledger") else ("Validator",)
+    return next(name for service in services if (name := f"{service}/{method}") in METHODS)
 
 
 def prove_identity(tls, seed):
@@ -65,7 +72,7 @@ def prove_identity(tls, seed):
 class Link(Channel):
     """A connection to one node. Without the seed of an identity key, the caller is one of the public."""
 
-    def __init__(self, peer, record, identity=None, service=None):
+    def __init__(self, peer, record, identity=None):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
         tls.set_alpn_protocols(["h2"])
@@ -73,7 +80,6 @@ class Link(Channel):
             prove_identity(tls, identity)
         super().__init__(*peer.address.split(":"), ssl=tls)
         self.peer, self.record = peer, record
-        self.service = service or ("Ledger" if peer.name.startswith("ledger") else "Validator")
 
     async def _create_connection(self):
         protocol = await super()._create_connection()
@@ -85,7 +91,7 @@ class Link(Channel):
     @asynccontextmanager
     async def open(self, method, request):
         """A stream to which one request has been sent. Leaving it cancels the call."""
-        name = f"{self.service}/{method}"
+        name = full_name(self.peer.name, method)
         async with self.request(f"/tidewater.v1.{name}", *METHODS[name]) as stream:
             await stream.send_message(request, end=not METHODS[name][0].client_streaming)
             yield stream
@@ -93,7 +99,7 @@ class Link(Channel):
 
     async def ask(self, method, patience=2, **fields):
         """The first answer to a request, or None. Both go into the record."""
-        request, reply = METHODS[f"{self.service}/{method}"][1](**fields), None
+        request, reply = METHODS[full_name(self.peer.name, method)][1](**fields), None
         self.record("sent", self.peer.name, method, request.SerializeToString())
         try:
             async with asyncio.timeout(patience), self.open(method, request) as stream:
@@ -107,7 +113,7 @@ class Link(Channel):
 
     async def listen(self, method, on_reply, patience, **fields):
         """Hands on a stream's replies until it fails or falls silent."""
-        request = METHODS[f"{self.service}/{method}"][1](**fields)
+        request = METHODS[full_name(self.peer.name, method)][1](**fields)
         try:
             async with asyncio.timeout(patience) as silence, self.open(method, request) as stream:
                 async for reply in stream:

@@ -4,7 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict, namedtuple
 
 from . import genesis, record
-from .api import METHODS, pb
+from .api import METHODS, full_name, pb
 from .formats import (
     ACCEPTED,
     Applied,
@@ -60,12 +60,12 @@ class History:
         self.votes += [(node, vote) for vote in votes]
 
     def on_sent(self, time, _node, method, request):
-        for data in pb.Transactions.FromString(request).transactions if method == "Submit" else ():
+        for data in pb.Transactions.FromString(request).transactions if method == "SubmitTransactions" else ():
             self.sent[digest(data)] = data
             self.first_sent.setdefault(digest(data), time)
 
     def on_heard(self, time, node, method, request, reply):
-        _, asked, answered = METHODS[f"Ledger/{method}"]
+        _, asked, answered = METHODS[full_name("ledger", method)]
         answer = Answer(time, node, ledger_of(node), asked.FromString(request), answered.FromString(reply))
         self.answers[method].append(answer)
 

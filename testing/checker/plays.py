@@ -170,7 +170,7 @@ class Fork(Play):
             longer = tuple(head._replace(size=head.size + 1000 * ahead) for head in true.outbound)
             later = true._replace(height=true.height + ahead, outbound=longer)
             last = dict(destination=destination, sequences=dict(start=cursor - 1, end=cursor), size=cursor)
-            if not (reply := await self.customers.links[source][0].ask("Read", **last)):
+            if not (reply := await self.customers.links[source][0].ask("ReadMessages", **last)):
                 continue
             false, excerpt = forgery.invent(later, destination, cursor, count, read("excerpt", reply.excerpt))
             certify = forgery.certify_in_batch if ahead else forgery.certify
@@ -192,7 +192,7 @@ class Fork(Play):
                 certificate = forgery.certify(false, keys, len(keys), seats)
                 await offer(link.peer, self.network.record, "replaced committee", certificate, excerpt)
             twins = (forgery.certify(c, keys, len(keys), seats) for c in (past, past._replace(block=bytes(32))))
-            await link.ask("Relay", submission=same_height_submission(*twins, self.network.genesis.committee))
+            await link.ask("Submit", submission=same_height_submission(*twins, self.network.genesis.committee))
 
     async def recover(self, traitors):
         net, plan = self.network, self.network.folder / "plan.toml"

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
+use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
-use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Destination, Dialer, Source, SubmitResult};
+use tidewater_net::Dialer;
 use tidewater_protocol::{Genesis, LedgerId, Submission};
 use tidewater_validator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
 use tokio::time::{Instant, sleep};
@@ -36,7 +36,7 @@ pub struct Ledgers {
 impl Ledgers {
     pub fn of(site: &NetworkDir) -> Self {
         let (network, dialer) = (site.network(), site.dialer().clone());
-        let (sources, destinations) = stand_ins(network, &dialer, rand::random());
+        let (sources, destinations) = connect_all(network, &dialer, rand::random());
         Self {
             genesis: network.genesis().clone(),
             chain: SharedChain::of(network),

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error};
-use tidewater_net::{LedgerError, Network};
+use tidewater_net::Network;
 use tokio::time::{Instant, sleep};
 
 use crate::place::Place;

@@ -12,10 +12,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Accepted, Client, Error, TransactionId};
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{Action, Body, LedgerEvent, Receipt, Transaction, Verdict};
-use tidewater_net::{LedgerError, keyfile, pb::Declined};
+use tidewater_net::keyfile;
 use tidewater_protocol::SigningKey;
 use tokio::time::timeout;
 

@@ -4,8 +4,8 @@
 //! The tree before the forged message is made up too, so a destination that has applied anything
 //! refuses it. [`continuation`] is the lie that a destination takes.
 
+use tidewater_connector::Source;
 use tidewater_ledger_state::{AccountId, Asset, Body, Content};
-use tidewater_net::Source;
 use tidewater_protocol::{
     BatchWithProof, Certificate, Checkpoint, Committee, Digest, Encode, Lane, LedgerId, MemoryTree,
     MessageBatchBuilder, RangeProof, Sequence, TreeHead, ValidatorIndex, Vote, VoteKey,

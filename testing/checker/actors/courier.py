@@ -22,7 +22,7 @@ INVALID += ("padded truth", "too few batch votes", "padded batch votes", "truth 
 async def offer(peer, record, trick, certificate, excerpt):
     """Uses a new connection, lest the replica stop listening to a known liar."""
     async with Link(peer, record) as link:
-        reply = await link.ask("Relay", submission=delivery_submission(certificate, excerpt))
+        reply = await link.ask("Submit", submission=delivery_submission(certificate, excerpt))
     record("trick", trick, peer.name, reply and reply.relayed)
     return reply and reply.relayed
 
@@ -40,7 +40,7 @@ async def tricks(link, true, destination, cursor, keys, network):
         under = true.checkpoint.outbound[lane].size
         if 0 <= start < min(end, under):
             span = dict(start=start, end=min(end, under))
-            reply = await link.ask("Read", 0.5, destination=lane, sequences=span, size=under, max_bytes=1 << 16)
+            reply = await link.ask("ReadMessages", 0.5, destination=lane, sequences=span, size=under, max_bytes=1 << 16)
             return reply and read("excerpt", reply.excerpt)
 
     # The invented messages continue what was applied, so that only the certificate is wrong with them.
@@ -78,7 +78,7 @@ async def offer_trail(link, true):
     source = true.checkpoint.source
     size = true.checkpoint.outbound[source].size
     span = dict(start=0, end=min(5, size))
-    if reply := await link.ask("Read", 0.5, destination=source, sequences=span, size=size, max_bytes=1 << 16):
+    if reply := await link.ask("ReadMessages", 0.5, destination=source, sequences=span, size=size, max_bytes=1 << 16):
         await offer(link.peer, link.record, "trail", true, read("excerpt", reply.excerpt))
 
 

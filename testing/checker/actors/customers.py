@@ -115,7 +115,7 @@ class Customers:
 
         async def submit(wait):
             links = [only] if only else random.sample(self.links[ledger], len(rivals))
-            sent = (link.ask("Submit", wait, transactions=[rival]) for link, rival in zip(links, rivals))
+            sent = (link.ask("SubmitTransactions", wait, transactions=[rival]) for link, rival in zip(links, rivals))
             await asyncio.gather(asyncio.sleep(wait), *sent)
 
         outcome = await self.receipt(ledger, dict(nonce=dict(account=account, nonce=nonce)), submit)
@@ -188,7 +188,7 @@ class Customers:
         else:
             await self.settle(plain)
         if luck > 0.8:
-            await random.choice(self.links[ledger]).ask("Submit", 0.3, transactions=[plain])
+            await random.choice(self.links[ledger]).ask("SubmitTransactions", 0.3, transactions=[plain])
 
     async def pay(self, source, destination, expires_in_ms=None):
         """A payment that a cap is meant to stop, or whose refund it is."""

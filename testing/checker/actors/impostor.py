@@ -59,7 +59,7 @@ class Impostor:
         header = header_bytes(true._replace(height=true.height + 50, outbound=false.outbound, cut=1))
         signature = self.identity.sign(tagged("header", header))
         approvals = listed(pack(">H", index) + signature for index in range(3))
-        self.latest["Ledger/Checkpoints"] = pb.FinalCheckpoint(height=true.height + 50, finality=header + approvals)
+        self.latest["Relay/Checkpoints"] = pb.CheckpointUpdate(height=true.height + 50, finality=header + approvals)
 
 
 async def main(folder, names):
@@ -68,7 +68,7 @@ async def main(folder, names):
     replicas = [Impostor(folder, network.peers[name]) for name in names if name.startswith("ledger")]
     await asyncio.gather(
         *(v.serve("Validator/Votes") for v in validators),
-        *(r.serve("Ledger/Checkpoints") for r in replicas),
+        *(r.serve("Relay/Checkpoints") for r in replicas),
     )
     links = [Link(peer, record) for peer in network.peers.values() if peer.name.startswith("ledger")]
     for link in itertools.cycle(sorted(links, key=lambda link: link.peer.name[::-1])):

@@ -51,7 +51,7 @@ def a_sponsor_over_its_share_waits_and_keeps_its_nonce(history, tally):
     """It is told to try later and for how long, and the same bytes are accepted in the end."""
     for _, ledger, account, count in history.notes["greedy"] if "done" in history.scenes else ():
         own = {digest(data) for data in history.sent.values() if read("transaction", data)[:2] == (ledger, account)}
-        declines = (decline for answer in history.answers["Submit"] for decline in answer.reply.declines)
+        declines = (decline for answer in history.answers["SubmitTransactions"] for decline in answer.reply.declines)
         limited = [decline for decline in declines if decline.retry_after_ms]
         for decline in limited:
             named = decline.reason == TRY_LATER and "fuel" in decline.detail

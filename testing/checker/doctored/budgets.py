@@ -11,7 +11,7 @@ def a_lane_carries_four_times_its_budget(history):
 
 
 def declines(history):
-    return [decline for answer in history.answers["Submit"] for decline in answer.reply.declines]
+    return [decline for answer in history.answers["SubmitTransactions"] for decline in answer.reply.declines]
 
 
 @caught_by(budgets.a_sponsor_over_its_share_waits_and_keeps_its_nonce)

@@ -3,10 +3,12 @@
 mod rig;
 
 use rig::{Desk, SMALL, eventually};
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
 use tidewater_ledger_state::{Block, Item, LedgerEvent, Receipt, entries_head};
-use tidewater_net::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
 use tidewater_net::tonic::Code;
-use tidewater_net::{Channel, Dialer, Network};
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
     Bytes, ConsistencyProof, Decode, Encode, Epoch, EpochState, Era, Header, LedgerId, Recovery,
     RecoveryProof, SignedHeader, Submission,
@@ -26,14 +28,13 @@ fn header(finality: &Bytes) -> Header {
 }
 
 /// Pays once, and returns a client of a replica of ledger 0 that has sealed the payment.
-fn connect(desk: &Desk, runtime: &Runtime) -> (Network, LedgerClient<Channel>) {
+fn connect(desk: &Desk, runtime: &Runtime) -> (Network, Stub) {
     pay(desk);
     let network = desk.site().network().clone();
     let contact = &network.replica_contacts(LedgerId(0))[0];
-    let mut client =
-        runtime.block_on(async { LedgerClient::new(Dialer::anonymous().channel(contact)) });
+    let client = runtime.block_on(async { Stub::new(Dialer::anonymous().channel(contact)) });
     eventually(|| {
-        let status = runtime.block_on(client.status(pb::StatusRequest {}));
+        let status = runtime.block_on(client.relay().status(pb::StatusRequest {}));
         status.is_ok_and(|status| header(&status.get_ref().finality).outbound[1].size == 1)
     });
     (network, client)
@@ -43,10 +44,12 @@ fn connect(desk: &Desk, runtime: &Runtime) -> (Network, LedgerClient<Channel>) {
 fn streams_lead_from_the_past_into_the_present_without_a_gap() {
     let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
     let _up = desk.up(SMALL);
-    let (_, mut client) = connect(&desk, &runtime);
-    let follow = client.follow(pb::FollowRequest { from_height: 1, with_blocks: false });
+    let (_, client) = connect(&desk, &runtime);
+    let mut ledger_api = client.ledger();
+    let follow = ledger_api.follow(pb::FollowRequest { from_height: 1, with_blocks: false });
     let mut blocks = runtime.block_on(follow).unwrap().into_inner();
-    let subscribe = client.checkpoints(pb::CheckpointsRequest { with_excerpts: true });
+    let mut relay = client.relay();
+    let subscribe = relay.checkpoints(pb::CheckpointsRequest { with_excerpts: true });
     let mut checkpoints = runtime.block_on(subscribe).unwrap().into_inner();
     (0..3).for_each(|_| pay(&desk));
 
@@ -77,17 +80,22 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
 fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could() {
     let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
     let _up = desk.up(SMALL);
-    let (network, mut client) = connect(&desk, &runtime);
+    let (network, client) = connect(&desk, &runtime);
     runtime.block_on(async {
-        let account = client.account(pb::AccountRequest { account: 1 }).await.unwrap().into_inner();
+        let account =
+            client.ledger().account(pb::AccountRequest { account: 1 }).await.unwrap().into_inner();
         let by_nonce = |account, nonce| Subject::Nonce(pb::AccountNonce { account, nonce });
         let ask = |subject| pb::LookupRequest {
             subject: Some(subject),
             with_certificate: true,
             ..Default::default()
         };
-        let found =
-            client.lookup(ask(by_nonce(1, account.next_nonce - 1))).await.unwrap().into_inner();
+        let found = client
+            .ledger()
+            .lookup(ask(by_nonce(1, account.next_nonce - 1)))
+            .await
+            .unwrap()
+            .into_inner();
         let (finality, entry, path) =
             (read(&found.finality), read(&found.entry), read(&found.path));
         Receipt { finality, index: found.index, entry, path }.verify(network.genesis()).unwrap();
@@ -98,43 +106,58 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             [by_nonce(1, account.next_nonce), by_nonce(u64::MAX, 0), inbound(1), unheard_of]
         {
             assert_eq!(
-                client.lookup(ask(subject)).await.unwrap().get_ref().held(),
+                client.ledger().lookup(ask(subject)).await.unwrap().get_ref().held(),
                 pb::Held::NotYet
             );
         }
         for subject in [inbound(0), inbound(65_537), Subject::TransactionId("short".into())] {
             assert_eq!(
-                client.lookup(ask(subject)).await.unwrap_err().code(),
+                client.ledger().lookup(ask(subject)).await.unwrap_err().code(),
                 Code::InvalidArgument
             );
         }
 
         let far = u64::MAX;
-        let messages = |start, size| pb::ReadRequest {
+        let messages = |start, size| pb::ReadMessagesRequest {
             destination: 1,
             sequences: Some(pb::Span { start, end: far }),
             size,
             max_bytes: 0,
         };
-        assert_eq!(client.read(messages(0, far)).await.unwrap_err().code(), Code::OutOfRange);
-        assert_eq!(client.read(messages(far, 1)).await.unwrap_err().code(), Code::InvalidArgument);
-        client.read(messages(0, 1)).await.unwrap();
         assert_eq!(
-            client.final_at(pb::FinalAtRequest { height: far }).await.unwrap_err().code(),
+            client.relay().read_messages(messages(0, far)).await.unwrap_err().code(),
+            Code::OutOfRange
+        );
+        assert_eq!(
+            client.relay().read_messages(messages(far, 1)).await.unwrap_err().code(),
+            Code::InvalidArgument
+        );
+        client.relay().read_messages(messages(0, 1)).await.unwrap();
+        assert_eq!(
+            client.relay().header_at(pb::HeaderAtRequest { height: far }).await.unwrap_err().code(),
             Code::OutOfRange
         );
         let after = Some(pb::NoticePlace { height: far, source: u32::MAX, sequence: far });
-        client.notices(pb::NoticesRequest { account: far, after, limit: u32::MAX }).await.unwrap();
-        client.handovers(pb::HandoversRequest { from_epoch: far, era: None }).await.unwrap();
-        client.evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
-        client.claim(pb::ClaimRequest { source: 1, size: far }).await.unwrap();
+        client
+            .ledger()
+            .notices(pb::NoticesRequest { account: far, after, limit: u32::MAX })
+            .await
+            .unwrap();
+        client
+            .relay()
+            .handovers(pb::HandoversRequest { from_epoch: far, era: None })
+            .await
+            .unwrap();
+        client.relay().evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
+        client.relay().claim(pb::ClaimRequest { source: 1, size: far }).await.unwrap();
 
-        let junk = (0..9).map(|tag| pb::RelayRequest {
+        let junk = (0..9).map(|tag| pb::SubmitRequest {
             tag,
             submission: vec![tag as u8; 40].into(),
             bundle: vec![],
         });
-        let mut verdicts = client.relay(futures::stream::iter(junk)).await.unwrap().into_inner();
+        let mut verdicts =
+            client.relay().submit(futures::stream::iter(junk)).await.unwrap().into_inner();
         for _ in 0..9 {
             assert_eq!(
                 verdicts.message().await.unwrap().unwrap().relayed(),
@@ -149,7 +172,7 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
 fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
     let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
     let _up = desk.up(&format!("{SMALL} --recovery-delay 0"));
-    let (network, mut client) = connect(&desk, &runtime);
+    let (network, client) = connect(&desk, &runtime);
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
     let faucet = desk.site().faucet().unwrap();
     let mut recovery = Recovery {
@@ -164,15 +187,16 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));
     }
     runtime.block_on(async {
-        let follow = client.follow(pb::FollowRequest { from_height: 0, with_blocks: true });
+        let mut ledger_api = client.ledger();
+let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: true });
         let mut blocks = follow.await.unwrap().into_inner();
-        let request = pb::RelayRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
-        let mut verdicts = client.relay(futures::stream::iter([request])).await.unwrap().into_inner();
+        let request = pb::SubmitRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
+        let mut verdicts = client.relay().submit(futures::stream::iter([request])).await.unwrap().into_inner();
         assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::SubmitResult::Taken);
 
         let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Header(_)));
         while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}
-        let reply = client.handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
+        let reply = client.relay().handovers(pb::HandoversRequest { from_epoch: 0, era: None }).await.unwrap().into_inner();
         let term = EpochState::from_chain(genesis, ledger, &read::<RecoveryProof>(&reply.recovery).into()).unwrap();
         assert_eq!(term.era(), Era(1));
     });

@@ -11,13 +11,15 @@ use std::time::Duration;
 use futures::{StreamExt, future::join_all, stream};
 use rig::{Desk, SMALL, Up};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewater_connector::replicas::Stub;
 use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Client, Event};
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
     AccountId, Action, Asset, Payload, SendRequest, Transaction, assemble,
 };
-use tidewater_net::pb::{self, ledger_client::LedgerClient};
-use tidewater_net::{Channel, Contact, Dialer, Limits};
+use tidewater_net::{Contact, Dialer, Limits};
 use tidewater_protocol::LedgerId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -88,7 +90,7 @@ async fn a_payroll_that_must_wait_is_paid_in_full_though_a_crowd_has_borrowed_al
 async fn flood(node: Contact, first: u32) {
     for number in (first..).step_by(1000) {
         let channel = Dialer::anonymous().from_address(address(number)).channel(&node);
-        let mut client = LedgerClient::new(channel);
+        let mut client = Stub::new(channel).ledger();
         let call = client.balances(pb::BalancesRequest::default());
         _ = timeout(Duration::from_millis(300), call).await;
     }
@@ -104,7 +106,7 @@ async fn a_listed_key_connects_from_a_new_address_while_a_crowd_floods_the_hands
     let replica = site.network().replica_contacts(HOME).remove(0);
     let status = async |host| {
         let dialer = site.dialer().clone().from_address([127, 200, 0, host].into());
-        LedgerClient::new(dialer.channel(&replica)).status(pb::StatusRequest {}).await
+        Stub::new(dialer.channel(&replica)).relay().status(pb::StatusRequest {}).await
     };
     while status(0).await.is_err() {
         sleep(Duration::from_millis(100)).await;
@@ -129,7 +131,7 @@ fn resident_mib(pid: u64) -> u64 {
 async fn leave_unread<F: Future<Output: Send> + Send + 'static>(
     (site, up): (&NetworkDir, &Up),
     (count, pause): (u32, Duration),
-    call: impl Fn(LedgerClient<Channel>) -> F,
+    call: impl Fn(Stub) -> F,
 ) {
     let replica = site.network().replica_contacts(HOME).remove(0);
     let pid = up.ready["pids"][&replica.name].as_u64().unwrap();
@@ -139,7 +141,7 @@ async fn leave_unread<F: Future<Output: Send> + Send + 'static>(
             let dialer = Dialer::anonymous().from_address(address(number)).with_window(0);
             channels.push(dialer.channel(&replica));
         }
-        calls.spawn(call(LedgerClient::new(channels.last().unwrap().clone())));
+        calls.spawn(call(Stub::new(channels.last().unwrap().clone())));
         sleep(pause).await;
         // Buffers grow by doubling, and the allocator is slow to give them back.
         let (grown, most) =
@@ -157,7 +159,7 @@ async fn blocks_that_wait_behind_an_unread_one_count_against_the_publics_memory(
     let sent = outcomes(&site, &Dialer::anonymous(), vec![sign(&site, 1, 0, notice)]).await;
     let Event::Accepted { height, .. } = sent[0] else { panic!("{sent:?}") };
     let request = pb::FollowRequest { from_height: height.0 - 1, with_blocks: true };
-    let follow = |mut client: LedgerClient<_>| async move { client.follow(request).await };
+    let follow = |client: Stub| async move { client.ledger().follow(request).await };
     leave_unread((&site, &up), (1200, Duration::from_millis(15)), follow).await;
 }
 
@@ -174,7 +176,7 @@ async fn refusals_that_wait_behind_an_unread_one_count_against_the_publics_memor
     };
     let counts = [1, 8000, 8000, 8000, 8000, 8000, 8000];
     let batches = move || stream::iter(counts).then(batch).chain(stream::pending());
-    let submit = |mut client: LedgerClient<_>| async move { client.submit(batches()).await };
+    let submit = |client: Stub| async move { client.ledger().submit_transactions(batches()).await };
     leave_unread((&site, &up), (160, Duration::from_millis(150)), submit).await;
 }
 
@@ -187,11 +189,10 @@ async fn calls_that_stay_open_count_against_the_publics_memory() {
     let pid = up.ready["pids"][&replica.name].as_u64().unwrap();
     let (before, mut open) = (resident_mib(pid), Vec::new());
     for number in 0..600 {
-        let client =
-            LedgerClient::new(Dialer::anonymous().from_address(address(number)).channel(&replica));
+        let client = Stub::new(Dialer::anonymous().from_address(address(number)).channel(&replica));
         let calls = vec![client.clone(); 128]
             .into_iter()
-            .map(async |mut it| it.inbound(pb::InboundRequest::default()).await);
+            .map(async |it| it.relay().inbound(pb::InboundRequest::default()).await);
         open.push((join_all(calls).await, client));
     }
     let grown = resident_mib(pid).saturating_sub(before);

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, future::join_all, stream};
 use rig::{Desk, PATIENTLY, SMALL, play};
+use tidewater_connector::replicas::Stub;
 use tidewater_ledger_client::{Client, Wallet};
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{AccountId, Action, MAX_FUEL, Payload, SendRequest};
 use tidewater_net::Dialer;
-use tidewater_net::pb::{self, ledger_client::LedgerClient};
 use tidewater_protocol::LedgerId;
 
 #[test]
@@ -133,9 +135,9 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
     };
     let (honest, junk) = (batch(100, 99), batch(256, 0));
     let replica = &site.network().replica_contacts(ledger)[0];
-    let connect = |dialer: Dialer| LedgerClient::new(dialer.channel(replica));
-    let declines = async |mut client: LedgerClient<_>, batch: pb::Transactions| {
-        let answers = client.submit(stream::iter([batch])).await.ok()?;
+    let connect = |dialer: Dialer| Stub::new(dialer.channel(replica));
+    let declines = async |client: Stub, batch: pb::Transactions| {
+        let answers = client.ledger().submit_transactions(stream::iter([batch])).await.ok()?;
         let counts = answers.into_inner().map(|answer| answer.map_or(0, |it| it.declines.len()));
         counts.filter(|&count| std::future::ready(count > 0)).next().await
     };
@@ -144,7 +146,8 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
         let hostile =
             (0..300).map(|_| connect(Dialer::anonymous().from_address([127, 0, 1, 1].into())));
         let mut hostile = Vec::from_iter(hostile);
-        join_all(hostile.iter_mut().map(|it| it.status(pb::StatusRequest {}))).await;
+        join_all(hostile.iter_mut().map(async |it| it.relay().status(pb::StatusRequest {}).await))
+            .await;
         let streams = hostile.iter().take(8).flat_map(|client| vec![client.clone(); 16]);
         let mut attack =
             stream::FuturesUnordered::from_iter(streams.map(|it| declines(it, junk.clone())));

@@ -7,7 +7,9 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use rig::{Desk, SMALL};
-use tidewater_net::pb::{self, ledger_client::LedgerClient, validator_client::ValidatorClient};
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb::{self, validator_client::ValidatorClient};
 use tidewater_net::{Contact, Dialer, NodeName};
 use tidewater_protocol::{LedgerId, SigningKey};
 
@@ -26,7 +28,9 @@ fn answers(dialer: &Dialer, node: &Contact) -> bool {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let channel = dialer.channel(node);
         match node.name.starts_with("ledger") {
-            true => LedgerClient::new(channel).account(pb::AccountRequest::default()).await.is_ok(),
+            true => {
+                Stub::new(channel).ledger().account(pb::AccountRequest::default()).await.is_ok()
+            }
             false => ValidatorClient::new(channel)
                 .status(pb::ValidatorStatusRequest::default())
                 .await
@@ -79,10 +83,10 @@ fn the_public_cannot_have_a_large_committee_decoded() {
     let submission = tidewater_protocol::Encode::to_bytes(&change);
     let replica = &site.network().replica_contacts(LedgerId(0))[0];
     let verdict = |dialer: &Dialer| {
-        let request = pb::RelayRequest { submission: submission.clone(), ..Default::default() };
+        let request = pb::SubmitRequest { submission: submission.clone(), ..Default::default() };
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut client = LedgerClient::new(dialer.channel(replica));
-            let verdicts = client.relay(futures::stream::iter([request])).await;
+            let client = Stub::new(dialer.channel(replica));
+            let verdicts = client.relay().submit(futures::stream::iter([request])).await;
             verdicts.unwrap().into_inner().message().await.unwrap().unwrap().detail
         })
     };

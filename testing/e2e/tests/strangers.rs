@@ -8,16 +8,16 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::stream;
 use rig::{Desk, SMALL, eventually};
-use tidewater_net::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
-use tidewater_net::{Channel, Dialer, MAX_ITEMS};
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
+use tidewater_net::{Dialer, MAX_ITEMS};
 use tidewater_protocol::Bytes;
 use tokio::runtime::Builder;
 
 /// Has `flood` repeated on so many connections to each replica, while payments must go through.
-fn withstands<F>(
-    connections: usize,
-    flood: impl Fn(LedgerClient<Channel>) -> F + Copy + Send + Sync + 'static,
-) where
+fn withstands<F>(connections: usize, flood: impl Fn(Stub) -> F + Copy + Send + Sync + 'static)
+where
     F: Future<Output = ()> + Send + 'static,
 {
     let desk = Desk::new();
@@ -31,7 +31,7 @@ fn withstands<F>(
         for _ in 0..connections {
             let (contact, rounds) = (contact.clone(), rounds.clone());
             runtime.spawn(async move {
-                let client = LedgerClient::new(Dialer::anonymous().channel(&contact));
+                let client = Stub::new(Dialer::anonymous().channel(&contact));
                 loop {
                     flood(client.clone()).await;
                     rounds.fetch_add(1, Relaxed);
@@ -48,25 +48,32 @@ fn withstands<F>(
 
 #[test]
 fn upi_a_storm_of_status_queries_and_reads_stops_no_delivery() {
-    withstands(16, async |mut client: LedgerClient<Channel>| {
+    withstands(16, async |client: Stub| {
         let subject = Some(Subject::Inbound(pb::LanePlace { ledger: 0, sequence: 0 }));
         let sequences = Some(pb::Span { start: 0, end: 1 });
         _ = client
+            .ledger()
             .lookup(pb::LookupRequest { subject, with_certificate: true, ..Default::default() })
             .await;
         _ = client
-            .read(pb::ReadRequest { destination: 1, sequences, size: 1, max_bytes: u32::MAX })
+            .relay()
+            .read_messages(pb::ReadMessagesRequest {
+                destination: 1,
+                sequences,
+                size: 1,
+                max_bytes: u32::MAX,
+            })
             .await;
-        _ = client.status(pb::StatusRequest {}).await;
+        _ = client.relay().status(pb::StatusRequest {}).await;
     });
 }
 
 #[test]
 fn batches_of_empty_transactions_stop_no_delivery() {
-    withstands(2, async |mut client: LedgerClient<Channel>| {
+    withstands(2, async |client: Stub| {
         for count in [MAX_ITEMS, 4 * MAX_ITEMS] {
             let batch = pb::Transactions { transactions: vec![Bytes::new(); count] };
-            if let Ok(answers) = client.submit(stream::iter([batch])).await {
+            if let Ok(answers) = client.ledger().submit_transactions(stream::iter([batch])).await {
                 _ = answers.into_inner().message().await;
             }
         }

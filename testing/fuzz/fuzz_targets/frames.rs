@@ -11,13 +11,13 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Supervisor};
 use futures::FutureExt;
+use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{Decode, Encode, Height, LedgerId};
 use tidewater_ledger_node::message::Frame;
 use tidewater_ledger_node::{ConsensusWal, Links, Replica, Setup};
 use tidewater_ledger_store::{MemoryDisk, Options, Store};
-use tidewater_net::Class;
 use tokio::sync::mpsc;
 
 const LEDGER: LedgerId = LedgerId(0);

@@ -4,14 +4,15 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream, stream::BoxStream};
+use tidewater_connector::connect_all;
 use tidewater_deploy::{Shape, Topology};
-use tidewater_ledger_client::stand_ins;
+use tidewater_ledger_rpc::pb::{
+    self,
+    relay_server::{Relay, RelayServer},
+    validator_client::ValidatorClient,
+};
 use tidewater_net::{
-    Dialer, NodeName, Resumed, async_trait, keyfile, listen,
-    pb::{
-        self, ledger_server::Ledger, ledger_server::LedgerServer, validator_client::ValidatorClient,
-    },
-    resume, serve,
+    Dialer, NodeName, Resumed, async_trait, keyfile, listen, resume, serve,
     tonic::{Request, Response, Status, Streaming, service::Routes},
 };
 use tidewater_protocol::{
@@ -32,17 +33,15 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 macro_rules! answering_only_checkpoints {
     ($($call:ident($request:ty) -> $reply:ty;)+) => {
         #[async_trait]
-        impl Ledger for Liar {
-            type SubmitStream = Replies<pb::Declines>;
-            type FollowStream = Replies<pb::FinalBlock>;
-            type CheckpointsStream = Replies<pb::FinalCheckpoint>;
-            type RelayStream = Replies<pb::RelayVerdict>;
+        impl Relay for Liar {
+            type CheckpointsStream = Replies<pb::CheckpointUpdate>;
+            type SubmitStream = Replies<pb::SubmitReply>;
             type InboundStream = Replies<pb::InboundUpdate>;
 
             async fn checkpoints(&self, _: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
                 let claim = self.0.lock().await.recv().await.ok_or(Status::unavailable("no more"))?;
                 let (height, finality) = (claim.header.height.0, claim.to_bytes());
-                let item = pb::FinalCheckpoint { height, finality, ..Default::default() };
+                let item = pb::CheckpointUpdate { height, finality, ..Default::default() };
                 Ok(Response::new(stream::iter([Ok(item)]).boxed()))
             }
 
@@ -54,20 +53,14 @@ macro_rules! answering_only_checkpoints {
 }
 
 answering_only_checkpoints! {
-    submit(Streaming<pb::Transactions>) -> Self::SubmitStream;
-    follow(pb::FollowRequest) -> Self::FollowStream;
-    lookup(pb::LookupRequest) -> pb::LookupReply;
-    account(pb::AccountRequest) -> pb::AccountReply;
     limits(pb::LimitsRequest) -> pb::LimitsReply;
-    balances(pb::BalancesRequest) -> pb::BalancesReply;
-    contract(pb::ContractRequest) -> pb::ContractReply;
-    notices(pb::NoticesRequest) -> pb::NoticesReply;
+    latest_header(pb::LatestHeaderRequest) -> pb::HeaderReply;
     status(pb::StatusRequest) -> pb::StatusReply;
-    final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
+    header_at(pb::HeaderAtRequest) -> pb::HeaderReply;
     consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
-    read(pb::ReadRequest) -> pb::ReadReply;
+    read_messages(pb::ReadMessagesRequest) -> pb::ReadMessagesReply;
     handovers(pb::HandoversRequest) -> pb::HandoversReply;
-    relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
+    submit(Streaming<pb::SubmitRequest>) -> Self::SubmitStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
     claim(pb::ClaimRequest) -> pb::ClaimReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
@@ -123,9 +116,9 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     }
 
     let listener = listen(network.replicas(LEDGER)[0].address.parse().unwrap()).unwrap();
-    let routes = Routes::new(LedgerServer::new(Liar(served.into())));
+    let routes = Routes::new(RelayServer::new(Liar(served.into())));
     let config = Config::load(host.config(NodeName::Validator(0))).unwrap();
-    let (sources, _) = stand_ins(network, &config.dialer().unwrap(), 0);
+    let (sources, _) = connect_all(network, &config.dialer().unwrap(), 0);
     let validator = network.description().validators[0].contact();
     let client = ValidatorClient::new(Dialer::anonymous().channel(&validator));
     let mut votes = resume(move || {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_connector::InboundLane;
 use tidewater_ledger_state::Transaction;
-use tidewater_net::InboundLane;
 use tidewater_protocol::{
     BatchWithProof, Certificate, Height, LedgerId, SignedHeader, Submission, Vote,
 };

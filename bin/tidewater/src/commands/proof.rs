@@ -6,9 +6,9 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
+use tidewater_connector::LedgerError;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Error, TransactionId};
-use tidewater_net::LedgerError;
 use tidewater_protocol::{Encode, MessageId};
 
 use super::verify::transaction_outcome;

@@ -34,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     block_on_threads(THREADS, async {
         let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
         let (sources, destinations) =
-            tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());
+            tidewater_connector::connect_all(&network, &dialer, rand::random());
         tidewater_relayer::run(config, sources, destinations).await?;
         Ok(ExitCode::SUCCESS)
     })

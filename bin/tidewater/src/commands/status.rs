@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
+use tidewater_connector::LedgerError;
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
 use tidewater_ledger_client::Error;
-use tidewater_net::LedgerError;
 
 use crate::contents::described;
 use crate::fate::Fate;

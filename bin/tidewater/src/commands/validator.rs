@@ -23,7 +23,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
     let dialer = dialer.with_cores_per_ledger(CORES_PER_LEDGER);
     block_on(async {
-        let (sources, _) = tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());
+        let (sources, _) = tidewater_connector::connect_all(&network, &dialer, rand::random());
         tidewater_validator::run(config, sources).await?;
         Ok(ExitCode::SUCCESS)
     })

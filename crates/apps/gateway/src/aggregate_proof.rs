@@ -1,9 +1,9 @@
 //! Message proofs under one BLS aggregate, for verifiers that cannot afford a list of signatures.
 //! The gateway and `tidewater proof --aggregate` both use this module.
 
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_net::LedgerError;
 use tidewater_protocol::{Delivery, Header, MessageId, MessageProof};
 use tidewater_validator::request_aggregate;
 

@@ -12,8 +12,8 @@ use std::{
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_net::LedgerError;
 use tidewater_protocol::{
     Chain, Checkpoint, Digest, Epoch, EpochState, Era, Evidence, LedgerId, OfflineEvidence,
     VerifyError,

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tidewater_net::Source;
+use tidewater_connector::Source;
 use tidewater_protocol::{Era, Header, Height};
 
 const CAPACITY: usize = 2048;

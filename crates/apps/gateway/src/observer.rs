@@ -9,8 +9,9 @@ use std::{
 
 use futures::future::{join_all, try_join};
 use parking_lot::Mutex;
-use tidewater_ledger_client::{Client, Error, stand_ins};
-use tidewater_net::{Destination, Dialer, InboundLane, Network};
+use tidewater_connector::{Destination, InboundLane, connect_all};
+use tidewater_ledger_client::{Client, Error};
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Header, Lane, LedgerId};
 use tidewater_validator::{CommitteeHistory, SharedChain};
 use tokio::time::timeout;
@@ -84,7 +85,7 @@ impl LedgerSnapshot {
 impl Observer {
     /// Creates an observer. Connections are made on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
-        let (sources, destinations) = stand_ins(network, dialer, rand::random());
+        let (sources, destinations) = connect_all(network, dialer, rand::random());
         let ledger = |((source, destination), id)| Ledger {
             chain: HeaderCache::new(source),
             destination,

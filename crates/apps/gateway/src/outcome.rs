@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus};
 use tidewater_ledger_state::BoundReceipt;
-use tidewater_net::LedgerError;
 use tidewater_protocol::{BatchWithProof, MessageId};
 use tokio::time::timeout;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use tidewater_net::pb::{self, diagnostics_client::DiagnosticsClient};
+use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{Decode, LedgerId, SignedHeader, VerifiedHeader};
 use tokio::time::timeout;
@@ -94,6 +94,7 @@ impl ReplicaDiagnostics {
             leader,
             skipped_leaders,
             failed_views,
+            voting: _,
         } = reply.ok()?.ok()?.into_inner();
         let lost = lost
             .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(self.network.genesis()).ok());

@@ -9,9 +9,9 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::{join, join3};
 use serde::Serialize;
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome};
-use tidewater_net::LedgerError;
 use tidewater_protocol::{Header, Height, MessageId};
 use utoipa::ToSchema;
 

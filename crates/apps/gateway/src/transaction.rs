@@ -2,8 +2,8 @@
 //! that is seen waiting can still be dropped, so its sender must resend it until it is final.
 
 use serde::Serialize;
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, TransactionId};
-use tidewater_net::LedgerError;
 use utoipa::ToSchema;
 
 use crate::{Cause, Clock, Observer, Stage, Step, TransactionReceipt, Waiting, observer::now_ms};

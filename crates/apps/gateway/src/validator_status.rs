@@ -5,10 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_net::{
-    Channel, Dialer, ValidatorEntry,
-    pb::{self, validator_client::ValidatorClient},
-};
+use tidewater_connector::pb::{self, validator_client::ValidatorClient};
+use tidewater_net::{Channel, Dialer, ValidatorEntry};
 use tidewater_protocol::{Header, Height, LedgerId};
 use tokio::time::timeout;
 

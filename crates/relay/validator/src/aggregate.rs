@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_net::{
-    Channel, LedgerError, Source,
+use tidewater_connector::{
+    LedgerError, Source,
     pb::{SignRequest, validator_client::ValidatorClient},
 };
+use tidewater_net::Channel;
 use tidewater_protocol::{
     Committee, Decode, Epoch, Genesis, Header, ValidatorIndex, VerifiedCertificate, Vote,
 };

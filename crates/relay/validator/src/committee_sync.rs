@@ -5,7 +5,8 @@ use std::{io, path::PathBuf, sync::Arc, time::SystemTime};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_net::{Channel, Dialer, EPOCHS_PER_READ, LedgerError, Network, Source};
+use tidewater_connector::{EPOCHS_PER_READ, LedgerError, Source};
+use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::{Decode, Epoch, Genesis};
 use tokio::{
     sync::watch,

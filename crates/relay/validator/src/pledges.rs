@@ -18,7 +18,7 @@ pub(crate) const WINDOW: usize = 64;
 pub(crate) const HANDOVERS: usize = 16;
 
 // A roster ends so many epochs after the oldest handover that is not final, and nothing later is signed.
-const _: () = assert!(tidewater_net::EPOCHS_PER_READ < HANDOVERS);
+const _: () = assert!(tidewater_connector::EPOCHS_PER_READ < HANDOVERS);
 
 /// For each destination whose lane differs between two checkpoints, a proof from the shorter tree to
 /// the longer.

@@ -7,7 +7,8 @@
 
 use std::sync::Arc;
 
-use tidewater_net::{AwaitedHandover, EPOCHS_PER_READ, Handovers, ValidatorEntry};
+use tidewater_connector::{AwaitedHandover, EPOCHS_PER_READ, Handovers};
+use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{
     Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover, LedgerId,
     PublicKey, RecoveryProof, VerifiedHeader,

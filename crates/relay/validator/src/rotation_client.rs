@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_net::{
-    Channel, Dialer,
-    pb::{RotationMessage, rotation_client::RotationClient},
-};
+use tidewater_connector::pb::{RotationMessage, rotation_client::RotationClient};
+use tidewater_net::{Channel, Dialer};
 use tidewater_protocol::{Bytes, Decode, Encode, Genesis, MAX_MEMBERS};
 use tokio::time::{Instant, timeout, timeout_at};
 

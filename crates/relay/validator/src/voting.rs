@@ -5,7 +5,7 @@
 //! No answer of the source takes the place of a proof. A [`Voting`] asks for the handovers at most
 //! once, and for each checkpoint's proofs at most once, so it always ends.
 
-use tidewater_net::LedgerError;
+use tidewater_connector::LedgerError;
 use tidewater_protocol::{
     Checkpoint, ConsistencyProof, Header, LedgerId, TreeHead, VerifiedHeader,
 };

@@ -85,7 +85,8 @@ impl Dialer {
         Self { cpu: cpu.unwrap_or_default(), ..self.clone() }
     }
 
-    pub(crate) fn taking(self, turns: Turns) -> Self {
+    /// Returns a dialer whose connections run under a CPU throttle.
+    pub fn taking(self, turns: Turns) -> Self {
         Self { turns, ..self }
     }
 

@@ -14,8 +14,10 @@ use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use tonic::Status;
 
-use crate::{MAX_FRAME, MAX_MESSAGE, serve::Boundaries};
+use crate::{MAX_MESSAGE, serve::Boundaries};
 
+/// The largest gRPC message of any kind: a bulk reply, or a frame between replicas.
+pub const MAX_FRAME: usize = 64 << 20;
 /// The largest reply, with room for ordinary ones beside it.
 const MOST_INCOMPLETE: usize = MAX_FRAME + MAX_MESSAGE;
 

@@ -22,12 +22,13 @@ const LONGEST_STEP: Duration = Duration::from_millis(100);
 pub struct Turns(Option<Arc<Mutex<Instant>>>);
 
 impl Turns {
-    pub(crate) fn of_a_peer() -> Self {
+    /// Creates the throttle for one peer replica.
+    pub fn of_a_peer() -> Self {
         Self(Some(Arc::new(Mutex::new(Instant::now()))))
     }
 
     /// Does `work`. After a step that overdraws the account, it waits until that is paid off.
-    pub(crate) async fn take<T>(self, work: impl Future<Output = T>) -> T {
+    pub async fn take<T>(self, work: impl Future<Output = T>) -> T {
         let Some(account) = self.0 else { return work.await };
         let (mut work, mut pause) = (pin!(work), None);
         poll_fn(|cx| {

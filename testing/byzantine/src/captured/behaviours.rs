@@ -6,8 +6,9 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tidewater_connector::{Destination, SubmitResult};
 use tidewater_ledger_state::{AccountId, Asset, Body, Content};
-use tidewater_net::{Destination, Dialer, Network, SubmitResult};
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
     Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
     SigningKey, Submission, TreeHead, ValidatorIndex, ValidatorInfo, VoteKey,
@@ -32,8 +33,7 @@ pub struct Attacker {
 
 impl Attacker {
     pub fn new(network: Network, branches: Branches) -> Self {
-        let (_, destinations) =
-            tidewater_ledger_client::stand_ins(&network, &Dialer::anonymous(), 0);
+        let (_, destinations) = tidewater_connector::connect_all(&network, &Dialer::anonymous(), 0);
         Self { network, branches, destinations, certificate: Mutex::default() }
     }
 
@@ -148,7 +148,7 @@ impl Attacker {
     /// since a fork can split the votes for good.
     pub async fn keep_certificates(&self) {
         let (dialer, ledger) = (Dialer::anonymous(), self.branch().lock().tip.ledger);
-        let (mut sources, _) = tidewater_ledger_client::stand_ins(&self.network, &dialer, 0);
+        let (mut sources, _) = tidewater_connector::connect_all(&self.network, &dialer, 0);
         let own = vec![sources.swap_remove(ledger.index())];
         let mut follower = follow(self.network.genesis().clone(), dialer, own);
         while let Some(finding) = follower.next().await {

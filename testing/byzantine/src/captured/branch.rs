@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use tidewater_connector::pb;
 use tidewater_ledger_node::Sealed;
 use tidewater_ledger_store::Store;
-use tidewater_net::pb;
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Digest, Encode, Header, Height, Lane, LedgerId, MemoryTree,
     MessageBatchBuilder, MessageId, Sequence, SignedHeader, SigningKey, quorum,
@@ -27,7 +27,7 @@ pub struct Branch {
     /// The newest header that validators may sign.
     pub tip: Header,
     pub finalities: BTreeMap<Height, SignedHeader>,
-    pub frames: watch::Sender<pb::FinalCheckpoint>,
+    pub frames: watch::Sender<pb::CheckpointUpdate>,
     pub handovers: pb::HandoversReply,
 }
 
@@ -167,13 +167,13 @@ impl Branch {
         }
     }
 
-    fn frame(&mut self, header: &Header) -> pb::FinalCheckpoint {
+    fn frame(&mut self, header: &Header) -> pb::CheckpointUpdate {
         let finality = self.finalize(header.clone());
         let (height, bytes) = (header.height.0, finality.to_bytes());
         self.finalities.insert(header.height, finality);
         if self.finalities.len() > HEADERS_KEPT {
             self.finalities.pop_first();
         }
-        pb::FinalCheckpoint { height, finality: bytes, ..Default::default() }
+        pb::CheckpointUpdate { height, finality: bytes, ..Default::default() }
     }
 }

@@ -1,9 +1,12 @@
 //! What one replica of a captured ledger serves: its branch to validators and relayers, and nothing to users.
 
 use futures::{StreamExt, stream::BoxStream};
-use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_ledger_rpc::pb::{
+    self,
+    relay_server::{Relay, RelayServer},
+};
+use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
-use tidewater_net::{async_trait, pb};
 use tidewater_protocol::{Encode, Height};
 use tokio_stream::wrappers::WatchStream;
 
@@ -22,7 +25,7 @@ pub struct Service {
 
 impl Service {
     pub fn routes(self) -> Routes {
-        Routes::new(LedgerServer::new(self))
+        Routes::new(RelayServer::new(self))
     }
 
     fn answer<T>(&self, read: impl FnOnce(&Branch) -> Option<T>) -> Reply<T> {
@@ -39,25 +42,23 @@ fn unavailable() -> Status {
 macro_rules! service {
     (refused { $($call:ident($question:ty) -> $answer:ty;)+ }) => {
         #[async_trait]
-        impl Ledger for Service {
-            type SubmitStream = Frames<pb::Declines>;
-            type FollowStream = Frames<pb::FinalBlock>;
-            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
-            type RelayStream = Frames<pb::RelayVerdict>;
+        impl Relay for Service {
+            type CheckpointsStream = Frames<pb::CheckpointUpdate>;
+            type SubmitStream = Frames<pb::SubmitReply>;
             type InboundStream = Frames<pb::InboundUpdate>;
 
             async fn checkpoints(&self, request: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
                 let with_excerpts = request.get_ref().with_excerpts;
-                let trim = move |mut frame: pb::FinalCheckpoint| {
+                let trim = move |mut frame: pb::CheckpointUpdate| {
                     frame.excerpts.retain(|_| with_excerpts);
                     Ok(frame)
                 };
                 self.answer(|branch| Some(WatchStream::new(branch.frames.subscribe()).map(trim).boxed()))
             }
 
-            async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
+            async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
                 let height = Height(request.get_ref().height);
-                self.answer(|branch| Some(pb::FinalAtReply { finality: branch.finalities.get(&height)?.to_bytes() }))
+                self.answer(|branch| Some(pb::HeaderReply { finality: branch.finalities.get(&height)?.to_bytes() }))
             }
 
             async fn consistency(&self, request: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
@@ -68,13 +69,13 @@ macro_rules! service {
                 })
             }
 
-            async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
-                let pb::ReadRequest { destination, sequences, size, .. } = request.into_inner();
+            async fn read_messages(&self, request: Request<pb::ReadMessagesRequest>) -> Reply<pb::ReadMessagesReply> {
+                let pb::ReadMessagesRequest { destination, sequences, size, .. } = request.into_inner();
                 let pb::Span { start, end } = sequences.unwrap_or_default();
                 let range = start..end.min(size).min(start.saturating_add(READ_MESSAGES));
                 self.answer(|branch| {
                     let excerpt = branch.excerpt(destination as usize, range, size)?;
-                    Some(pb::ReadReply { excerpt: excerpt.to_bytes() })
+                    Some(pb::ReadMessagesReply { excerpt: excerpt.to_bytes() })
                 })
             }
 
@@ -91,15 +92,9 @@ macro_rules! service {
 
 service! {
     refused {
-        submit(Streaming<pb::Transactions>) -> Frames<pb::Declines>;
-        follow(pb::FollowRequest) -> Frames<pb::FinalBlock>;
-        lookup(pb::LookupRequest) -> pb::LookupReply;
-        account(pb::AccountRequest) -> pb::AccountReply;
-        balances(pb::BalancesRequest) -> pb::BalancesReply;
-        contract(pb::ContractRequest) -> pb::ContractReply;
-        notices(pb::NoticesRequest) -> pb::NoticesReply;
+        latest_header(pb::LatestHeaderRequest) -> pb::HeaderReply;
         status(pb::StatusRequest) -> pb::StatusReply;
-        relay(Streaming<pb::RelayRequest>) -> Frames<pb::RelayVerdict>;
+        submit(Streaming<pb::SubmitRequest>) -> Frames<pb::SubmitReply>;
         inbound(pb::InboundRequest) -> Frames<pb::InboundUpdate>;
         claim(pb::ClaimRequest) -> pb::ClaimReply;
         limits(pb::LimitsRequest) -> pb::LimitsReply;

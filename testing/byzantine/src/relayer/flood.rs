@@ -5,10 +5,11 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream};
-use tidewater_net::{
-    Channel, Contact, Source,
-    pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
-};
+use tidewater_connector::Source;
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
+use tidewater_net::Contact;
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Delivery, Digest, Encode, LedgerId, Submission,
 };
@@ -51,20 +52,21 @@ async fn load(source: &dyn Source, committee: &Committee, ammunition: &Ammunitio
 
 async fn flood(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, ammunition: &Ammunition) {
     loop {
-        let client = LedgerClient::new(smuggler.dialer.channel(&replica));
+        let client = Stub::new(smuggler.dialer.channel(&replica));
         let relaying = relay(smuggler, client.clone(), ledger, ammunition.subscribe());
         let both = async { tokio::join!(query(smuggler, client), relaying) };
         timeout(Duration::from_millis(rand::random_range(LIFETIME_MS)), both).await.ok();
     }
 }
 
-async fn query(smuggler: &Smuggler, mut client: LedgerClient<Channel>) {
+async fn query(smuggler: &Smuggler, client: Stub) {
     loop {
         let answered = if rand::random() {
-            client.status(pb::StatusRequest {}).await.is_ok()
+            client.relay().status(pb::StatusRequest {}).await.is_ok()
         } else {
             let subject = Some(Subject::TransactionId(rand::random::<[u8; 32]>().to_vec().into()));
             client
+                .ledger()
                 .lookup(pb::LookupRequest { subject, with_certificate: true, ..Default::default() })
                 .await
                 .is_ok()
@@ -77,7 +79,7 @@ async fn query(smuggler: &Smuggler, mut client: LedgerClient<Channel>) {
 
 async fn relay(
     smuggler: &Smuggler,
-    mut client: LedgerClient<Channel>,
+    client: Stub,
     ledger: LedgerId,
     ammunition: watch::Receiver<Option<(Checkpoint, Certificate)>>,
 ) -> Option<()> {
@@ -90,17 +92,17 @@ async fn relay(
             let delivery = Delivery { certificate, batch: forgery::excerpt(&truth, ledger) };
             tally.sent(1);
             if in_bundles {
-                return pb::RelayRequest {
+                return pb::SubmitRequest {
                     bundle: vec![delivery.to_bytes()],
                     ..Default::default()
                 };
             }
             let submission = Submission::Delivery(delivery).to_bytes();
-            pb::RelayRequest { submission, ..Default::default() }
+            pb::SubmitRequest { submission, ..Default::default() }
         });
         std::future::ready(request)
     });
-    let mut verdicts = client.relay(requests).await.ok()?.into_inner();
+    let mut verdicts = client.relay().submit(requests).await.ok()?.into_inner();
     loop {
         let verdict = verdicts.message().await.ok()??;
         smuggler.tally.refused((verdict.relayed() != pb::SubmitResult::Taken).into());

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
-use tidewater_net::Source;
+use tidewater_connector::Source;
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Delivery, Handover, SignerBitmap, Submission,
     ValidatorIndex, VoteKey,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{future::join_all, stream};
-use tidewater_net::{Contact, pb, pb::ledger_client::LedgerClient};
+use tidewater_ledger_rpc::pb::{self, relay_client::RelayClient};
+use tidewater_net::Contact;
 use tidewater_protocol::{
     BatchWithProof, Delivery, Digest, Encode, LedgerId, MessageBatch, RangeProof, Sequence,
     Submission,
@@ -55,10 +56,10 @@ async fn queue(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, target: 
     loop {
         let aim = target.borrow().clone().filter(|(_, destination, _)| *destination == ledger);
         if let Some((.., submission)) = aim {
-            let request = pb::RelayRequest { submission, ..Default::default() };
-            let mut client = LedgerClient::new(smuggler.dialer.channel(&replica));
+            let request = pb::SubmitRequest { submission, ..Default::default() };
+            let mut client = RelayClient::new(smuggler.dialer.channel(&replica));
             smuggler.tally.sent(1);
-            if let Ok(verdicts) = client.relay(stream::iter([request])).await
+            if let Ok(verdicts) = client.submit(stream::iter([request])).await
                 && let Ok(Some(verdict)) = verdicts.into_inner().message().await
             {
                 smuggler.tally.refused((verdict.relayed() == pb::SubmitResult::Refused).into());

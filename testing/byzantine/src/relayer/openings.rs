@@ -12,7 +12,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use tidewater_net::{CheckpointUpdate, Inbound};
+use tidewater_connector::{CheckpointUpdate, Inbound};
 use tidewater_protocol::{BatchWithProof, Lane, LedgerId, TreeHead, VerifiedCertificate};
 use tidewater_validator::{Finding, Follower, follow};
 

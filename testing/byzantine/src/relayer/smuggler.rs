@@ -4,7 +4,8 @@
 use std::{ops::Range, sync::Arc};
 
 use anyhow::Result;
-use tidewater_net::{Contact, Destination, Dialer, Network, Source, SubmitResult};
+use tidewater_connector::{Destination, Source, SubmitResult};
+use tidewater_net::{Contact, Dialer, Network};
 use tidewater_protocol::{BatchWithProof, Delivery, LedgerId, MemoryTree, Sequence, Submission};
 use tidewater_relayer::{CHUNK_BYTES, Config};
 use tokio::sync::Semaphore;
@@ -29,7 +30,7 @@ impl Smuggler {
     pub fn new(config: &Config, tally: Tally) -> Result<Self> {
         let (network, dialer) = (Arc::new(Network::load(&config.network)?), config.dialer()?);
         let (sources, destinations) =
-            tidewater_ledger_client::stand_ins(&network, &dialer, rand::random());
+            tidewater_connector::connect_all(&network, &dialer, rand::random());
         let (sources, destinations) = (sources.into(), destinations.into());
         Ok(Self {
             network,

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
+use tidewater_connector::Destination;
 use tidewater_net::{
-    Channel, Destination,
+    Channel,
     tonic::{
         body::Body,
         codegen::{Service, http::Request},
@@ -65,7 +66,7 @@ async fn keep_half_sent(smuggler: &Smuggler, mut channel: Channel) {
     let half = Bytes::from(half);
     loop {
         let frames = stream::iter([Ok::<_, Infallible>(Frame::data(half.clone()))]);
-        let request = Request::post("/tidewater.v1.Ledger/Relay")
+        let request = Request::post("/tidewater.v1.Relay/Submit")
             .header("content-type", "application/grpc")
             .header("te", "trailers")
             .body(Body::new(StreamBody::new(frames.chain(stream::pending()))))

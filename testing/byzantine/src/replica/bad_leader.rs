@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tidewater_ledger_node::{IoHooks, Links, fits};
+use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::{Block, Item};
-use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{
     BatchPath, Certificate, CertificateSignature, Checkpoint, Digest, Height, LedgerId,
     MAX_LEDGERS, MAX_MEMBERS, NetworkId, Signature, SignatureGroup, SignerBitmap, Submission,

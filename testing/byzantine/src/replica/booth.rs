@@ -1,10 +1,14 @@
 //! A replica's public service with a liar, a censor or one that starves its callers.
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use tidewater_connector::pb::relay_server::{Relay, RelayServer};
 use tidewater_ledger_node::{Api, Replica};
-use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
+use tidewater_ledger_rpc::pb::{
+    self,
+    ledger_server::{Ledger, LedgerServer},
+};
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
-use tidewater_net::{MAX_MESSAGE, async_trait, pb};
+use tidewater_net::{MAX_MESSAGE, async_trait};
 
 use super::censor::Censor;
 use super::lie::{Falsify, Liar};
@@ -23,7 +27,8 @@ pub enum Clerk {
 impl Clerk {
     pub fn serving(self, replica: Replica) -> Routes {
         let booth = Booth { api: Api::start(replica), clerk: self };
-        Routes::new(LedgerServer::new(booth).max_decoding_message_size(MAX_MESSAGE))
+        Routes::new(LedgerServer::new(booth.clone()).max_decoding_message_size(MAX_MESSAGE))
+            .add_service(RelayServer::new(booth).max_decoding_message_size(MAX_MESSAGE))
     }
 
     fn says<T: Falsify>(&self, mut truth: T) -> T {
@@ -39,50 +44,63 @@ impl Clerk {
     }
 }
 
+#[derive(Clone)]
 struct Booth {
     api: Api,
     clerk: Clerk,
 }
 
 macro_rules! retold {
-    (calls { $($call:ident($question:ty) -> $answer:ty;)+ }
-     streams { $($stream:ident($request:ty) -> $frame:ty;)+ }) => {
+    (ledger { $($ledger_call:ident($request:ty) -> $reply:ty;)+ }
+     relay { $($call:ident($question:ty) -> $answer:ty;)+ }) => {
         #[async_trait]
         impl Ledger for Booth {
-            type SubmitStream = Frames<pb::Declines>;
+            type SubmitTransactionsStream = Frames<pb::Declines>;
             type FollowStream = Frames<pb::FinalBlock>;
-            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
-            type RelayStream = Frames<pb::RelayVerdict>;
+
+            async fn submit_transactions(
+                &self,
+                request: Request<Streaming<pb::Transactions>>,
+            ) -> Reply<Self::SubmitTransactionsStream> {
+                Ok(Response::new(match &self.clerk {
+                    Clerk::Censor(censor) => censor.swallow_transactions(request.into_inner()),
+                    Clerk::Liar(liar) => liar.decline_all(request.into_inner()),
+                    Clerk::Starver(_) => self.api.submit_transactions(request).await?.into_inner(),
+                }))
+            }
+
+            async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
+                self.clerk.streams(self.api.follow(request).await)
+            }
+
+            $(async fn $ledger_call(&self, request: Request<$request>) -> Reply<$reply> {
+                Ok(self.api.$ledger_call(request).await?.map(|truth| self.clerk.says(truth)))
+            })+
+        }
+
+        #[async_trait]
+        impl Relay for Booth {
+            type CheckpointsStream = Frames<pb::CheckpointUpdate>;
+            type SubmitStream = Frames<pb::SubmitReply>;
             type InboundStream = Frames<pb::InboundUpdate>;
 
             async fn submit(
                 &self,
-                request: Request<Streaming<pb::Transactions>>,
+                request: Request<Streaming<pb::SubmitRequest>>,
             ) -> Reply<Self::SubmitStream> {
-                Ok(Response::new(match &self.clerk {
-                    Clerk::Censor(censor) => censor.swallow_transactions(request.into_inner()),
-                    Clerk::Liar(liar) => liar.decline_all(request.into_inner()),
-                    Clerk::Starver(_) => self.api.submit(request).await?.into_inner(),
-                }))
-            }
-
-            async fn relay(
-                &self,
-                request: Request<Streaming<pb::RelayRequest>>,
-            ) -> Reply<Self::RelayStream> {
                 match &self.clerk {
                     Clerk::Censor(censor) => {
                         Ok(Response::new(censor.swallow_submissions(request.into_inner())))
                     }
-                    _ => self.clerk.streams(self.api.relay(request).await),
+                    _ => self.clerk.streams(self.api.submit(request).await),
                 }
             }
 
-            async fn read(&self, mut request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+            async fn read_messages(&self, mut request: Request<pb::ReadMessagesRequest>) -> Reply<pb::ReadMessagesReply> {
                 if let Clerk::Starver(starver) = &self.clerk {
                     starver.narrow(request.get_mut()).await;
                 }
-                Ok(self.api.read(request).await?.map(|truth| self.clerk.says(truth)))
+                Ok(self.api.read_messages(request).await?.map(|truth| self.clerk.says(truth)))
             }
 
             async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
@@ -109,31 +127,30 @@ macro_rules! retold {
                 Ok(self.api.$call(request).await?.map(|truth| self.clerk.says(truth)))
             })+
 
-            $(async fn $stream(&self, request: Request<$request>) -> Reply<Frames<$frame>> {
-                self.clerk.streams(self.api.$stream(request).await)
-            })+
+            async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
+                self.clerk.streams(self.api.inbound(request).await)
+            }
         }
     };
 }
 
 retold! {
-    calls {
+    ledger {
         lookup(pb::LookupRequest) -> pb::LookupReply;
         account(pb::AccountRequest) -> pb::AccountReply;
         balances(pb::BalancesRequest) -> pb::BalancesReply;
         contract(pb::ContractRequest) -> pb::ContractReply;
         notices(pb::NoticesRequest) -> pb::NoticesReply;
+    }
+    relay {
+        latest_header(pb::LatestHeaderRequest) -> pb::HeaderReply;
         status(pb::StatusRequest) -> pb::StatusReply;
-        final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
+        header_at(pb::HeaderAtRequest) -> pb::HeaderReply;
         consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
         handovers(pb::HandoversRequest) -> pb::HandoversReply;
         limits(pb::LimitsRequest) -> pb::LimitsReply;
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
         chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
-    }
-    streams {
-        follow(pb::FollowRequest) -> pb::FinalBlock;
-        inbound(pb::InboundRequest) -> pb::InboundUpdate;
     }
 }

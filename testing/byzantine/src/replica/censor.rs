@@ -2,7 +2,7 @@
 
 use futures::{TryStreamExt, future::ready};
 use tidewater_ledger_node::{IoHooks, Replica};
-use tidewater_net::pb;
+use tidewater_ledger_rpc::pb;
 use tidewater_net::tonic::{Streaming, service::Routes};
 
 use super::booth::{Clerk, Frames};
@@ -32,12 +32,12 @@ impl Censor {
 
     pub fn swallow_submissions(
         &self,
-        requests: Streaming<pb::RelayRequest>,
-    ) -> Frames<pb::RelayVerdict> {
+        requests: Streaming<pb::SubmitRequest>,
+    ) -> Frames<pb::SubmitReply> {
         let tally = self.0.clone();
-        Box::pin(requests.map_ok(move |pb::RelayRequest { tag, .. }| {
+        Box::pin(requests.map_ok(move |pb::SubmitRequest { tag, .. }| {
             tally.withheld(1);
-            pb::RelayVerdict { tag, relayed: pb::SubmitResult::Taken.into(), detail: String::new() }
+            pb::SubmitReply { tag, relayed: pb::SubmitResult::Taken.into(), detail: String::new() }
         }))
     }
 }

@@ -16,8 +16,8 @@ use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tidewater_ledger_node::{Channel, IoHooks, Links, SigningScheme, message::Frame};
+use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::Block;
-use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{Decode, Encode, Genesis, LedgerId, SigningKey};
 
 use crate::Tally;

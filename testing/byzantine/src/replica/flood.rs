@@ -5,8 +5,9 @@ use std::{sync::Arc, thread, time::Duration};
 use bytes::Bytes;
 use tidewater_ledger_node::message::Frame;
 use tidewater_ledger_node::{IoHooks, Links, fits};
+use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Transaction};
-use tidewater_net::{Class, MAX_FRAME, Mesh};
+use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Encode, Height, LedgerId, NetworkId, SigningKey};
 
 use crate::Tally;

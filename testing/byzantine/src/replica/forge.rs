@@ -4,8 +4,8 @@
 use std::sync::{Arc, OnceLock};
 
 use tidewater_ledger_node::{IoHooks, Links, Replica};
+use tidewater_ledger_rpc::Mesh;
 use tidewater_ledger_state::{Block, Item};
-use tidewater_net::Mesh;
 use tidewater_net::tonic::service::Routes;
 use tidewater_protocol::{
     BatchWithProof, Certificate, Checkpoint, Delivery, Digest, Height, LightClient,
@@ -43,7 +43,7 @@ impl IoHooks for Forger {
 
     fn routes(&self, replica: Replica) -> Routes {
         let _ = self.replica.set(replica.clone());
-        Routes::new(tidewater_ledger_node::service(replica))
+        tidewater_ledger_node::service(replica)
     }
 }
 

@@ -5,8 +5,8 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tidewater_connector::pb;
 use tidewater_ledger_node::{IoHooks, Replica};
-use tidewater_net::pb;
 use tidewater_net::tonic::service::Routes;
 use tokio::time::{Instant, sleep};
 
@@ -37,15 +37,15 @@ pub struct Starver {
 }
 
 impl Starver {
-    pub async fn narrow(&self, request: &mut pb::ReadRequest) {
+    pub async fn narrow(&self, request: &mut pb::ReadMessagesRequest) {
         request.max_bytes = 0;
         self.tally.sent(1);
         sleep(READ_DELAY).await;
     }
 
-    pub fn strip(&self, checkpoint: pb::FinalCheckpoint) -> pb::FinalCheckpoint {
+    pub fn strip(&self, checkpoint: pb::CheckpointUpdate) -> pb::CheckpointUpdate {
         self.tally.withheld(1);
-        pb::FinalCheckpoint { growth: Vec::new(), excerpts: Vec::new(), ..checkpoint }
+        pb::CheckpointUpdate { growth: Vec::new(), excerpts: Vec::new(), ..checkpoint }
     }
 
     pub fn grant(&self, pb::ClaimRequest { source, size }: pb::ClaimRequest) -> pb::ClaimReply {

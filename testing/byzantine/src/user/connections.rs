@@ -4,7 +4,9 @@
 use std::{collections::VecDeque, future::pending, io, time::Duration};
 
 use futures::future::join_all;
-use tidewater_net::pb;
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb;
 use tokio::{io::AsyncWriteExt, net::TcpSocket, task::JoinSet, time::sleep};
 
 use super::HostileUser;
@@ -21,9 +23,8 @@ pub async fn attack(user: &HostileUser) {
         held.push_back(if number % 5 == 0 {
             let client = user.connect();
             tasks.spawn(async move {
-                let follow = async |mut client: super::LedgerClient<_>| {
-                    client.follow(pb::FollowRequest::default()).await
-                };
+                let follow =
+                    async |client: Stub| client.ledger().follow(pb::FollowRequest::default()).await;
                 let _unread = join_all(vec![client; STREAMS].into_iter().map(follow)).await;
                 pending().await
             })

@@ -1,7 +1,7 @@
 //! `keys`: submits the largest committee that may be decoded. Each of its BLS keys costs a subgroup check.
 
 use futures::stream;
-use tidewater_net::pb;
+use tidewater_connector::pb;
 use tidewater_protocol::{
     Bytes, Digest, Encode, Epoch, MAX_MEMBERS, SigningKey, ValidatorInfo, VerifyingKey, VoteKey,
 };
@@ -26,13 +26,13 @@ fn submission() -> Bytes {
 }
 
 pub async fn attack(user: &HostileUser) {
-    let request = pb::RelayRequest { submission: submission(), ..Default::default() };
+    let request = pb::SubmitRequest { submission: submission(), ..Default::default() };
     let mut unanswered = JoinSet::new();
     user.repeat(|_| {
         // Each has a new connection, which has not been penalized yet.
-        let (mut client, request) = (user.connect(), request.clone());
+        let (client, request) = (user.connect(), request.clone());
         unanswered.spawn(async move {
-            client.relay(stream::iter([request])).await?.into_inner().message().await
+            client.relay().submit(stream::iter([request])).await?.into_inner().message().await
         });
         user.tally.sent(1);
         while unanswered.try_join_next().is_some() {

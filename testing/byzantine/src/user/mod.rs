@@ -16,9 +16,8 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use tidewater_net::{
-    Channel, Contact, Dialer, MAX_MESSAGE, Network, pb::ledger_client::LedgerClient,
-};
+use tidewater_connector::replicas::Stub;
+use tidewater_net::{Contact, Dialer, MAX_MESSAGE, Network};
 use tidewater_protocol::LedgerId;
 use tokio::time::{Instant, sleep_until};
 
@@ -93,10 +92,10 @@ impl HostileUser {
         (Ipv4Addr::new(127, prefix as u8, self.behaviour as u8, 1), replicas[replica].clone())
     }
 
-    fn connect(&self) -> LedgerClient<Channel> {
+    fn connect(&self) -> Stub {
         let (address, replica) = self.next_route();
         let channel = Dialer::anonymous().from_address(address.into()).channel(&replica);
-        LedgerClient::new(channel).max_decoding_message_size(MAX_MESSAGE)
+        Stub::new(channel).max_decoding_message_size(MAX_MESSAGE)
     }
 
     fn funded_accounts(&self) -> Range<u64> {

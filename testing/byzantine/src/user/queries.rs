@@ -1,11 +1,10 @@
 //! `queries`: asks the questions that cost a replica most, without waiting for the answers.
 
 use futures::StreamExt;
-use tidewater_net::{
-    Channel,
-    pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
-    tonic::Status,
-};
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
+use tidewater_net::tonic::Status;
 use tokio::task::JoinSet;
 
 use super::{CONNECTIONS, HostileUser};
@@ -32,11 +31,7 @@ pub async fn attack(user: &HostileUser) {
     .await;
 }
 
-async fn ask(
-    mut client: LedgerClient<Channel>,
-    account: u64,
-    destination: u32,
-) -> Result<(), Status> {
+async fn ask(client: Stub, account: u64, destination: u32) -> Result<(), Status> {
     let lookup = |subject| pb::LookupRequest {
         subject: Some(subject),
         with_certificate: true,
@@ -44,22 +39,25 @@ async fn ask(
     };
     let place = pb::LanePlace { ledger: destination, sequence: account };
     match rand::random_range(0..8) {
-        0 => client.status(pb::StatusRequest::default()).await.map(drop),
-        1 => client.balances(pb::BalancesRequest { first: account }).await.map(drop),
-        2 => client.lookup(lookup(Subject::Inbound(place))).await.map(drop),
-        3 => client.lookup(lookup(Subject::Outbound(place))).await.map(drop),
+        0 => client.relay().status(pb::StatusRequest::default()).await.map(drop),
+        1 => client.ledger().balances(pb::BalancesRequest { first: account }).await.map(drop),
+        2 => client.ledger().lookup(lookup(Subject::Inbound(place))).await.map(drop),
+        3 => client.ledger().lookup(lookup(Subject::Outbound(place))).await.map(drop),
         4 => client
+            .ledger()
             .lookup(lookup(Subject::TransactionId(rand::random::<[u8; 32]>().to_vec().into())))
             .await
             .map(drop),
         5 => client
+            .ledger()
             .notices(pb::NoticesRequest { account: 0, after: None, limit: u32::MAX })
             .await
             .map(drop),
         6 => {
             let sequences = Some(pb::Span { start: 0, end: u64::MAX });
             client
-                .read(pb::ReadRequest {
+                .relay()
+                .read_messages(pb::ReadMessagesRequest {
                     destination,
                     sequences,
                     size: account,
@@ -70,7 +68,7 @@ async fn ask(
         }
         _ => {
             let request = pb::FollowRequest { from_height: 1 + account % 1000, with_blocks: true };
-            client.follow(request).await?.into_inner().take(100).count().await;
+            client.ledger().follow(request).await?.into_inner().take(100).count().await;
             Ok(())
         }
     }

@@ -17,11 +17,13 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_client::Client;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
     AccountId, Action, Asset, MAX_FUEL, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Payload,
     SendRequest, Transaction, Verdict,
 };
-use tidewater_net::{Dialer, Network, pb};
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -149,8 +151,7 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
     let (in_flight, mut readers) = (InFlight::default(), JoinSet::new());
     let mut open = || {
         let (requests, queued) = mpsc::channel(UNSENT);
-        let (mut client, in_flight, tally) =
-            (user.connect(), in_flight.clone(), user.tally.clone());
+        let (client, in_flight, tally) = (user.connect(), in_flight.clone(), user.tally.clone());
         while readers.try_join_next().is_some() {}
         let reader = readers.spawn(async move {
             // A request counts when its connection takes it, since many are dropped with the connection.
@@ -159,7 +160,8 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
                 its_tally.sent(it.transactions.len() as u64);
                 its_tally.sent_bytes(it.transactions.iter().map(|it| it.len() as u64).sum());
             });
-            let mut answers = client.submit(requests).await.ok()?.into_inner();
+            let mut answers =
+                client.ledger().submit_transactions(requests).await.ok()?.into_inner();
             while let Some(pb::Declines { declines, .. }) = answers.message().await.ok()? {
                 tally.refused(declines.len() as u64);
                 let declined = Vec::from_iter(

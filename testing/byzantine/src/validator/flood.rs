@@ -4,10 +4,8 @@
 //! careless collector would push honest votes out to make room.
 
 use futures::{StreamExt, future::join_all};
-use tidewater_net::{
-    ValidatorEntry,
-    pb::{self, validator_client::ValidatorClient},
-};
+use tidewater_connector::pb::{self, validator_client::ValidatorClient};
+use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Checkpoint, Digest, Encode, Epoch, Height, Vote};
 use tokio::{sync::watch, task::yield_now};
 

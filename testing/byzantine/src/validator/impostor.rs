@@ -8,8 +8,8 @@ use std::{
 use anyhow::Result;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Destination, Dialer, Network, Source, SubmitResult, keyfile};
+use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
+use tidewater_net::{Dialer, Network, keyfile};
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Header, Submission, ValidatorIndex, Vote, VoteKey,
 };
@@ -44,7 +44,7 @@ pub struct Impostor {
 impl Impostor {
     pub fn new(config: &Config, conspiracy: Conspiracy, tally: Tally) -> Result<Self> {
         let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
-        let (sources, destinations) = stand_ins(&network, &dialer, rand::random());
+        let (sources, destinations) = connect_all(&network, &dialer, rand::random());
         // A validator that retired before it turned has no key left, and so no seat.
         let key = match config.vote_key.exists() {
             true => keyfile::read_vote_key(&config.vote_key)?,

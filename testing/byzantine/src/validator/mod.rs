@@ -16,9 +16,8 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use impostor::Impostor;
-use tidewater_net::{
-    keyfile, listen, pb::validator_server::ValidatorServer, serve, tonic::service::Routes,
-};
+use tidewater_connector::pb::validator_server::ValidatorServer;
+use tidewater_net::{keyfile, listen, serve, tonic::service::Routes};
 use tidewater_validator::Config;
 
 use super::{Conspiracy, Tally, feign_health};

@@ -4,9 +4,9 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};
+use tidewater_connector::pb::{self, validator_server::Validator};
 use tidewater_net::{
     Caller, async_trait,
-    pb::{self, validator_server::Validator},
     tonic::{Request, Response, Status},
 };
 use tidewater_protocol::{Encode, Vote};

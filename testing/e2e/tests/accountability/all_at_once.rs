@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::json;
-use tidewater_net::pb::{self, RotationMessage, ledger_client::LedgerClient};
-use tidewater_net::pb::{rotation_client::RotationClient, validator_client::ValidatorClient};
+use tidewater_ledger_rpc::pb::{
+    self, RotationMessage, relay_client::RelayClient, rotation_client::RotationClient,
+    validator_client::ValidatorClient,
+};
 use tidewater_net::{Dialer, keyfile};
 use tidewater_protocol::{CommitteeChange, Digest, Encode, Epoch, Proposal, QuorumSignature};
 use tidewater_validator::{Offer, Request};
@@ -30,7 +32,7 @@ fn flood_as_a_stranger(desk: &Desk, rounds: &Arc<AtomicUsize>) {
         tokio::spawn(async move {
             let mut validator = ValidatorClient::new(channel.clone());
             let (mut replica, mut rotation) =
-                (LedgerClient::new(channel.clone()), RotationClient::new(channel));
+                (RelayClient::new(channel.clone()), RotationClient::new(channel));
             let _stream = validator.votes(pb::VotesRequest::default()).await;
             for height in 1.. {
                 if is_replica {

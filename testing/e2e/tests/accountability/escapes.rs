@@ -1,6 +1,6 @@
 //! A quorum signs two conflicting certificates, and tries to keep its names off the record.
 
-use tidewater_net::SubmitResult;
+use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;
 
 use crate::quorum::{Quorum, start, verify_offline};

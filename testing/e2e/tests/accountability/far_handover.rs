@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidewater_byzantine::usurpation;
-use tidewater_net::SubmitResult;
+use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;
 
 use crate::rig::{Desk, eventually, play};

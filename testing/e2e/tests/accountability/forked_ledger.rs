@@ -4,8 +4,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tidewater_connector::pb::{ValidatorStatusRequest, validator_client::ValidatorClient};
 use tidewater_net::Dialer;
-use tidewater_net::pb::{ValidatorStatusRequest, validator_client::ValidatorClient};
 
 use crate::governors::govern;
 use crate::rig::{Desk, OPENING, signal};

@@ -1,7 +1,8 @@
 //! What governors can and cannot do, and the recoveries that keep the sitting committee.
 
 use serde_json::Value;
-use tidewater_net::{NodeName, SubmitResult};
+use tidewater_connector::SubmitResult;
+use tidewater_net::NodeName;
 use tidewater_protocol::*;
 
 use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use tidewater_ledger_client::stand_ins;
-use tidewater_net::pb::{self, validator_client::ValidatorClient};
-use tidewater_net::{Channel, Destination, Dialer, Network, Source};
+use tidewater_connector::{
+    Destination, Source, connect_all,
+    pb::{self, validator_client::ValidatorClient},
+};
+use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::*;
 use tokio::runtime::Runtime;
 
@@ -24,7 +26,7 @@ impl Keyholder {
     pub fn new(desk: &Desk, committee: Committee, keys: Vec<VoteKey>) -> Self {
         let (network, runtime) = (desk.site().network().clone(), Runtime::new().unwrap());
         let (mut sources, mut destinations) =
-            runtime.block_on(async { stand_ins(&network, &Dialer::anonymous(), 0) });
+            runtime.block_on(async { connect_all(&network, &Dialer::anonymous(), 0) });
         let (source, destination) = (sources.remove(0), destinations.remove(0));
         Self { network, runtime, committee, keys, source, destination }
     }

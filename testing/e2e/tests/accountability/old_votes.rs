@@ -4,7 +4,8 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
-use tidewater_net::{NodeName, keyfile, pb::SignRequest};
+use tidewater_connector::pb::SignRequest;
+use tidewater_net::{NodeName, keyfile};
 use tidewater_protocol::Epoch;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 use tokio::net::TcpStream;

@@ -3,8 +3,9 @@
 
 use axum::Router;
 use prost::Message;
+use tidewater_connector::pb;
 use tidewater_net::tonic::service::Routes;
-use tidewater_net::{NodeName, keyfile, listen, pb, serve};
+use tidewater_net::{NodeName, keyfile, listen, serve};
 use tidewater_protocol::{Encode, Epoch};
 
 use crate::keyholders::Keyholder;
@@ -20,7 +21,7 @@ fn serve_handovers(desk: &Desk, attacker: &Keyholder, reply: &pb::HandoversReply
     let message = reply.encode_to_vec();
     let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
     let answer = ([("content-type", "application/grpc"), ("grpc-status", "0")], frame);
-    let path = "/tidewater.v1.Ledger/Handovers";
+    let path = "/tidewater.v1.Relay/Handovers";
     let routes = Routes::from(Router::new().route(path, axum::routing::post(answer)));
     let _inside = attacker.runtime.enter();
     let listener = listen(address).unwrap();

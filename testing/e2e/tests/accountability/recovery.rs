@@ -1,7 +1,7 @@
 //! A quorum of validators forges, the lanes freeze, and the governors put it right.
 
 use serde_json::{Value, json};
-use tidewater_net::SubmitResult;
+use tidewater_connector::SubmitResult;
 use tidewater_protocol::{
     Attestation, Checkpoint, Decode, Epoch, Era, Height, OfflineEvidence, Submission,
     ValidatorIndex,

@@ -6,9 +6,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidewater_net::pb::{RotationMessage, SignRequest};
-use tidewater_net::pb::{rotation_client::RotationClient, validator_client::ValidatorClient};
-use tidewater_net::{Dialer, NodeName, SubmitResult};
+use tidewater_connector::{
+    SubmitResult,
+    pb::{
+        RotationMessage, SignRequest, rotation_client::RotationClient,
+        validator_client::ValidatorClient,
+    },
+};
+use tidewater_net::{Dialer, NodeName};
 use tidewater_protocol::{Checkpoint, Epoch, Height};
 
 use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
@@ -149,7 +154,7 @@ fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_bloc
     let (network, runtime) =
         (desk.site().network().clone(), tokio::runtime::Runtime::new().unwrap());
     let _inside = runtime.enter();
-    let (sources, _) = tidewater_ledger_client::stand_ins(&network, &Dialer::anonymous(), 0);
+    let (sources, _) = tidewater_connector::connect_all(&network, &Dialer::anonymous(), 0);
     let mut announced = None;
     eventually(|| {
         announced =

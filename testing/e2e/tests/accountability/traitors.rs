@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_byzantine::forgery;
-use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Destination, Network, Source, SubmitResult, keyfile};
+use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
+use tidewater_net::{Network, keyfile};
 use tidewater_protocol::*;
 use tokio::runtime::Runtime;
 
@@ -25,7 +25,7 @@ impl Traitors {
         let keys = Self::keys(desk);
         let runtime = Runtime::new().unwrap();
         let (sources, destinations) =
-            runtime.block_on(async { stand_ins(&network, desk.site().dialer(), 0) });
+            runtime.block_on(async { connect_all(&network, desk.site().dialer(), 0) });
         Self { network, keys, sources, destinations, runtime }
     }
 

@@ -2,7 +2,7 @@
 //! each handover's certificate, and how many handovers there are. The relayer then starts with no memory.
 
 use rustix::process::Signal;
-use tidewater_net::SubmitResult;
+use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;
 
 use crate::quorum::{Quorum, nowhere, start, verify_offline};

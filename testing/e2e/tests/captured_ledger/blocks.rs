@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tidewater_byzantine::usurpation::puppets;
-use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Dialer, SubmitResult};
+use tidewater_connector::{SubmitResult, connect_all};
+use tidewater_net::Dialer;
 use tidewater_protocol::*;
 use tidewater_validator::{Finding, follow};
 
@@ -26,7 +26,7 @@ fn certified_lane(capture: &Capture, sizes: &[usize]) -> impl Fn(Range<u64>) -> 
     capture.show(header.clone());
     let certificate = capture.runtime.block_on(async {
         let dialer = Dialer::new(&capture.keys[0]);
-        let own = vec![stand_ins(&capture.network, &dialer, 0).0.remove(0)];
+        let own = vec![connect_all(&capture.network, &dialer, 0).0.remove(0)];
         let mut follower = follow(capture.network.genesis().clone(), dialer, own);
         loop {
             match follower.next().await.unwrap() {
@@ -47,7 +47,7 @@ fn certified_lane(capture: &Capture, sizes: &[usize]) -> impl Fn(Range<u64>) -> 
 /// Delivers until ledger 2 has applied that range.
 fn deliver(capture: &Capture, delivery: &Submission, end: u64) {
     let (victim, dialer) = (capture.victim(), Dialer::new(&capture.keys[0]));
-    let source = capture.runtime.block_on(async { stand_ins(&capture.network, &dialer, 0).0 });
+    let source = capture.runtime.block_on(async { connect_all(&capture.network, &dialer, 0).0 });
     eventually(|| {
         let applied = capture.runtime.block_on(source[2].newest()).map(|it| it.header().applied[0]);
         applied.is_ok_and(|it| it >= end) || {

@@ -10,10 +10,10 @@ use axum::extract::Request;
 use axum::response::Response;
 use futures::stream::{self, BoxStream, StreamExt};
 use prost::Message;
-use tidewater_ledger_client::stand_ins;
+use tidewater_connector::{Destination, connect_all, pb};
 use tidewater_ledger_node::Config;
 use tidewater_net::{
-    Access, Destination, Dialer, Limits, Listing, Network, Runtimes, keyfile, listen, pb, serve_on,
+    Access, Dialer, Limits, Listing, Network, Runtimes, keyfile, listen, serve_on,
 };
 use tidewater_protocol::*;
 use tokio::runtime::Runtime;
@@ -48,7 +48,7 @@ impl Capture {
             let config = desk.host().config(format!("ledger/0/{index}").parse().unwrap());
             keyfile::read_signing_key(&Config::load(&config).unwrap().key).unwrap()
         }));
-        let newest = async { stand_ins(&network, &Dialer::new(&keys[0]), 0).0[0].newest().await };
+        let newest = async { connect_all(&network, &Dialer::new(&keys[0]), 0).0[0].newest().await };
         let tip = runtime.block_on(newest).unwrap().header().clone();
         desk.run("nodes stop ledger/0/0..3");
         let capture = Self { runtime, up, desk, network, keys, tip, handlers: Arc::default() };
@@ -110,14 +110,14 @@ impl Capture {
     pub fn show(&self, header: Header) {
         let height = header.height.0;
         let finality = finalize(&self.keys, header).to_bytes();
-        let frame = encode(pb::FinalCheckpoint { height, finality, ..Default::default() });
+        let frame = encode(pb::CheckpointUpdate { height, finality, ..Default::default() });
         self.stream("Checkpoints", move |_| stream::iter([frame.clone()]).chain(stream::pending()));
     }
 
     /// Ledger 2, called under the listed key of one of the captured replicas.
     pub fn victim(&self) -> Arc<dyn Destination> {
         let _entered = self.runtime.enter();
-        stand_ins(&self.network, &Dialer::new(&self.keys[0]), 0).1.remove(2)
+        connect_all(&self.network, &Dialer::new(&self.keys[0]), 0).1.remove(2)
     }
 
     /// The bytes in the data folder of a node.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use prost::Message;
-use tidewater_net::pb;
+use tidewater_connector::pb;
 use tidewater_protocol::*;
 
 use crate::capture::{Capture, encode, finalize};
@@ -33,11 +33,11 @@ fn unshown_tip(capture: &Capture) -> Header {
 fn stand_far_ahead(capture: &Capture, delay: Duration) {
     let (tip, signed, keys) = (unshown_tip(capture), capture.tip.clone(), capture.keys.clone());
     stand_at(capture, &tip, 0);
-    capture.stream("FinalAt", move |asked| {
-        let height = Height(pb::FinalAtRequest::decode(asked).unwrap().height);
+    capture.stream("HeaderAt", move |asked| {
+        let height = Height(pb::HeaderAtRequest::decode(asked).unwrap().height);
         let like = if height <= signed.height { &signed } else { &tip };
         let header = Header { height, time_ms: signed.time_ms, ..like.clone() };
-        let reply = encode(pb::FinalAtReply { finality: finalize(&keys, header).to_bytes() });
+        let reply = encode(pb::HeaderReply { finality: finalize(&keys, header).to_bytes() });
         stream::once(tokio::time::sleep(delay)).map(move |()| reply.clone())
     });
 }

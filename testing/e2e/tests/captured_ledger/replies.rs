@@ -6,10 +6,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use axum::body::Bytes;
 use futures::{StreamExt, stream};
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
     AccountId, Action, Applied, LedgerEvent, MessageError, Refused, Transaction, entries_head,
 };
-use tidewater_net::{MAX_ITEMS, pb};
+use tidewater_net::MAX_ITEMS;
 use tidewater_protocol::*;
 
 use crate::capture::{Capture, encode, finalize, memory, processor_time};
@@ -44,7 +45,7 @@ fn a_ledger_gets_only_a_part_of_a_validators_thread() {
         stream::repeat(()).then(|()| tokio::time::sleep(Duration::from_millis(21))).map(move |()| {
             let height = header.height.0 + began.elapsed().as_millis() as u64;
             let finality = finalize(&keys, Header { height: Height(height), ..header.clone() });
-            encode(pb::FinalCheckpoint {
+            encode(pb::CheckpointUpdate {
                 height,
                 finality: finality.to_bytes(),
                 ..Default::default()

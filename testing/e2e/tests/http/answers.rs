@@ -9,10 +9,11 @@ use std::process::Command;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tidewater_deploy::{Shape, Topology};
+use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient};
 use tidewater_ledger_state::{
     AccountId, Action, Asset, MAX_ORDERS, Payload, SendRequest, Transaction,
 };
-use tidewater_net::{Dialer, pb, pb::ledger_client::LedgerClient};
+use tidewater_net::Dialer;
 use tidewater_protocol::LedgerId;
 use tokio::runtime::Runtime;
 
@@ -142,7 +143,8 @@ fn a_final_transaction_is_never_told_as_waiting_by_a_replica_that_missed_its_blo
         let stale = Dialer::anonymous().channel(&site.network().replica_contacts(ledger)[0]);
         let mut batch = pb::Transactions::default();
         batch.transactions.push(sent.bytes().clone());
-        let answers = LedgerClient::new(stale).submit(stream::iter([batch])).await.unwrap();
+        let answers =
+            LedgerClient::new(stale).submit_transactions(stream::iter([batch])).await.unwrap();
         answers.into_inner().count().await;
     });
     let signed = json!({ "transaction": hex::encode(sent.bytes()) });

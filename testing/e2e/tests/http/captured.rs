@@ -2,13 +2,17 @@
 #![allow(clippy::unwrap_used)]
 
 use futures::stream::BoxStream;
+use tidewater_connector::pb::relay_server::{Relay, RelayServer};
 use tidewater_ledger_node::Config;
+use tidewater_ledger_rpc::pb::{
+    self,
+    ledger_server::{Ledger, LedgerServer},
+};
 use tidewater_ledger_state::{
     AccountId, ExecutionError, LedgerEvent, Receipt, Verdict, entries_head,
 };
-use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
-use tidewater_net::{async_trait, keyfile, listen, pb, serve};
+use tidewater_net::{async_trait, keyfile, listen, serve};
 use tidewater_protocol::{Decode, Digest, Encode, Header, LedgerId, SignedHeader, SigningKey};
 use tokio::runtime::Runtime;
 
@@ -22,14 +26,12 @@ type Reply<T> = Result<Response<T>, Status>;
 struct Forger(Receipt);
 
 macro_rules! refusing {
-    ($($call:ident($question:ty) -> $answer:ty;)+) => {
+    (ledger { $($call:ident($question:ty) -> $answer:ty;)+ }
+     relay { $($relay_call:ident($request:ty) -> $reply:ty;)+ }) => {
         #[async_trait]
         impl Ledger for Forger {
-            type SubmitStream = Frames<pb::Declines>;
+            type SubmitTransactionsStream = Frames<pb::Declines>;
             type FollowStream = Frames<pb::FinalBlock>;
-            type CheckpointsStream = Frames<pb::FinalCheckpoint>;
-            type RelayStream = Frames<pb::RelayVerdict>;
-            type InboundStream = Frames<pb::InboundUpdate>;
 
             async fn lookup(&self, _: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
                 let Receipt { finality, entry, path, .. } = &self.0;
@@ -42,29 +44,48 @@ macro_rules! refusing {
                 Err(Status::unavailable("captured"))
             })+
         }
+
+        #[async_trait]
+        impl Relay for Forger {
+            type CheckpointsStream = Frames<pb::CheckpointUpdate>;
+            type SubmitStream = Frames<pb::SubmitReply>;
+            type InboundStream = Frames<pb::InboundUpdate>;
+
+            async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+                Ok(Response::new(pb::HeaderReply { finality: self.0.finality.to_bytes() }))
+            }
+
+            $(async fn $relay_call(&self, _: Request<$request>) -> Reply<$reply> {
+                Err(Status::unavailable("captured"))
+            })+
+        }
     };
 }
 
 refusing! {
-    submit(Streaming<pb::Transactions>) -> Frames<pb::Declines>;
-    follow(pb::FollowRequest) -> Frames<pb::FinalBlock>;
-    checkpoints(pb::CheckpointsRequest) -> Frames<pb::FinalCheckpoint>;
-    final_at(pb::FinalAtRequest) -> pb::FinalAtReply;
-    consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
-    read(pb::ReadRequest) -> pb::ReadReply;
-    handovers(pb::HandoversRequest) -> pb::HandoversReply;
-    account(pb::AccountRequest) -> pb::AccountReply;
-    balances(pb::BalancesRequest) -> pb::BalancesReply;
-    contract(pb::ContractRequest) -> pb::ContractReply;
-    notices(pb::NoticesRequest) -> pb::NoticesReply;
-    status(pb::StatusRequest) -> pb::StatusReply;
-    relay(Streaming<pb::RelayRequest>) -> Frames<pb::RelayVerdict>;
-    inbound(pb::InboundRequest) -> Frames<pb::InboundUpdate>;
-    claim(pb::ClaimRequest) -> pb::ClaimReply;
-    limits(pb::LimitsRequest) -> pb::LimitsReply;
-    evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
-    trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
-    chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+    ledger {
+        submit_transactions(Streaming<pb::Transactions>) -> Frames<pb::Declines>;
+        follow(pb::FollowRequest) -> Frames<pb::FinalBlock>;
+        account(pb::AccountRequest) -> pb::AccountReply;
+        balances(pb::BalancesRequest) -> pb::BalancesReply;
+        contract(pb::ContractRequest) -> pb::ContractReply;
+        notices(pb::NoticesRequest) -> pb::NoticesReply;
+    }
+    relay {
+        checkpoints(pb::CheckpointsRequest) -> Frames<pb::CheckpointUpdate>;
+        header_at(pb::HeaderAtRequest) -> pb::HeaderReply;
+        consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
+        read_messages(pb::ReadMessagesRequest) -> pb::ReadMessagesReply;
+        handovers(pb::HandoversRequest) -> pb::HandoversReply;
+        status(pb::StatusRequest) -> pb::StatusReply;
+        submit(Streaming<pb::SubmitRequest>) -> Frames<pb::SubmitReply>;
+        inbound(pb::InboundRequest) -> Frames<pb::InboundUpdate>;
+        claim(pb::ClaimRequest) -> pb::ClaimReply;
+        limits(pb::LimitsRequest) -> pb::LimitsReply;
+        evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
+        trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+        chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+    }
 }
 
 fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
@@ -96,7 +117,8 @@ fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
     for (key, replica) in
         keys.into_iter().zip(&site.network().ledger(LedgerId(1)).unwrap().replicas)
     {
-        let routes = Routes::new(LedgerServer::new(Forger(forged.clone())));
+        let routes = Routes::new(LedgerServer::new(Forger(forged.clone())))
+            .add_service(RelayServer::new(Forger(forged.clone())));
         let listener =
             runtime.block_on(async { listen(replica.address.parse().unwrap()).unwrap() });
         runtime.spawn(async move { serve(listener, &key, routes).await });

@@ -13,8 +13,8 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{Applied, Block, ExecutionError, Item, LedgerEvent, Verdict};
-use tidewater_net::pb;
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Frontier, Genesis,
     Header, Lane, LedgerId, LimitChange, MessageId, Sequence, SignedHeader, Submission, leaf_hash,

@@ -5,10 +5,12 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::{Stream, stream};
+use tidewater_connector::replicas::Stub;
+use tidewater_ledger_rpc::LedgerStub;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::limits::LaneSummary;
 use tidewater_net::{
-    Channel, Dialer, MAX_FRAME, Network, NodeName,
-    pb::{self, ledger_client::LedgerClient},
+    Dialer, MAX_FRAME, Network, NodeName,
     tonic::{Code, Response, Status, Streaming},
 };
 use tidewater_protocol::{BatchWithProof, Decode, Evidence, Header, LedgerId, SignedHeader};
@@ -32,7 +34,7 @@ pub fn replica_names(network: &Network) -> Vec<NodeName> {
 pub(super) struct Replica {
     pub(super) name: NodeName,
     pub(super) ledger: LedgerId,
-    client: LedgerClient<Channel>,
+    client: Stub,
 }
 
 impl Replica {
@@ -42,13 +44,13 @@ impl Replica {
             let NodeName::Replica(ledger, index) = name else { return None };
             let contacts = network.replica_contacts(ledger);
             let channel = dialer.channel(contacts.get(usize::from(index))?);
-            let client = LedgerClient::new(channel).max_decoding_message_size(MAX_FRAME);
+            let client = Stub::new(channel).max_decoding_message_size(MAX_FRAME);
             Some(Self { name, ledger, client })
         };
         names.iter().filter_map(dial).collect()
     }
 
-    async fn ask<T, F>(&self, question: impl Fn(LedgerClient<Channel>) -> F) -> Result<T, Status>
+    async fn ask<T, F>(&self, question: impl Fn(Stub) -> F) -> Result<T, Status>
     where
         F: Future<Output = Result<Response<T>, Status>>,
     {
@@ -65,7 +67,7 @@ impl Replica {
 
     /// Its newest header and which inbound lanes are frozen, if it answers within a second.
     pub(super) async fn standing(&self) -> Option<(Header, Vec<LedgerId>)> {
-        let mut client = self.client.clone();
+        let mut client = self.client.relay();
         let status = timeout(Duration::from_secs(1), client.status(pb::StatusRequest {}));
         let status = status.await.ok()?.ok()?.into_inner();
         let frozen = status.inbound.iter().filter(|lane| lane.frozen);
@@ -76,7 +78,7 @@ impl Replica {
     /// What its clock says, if it answers within a second.
     pub(super) async fn clock(&self) -> Option<Reading> {
         let NodeName::Replica(ledger, replica) = self.name else { return None };
-        let (mut client, asked_us) = (self.client.clone(), unix_us());
+        let (mut client, asked_us) = (self.client.relay(), unix_us());
         let status = timeout(Duration::from_secs(1), client.status(pb::StatusRequest {}));
         let said_us = status.await.ok()?.ok()?.into_inner().clock_us;
         Some(Reading { ledger, replica, asked_us, said_us, answered_us: unix_us() })
@@ -120,9 +122,9 @@ impl Replica {
         {
             return Ok(block);
         }
-        let reopen = |mut client: LedgerClient<Channel>| async move {
+        let reopen = |client: Stub| async move {
             let request = pb::FollowRequest { from_height, with_blocks };
-            let mut stream = client.follow(request).await?.into_inner();
+            let mut stream = client.ledger().follow(request).await?.into_inner();
             let block = stream.message().await?.ok_or(Status::unavailable("the stream ended"))?;
             Ok(Response::new((stream, block)))
         };
@@ -139,13 +141,13 @@ impl Replica {
         wanted: Range<u64>,
         size: u64,
     ) -> Result<Option<BatchWithProof>> {
-        let request = pb::ReadRequest {
+        let request = pb::ReadMessagesRequest {
             destination: destination.0.into(),
             sequences: Some(pb::Span { start: wanted.start, end: wanted.end }),
             size,
             max_bytes: READ_BYTES,
         };
-        match self.ask(|mut client| async move { client.read(request).await }).await {
+        match self.ask(|client| async move { client.relay().read_messages(request).await }).await {
             Err(status) if status.code() == Code::NotFound => Ok(None),
             reply => Ok(Some(BatchWithProof::from_bytes(reply?.excerpt)?)),
         }
@@ -156,7 +158,8 @@ impl Replica {
         let mut balances = Vec::new();
         loop {
             let request = pb::BalancesRequest { first: balances.len() as u64 / u64::from(assets) };
-            let page = self.ask(|mut client| async move { client.balances(request).await }).await?;
+            let page =
+                self.ask(|client| async move { client.ledger().balances(request).await }).await?;
             if page.balances.is_empty() {
                 return Ok(balances);
             }
@@ -166,8 +169,7 @@ impl Replica {
 
     /// The limits of its inbound lanes.
     pub(super) async fn limits(&self) -> Result<Vec<LaneSummary>> {
-        let ask =
-            |mut client: LedgerClient<_>| async move { client.limits(pb::LimitsRequest {}).await };
+        let ask = |client: Stub| async move { client.relay().limits(pb::LimitsRequest {}).await };
         Ok(Vec::from_bytes(self.ask(ask).await?.answer)?)
     }
 
@@ -176,7 +178,8 @@ impl Replica {
         let mut evidence = Vec::new();
         loop {
             let request = pb::EvidenceRequest { skip: evidence.len() as u64 };
-            let page = self.ask(|mut client| async move { client.evidence(request).await }).await?;
+            let page =
+                self.ask(|client| async move { client.relay().evidence(request).await }).await?;
             if page.evidence.is_empty() {
                 return Ok(evidence);
             }

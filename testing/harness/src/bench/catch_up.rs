@@ -11,10 +11,11 @@ use std::{
 
 use futures::future::join_all;
 use tidewater_deploy::NetworkDir;
-use tidewater_net::{
-    Channel, NodeName,
-    pb::{self, ledger_client::LedgerClient, validator_client::ValidatorClient},
+use tidewater_ledger_rpc::pb::{
+    self, diagnostics_client::DiagnosticsClient, relay_client::RelayClient,
+    validator_client::ValidatorClient,
 };
+use tidewater_net::{Channel, NodeName};
 use tidewater_protocol::{Decode, SignedHeader};
 use tokio::time::{sleep, timeout};
 
@@ -90,13 +91,15 @@ fn channels(site: &NetworkDir, player: &Player) -> BTreeMap<NodeName, Channel> {
 async fn ask(node: NodeName, channel: &Channel) -> Option<BTreeMap<u32, u64>> {
     let answer = async {
         if let NodeName::Replica(ledger, _) = node {
-            let status = LedgerClient::new(channel.clone())
+            let status = RelayClient::new(channel.clone())
                 .status(pb::StatusRequest::default())
                 .await
                 .ok()?
                 .into_inner();
             let height = SignedHeader::from_bytes(status.finality).ok()?.header.height;
-            return status.voting.then(|| [(ledger.0.into(), height.0)].into());
+            let mut diagnostics = DiagnosticsClient::new(channel.clone());
+            let condition = diagnostics.condition(pb::ConditionRequest {}).await.ok()?;
+            return condition.get_ref().voting.then(|| [(ledger.0.into(), height.0)].into());
         }
         let status = ValidatorClient::new(channel.clone())
             .status(pb::ValidatorStatusRequest::default())

@@ -19,9 +19,9 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
+use tidewater_connector::{SubmitResult, connect_all};
 use tidewater_deploy::{Faucet, Host, NetworkDir, Shape, Topology};
-use tidewater_ledger_client::stand_ins;
-use tidewater_net::{Dialer, NodeName, SubmitResult};
+use tidewater_net::{Dialer, NodeName};
 use tidewater_protocol::{
     Budget, Lane, LedgerId, LimitChange, LimitOrder, Share, SigningKey, Submission,
 };
@@ -177,7 +177,7 @@ async fn set_shares(site: &NetworkDir, shares: &[Share]) -> Result<()> {
         return Ok(());
     }
     let (network, faucet) = (site.network(), site.faucet()?);
-    let (_, destinations) = stand_ins(network, site.dialer(), rand::random());
+    let (_, destinations) = connect_all(network, site.dialer(), rand::random());
     let orders = network.ledgers().zip(destinations).map(async |(ledger, destination)| {
         let lane = Lane { source: ledger, destination: ledger };
         let mut order = LimitOrder::new(lane, 0, LimitChange::SetShares { shares: shares.into() });

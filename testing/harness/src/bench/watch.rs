@@ -4,11 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
+use tidewater_connector::pb::{self, validator_client::ValidatorClient};
 use tidewater_deploy::{Host, NetworkDir};
-use tidewater_net::{
-    NodeName,
-    pb::{self, validator_client::ValidatorClient},
-};
+use tidewater_net::NodeName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

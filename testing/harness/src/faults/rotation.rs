@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::future::join_all;
+use tidewater_connector::Source;
 use tidewater_deploy::{Host, NetworkDir};
-use tidewater_net::{NodeName, Source, ValidatorEntry, keyfile};
+use tidewater_net::{NodeName, ValidatorEntry, keyfile};
 use tidewater_protocol::{ApprovedProposal, Epoch};
 use tidewater_validator::{Config, ProposalFile, ProposalInbox};
 use tokio::time::sleep;
@@ -90,7 +91,7 @@ pub fn play(
 ) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let (sources, _) = tidewater_ledger_client::stand_ins(site.network(), site.dialer(), 0);
+        let (sources, _) = tidewater_connector::connect_all(site.network(), site.dialer(), 0);
         let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources));
         let closed = async {
             while !stage.is_closed() {

@@ -11,10 +11,8 @@ use std::{
     time::Duration,
 };
 
-use tidewater_net::{
-    Channel, Dialer, Network,
-    pb::{self, ledger_client::LedgerClient, lookup_request::Subject},
-};
+use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
+use tidewater_net::{Channel, Dialer, Network};
 use tidewater_protocol::MessageId;
 use tokio::{sync::Semaphore, time::timeout};
 

@@ -3,8 +3,8 @@
 use std::{collections::HashMap, ops::Range};
 
 use tidewater_ledger_client::Event;
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{ExecutionError, MessageError};
-use tidewater_net::pb::Declined;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 use super::Composed;

@@ -9,7 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_ledger_client::{Event, Events};
-use tidewater_net::pb::Declined;
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_protocol::{Height, Lane, LedgerId};
 use tokio::sync::mpsc;
 

@@ -1,8 +1,8 @@
 //! The replicas serve something else than they should, and where they can, they all sign for it.
 
 use tidewater_harness::audit::Promise;
+use tidewater_ledger_rpc::pb::FinalBlock;
 use tidewater_ledger_state::{Block, Item};
-use tidewater_net::pb::FinalBlock;
 use tidewater_protocol::{
     Decode, Delivery, Encode, Header, MessageBatch, SignedHeader, Submission,
     testing::{certify, certify_by, committee, finalize, finalize_by},

@@ -8,8 +8,8 @@ use tidewater_harness::{
     seed::Seed,
 };
 use tidewater_ledger_client::Event;
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::MessageError;
-use tidewater_net::pb::Declined;
 use tidewater_protocol::{Digest, Height, LedgerId};
 
 use crate::miniature::Miniature;

@@ -10,10 +10,11 @@ use tidewater_harness::{
     seed::Seed,
 };
 use tidewater_ledger_client::Event;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
     AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier, Verdict,
 };
-use tidewater_net::{Description, LedgerEntry, Network, NodeName, Parameters, ReplicaEntry, pb};
+use tidewater_net::{Description, LedgerEntry, Network, NodeName, Parameters, ReplicaEntry};
 use tidewater_protocol::{
     BatchWithProof, Decode, Delivery, Digest, Encode, Lane, LedgerId, MemoryTree, MessageBatch,
     SignedHeader, SigningKey, Submission,

@@ -1,8 +1,8 @@
 //! A destination adopts a recovery whose committee no handover names.
 
 use tidewater_harness::audit::{Examiner, Findings, Ledger};
+use tidewater_ledger_rpc::pb::FinalBlock;
 use tidewater_ledger_state::{Block, Item, UncachedVerifier};
-use tidewater_net::pb::FinalBlock;
 use tidewater_protocol::{
     Encode, Height, LedgerId, MemoryTree, Submission,
     testing::{Testnet, adoption, committee, finalize},

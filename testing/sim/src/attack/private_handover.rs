@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_net::Handovers;
+use tidewater_connector::Handovers;
 use tidewater_protocol::testing::certify_by;
 use tidewater_protocol::{Handover, Vote};
 

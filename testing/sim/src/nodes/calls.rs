@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_connector::{AwaitedHandover, Handovers, LedgerError};
 use tidewater_ledger_node::Replica;
 use tidewater_ledger_store::Lookup;
-use tidewater_net::{AwaitedHandover, Handovers, LedgerError};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
     TreeHead, VerifiedHeader, faults,

@@ -1,8 +1,9 @@
 //! A replica's question to a validator, for its clock and the newest header that it signed.
 
 use futures::future::BoxFuture;
+use tidewater_connector::pb;
 use tidewater_ledger_node::Validators;
-use tidewater_net::{Contact, NodeName, pb};
+use tidewater_net::{Contact, NodeName};
 use tidewater_protocol::{Encode, LedgerId, faults};
 
 use super::Caller;

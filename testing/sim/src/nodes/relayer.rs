@@ -6,8 +6,8 @@ use anyhow::Result;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidewater_connector::{CheckpointUpdate, LedgerError};
 use tidewater_ledger_store::Lookup;
-use tidewater_net::{CheckpointUpdate, LedgerError};
 use tidewater_protocol::testing::identity_key;
 use tidewater_protocol::{
     Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Handover, Height,

@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
+use tidewater_connector::InboundLane;
 use tidewater_ledger_client::Client;
-use tidewater_net::InboundLane;
 use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
 use tidewater_validator::CommitteeHistory;
 

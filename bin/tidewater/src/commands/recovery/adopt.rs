@@ -8,8 +8,8 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
+use tidewater_connector::SubmitResult;
 use tidewater_ledger_client::Client;
-use tidewater_net::SubmitResult;
 use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
 
 use super::Signing;

@@ -7,8 +7,8 @@
 use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_net::LedgerError;
 use tidewater_protocol::{Lane, LedgerId};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},

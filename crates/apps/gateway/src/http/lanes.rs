@@ -16,8 +16,8 @@ use axum::{
 };
 use futures::{StreamExt, stream};
 use serde::Deserialize;
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_net::LedgerError;
 use tidewater_protocol::{MessageId, Sequence};
 use utoipa::IntoParams;
 

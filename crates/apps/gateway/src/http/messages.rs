@@ -8,9 +8,9 @@ use axum::{
     response::IntoResponse,
 };
 use serde::{Deserialize, Serialize};
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_net::LedgerError;
 use tidewater_protocol::{Encode, Lane, MessageId};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};

@@ -11,8 +11,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_net::{LedgerError, pb::Declined};
+use tidewater_ledger_rpc::pb::Declined;
 use utoipa::{
     ToSchema,
     openapi::{Content, OpenApi, Ref, ResponseBuilder},

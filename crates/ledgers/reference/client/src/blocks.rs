@@ -4,15 +4,20 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::stream::BoxStream;
-use tidewater_ledger_state::LedgerEvent;
-use tidewater_net::{MAX_FRAME, pb};
-use tidewater_protocol::{Decode, Frontier, Height, SignedHeader, VerifiedHeader, leaf_hash};
-
-use crate::{
-    follow::{Feed, Opening, Position, follow},
-    miss::ReplicaError,
-    replicas::{Replicas, Stub},
+use tidewater_connector::{
+    LedgerError,
+    replicas::{Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
+use tidewater_ledger_rpc::{LedgerStub, pb};
+use tidewater_ledger_state::{Block, Item, LedgerEvent};
+use tidewater_net::MAX_FRAME;
+use tidewater_protocol::{
+    Decode, Frontier, Height, SignedHeader, Submission, VerifiedHeader, leaf_hash,
+};
+use tokio::task::spawn_blocking;
+
+/// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
+const MAX_KEYS: usize = 1 << 14;
 
 /// All that a final block did.
 #[derive(Clone, Debug)]
@@ -45,7 +50,7 @@ impl Feed for Blocks {
     type Item = FinalBlock;
 
     fn open(&mut self, replica: usize, stub: Stub) -> Opening<pb::FinalBlock> {
-        let mut stub = stub.max_decoding_message_size(MAX_FRAME);
+        let mut stub = stub.max_decoding_message_size(MAX_FRAME).ledger();
         if self.next.is_none() {
             self.at_newest.insert(replica);
         }
@@ -87,4 +92,33 @@ impl Feed for Blocks {
         }
         self.pruned.len() > self.replicas.len() - self.replicas.witnesses()
     }
+}
+
+/// The submissions in the final block at a height, whether or not they were valid.
+pub async fn submissions(
+    replicas: &Replicas,
+    height: Height,
+) -> Result<Vec<Submission>, LedgerError> {
+    let question = |stub: Stub| async move {
+        let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
+        let reply = stub.ledger().follow(request).await?.into_inner().message().await?;
+        let reply = reply.ok_or(ReplicaError::NotYet)?;
+        let finality = replicas.verify(&SignedHeader::from_bytes(reply.finality)?)?;
+        let block = spawn_blocking(|| Block::with_keys_up_to(MAX_KEYS, reply.block)).await;
+        let (header, block) = (finality.header(), block.map_err(|_| ReplicaError::NotYet)??);
+        ReplicaError::unless(
+            (header.height, header.block) == (height, block.digest()),
+            "another block",
+        )?;
+        // A block's digest covers its deliveries' bodies only through their proofs.
+        for delivery in block.deliveries() {
+            delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
+        }
+        let submissions = block.items.into_iter().filter_map(|item| match item {
+            Item::Submission(submission) => Some(Submission::clone(&submission)),
+            Item::Transaction(_) => None,
+        });
+        Ok(submissions.collect())
+    };
+    replicas.ask(Route::Bulk, question).await
 }

@@ -4,14 +4,15 @@
 use std::{slice, sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
+use tidewater_connector::{LedgerError, replicas::Replicas};
 use tidewater_ledger_state::{AccountId, LedgerEvent, Receipt, Transaction, Verdict};
-use tidewater_net::{Dialer, LedgerError, Network};
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Encode, Height, LedgerId, Message, SigningKey};
 use tokio::sync::mpsc::Receiver;
 
 use crate::{
     Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
-    blocks::blocks, replicas::Replicas,
+    blocks::blocks, lookup::Lookups,
 };
 
 /// The pause before a question that got no answer is asked again.

@@ -1,7 +1,8 @@
 //! The one error of the SDK. "Failed", "not yet", "too old to know" and "cannot tell" are all different.
 
+use tidewater_connector::LedgerError;
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{AccountId, ExecutionError};
-use tidewater_net::{LedgerError, pb::Declined};
 use tidewater_protocol::{DecodeError, LedgerId, MessageId};
 
 /// Why a call of the SDK failed.

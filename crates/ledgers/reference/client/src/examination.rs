@@ -6,18 +6,19 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{Applied, LedgerEvent, Refused};
-use tidewater_net::{LedgerError, Source};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
     Resumption, Sequence, Submission, TreeHead,
 };
 use tokio::sync::OnceCell;
 
-use crate::{Client, Error, FinalBlock, stand_in::StandIn};
+use crate::{Client, Error, FinalBlock, blocks::submissions};
 
 const AT_ONCE: usize = 32;
 const READ_BYTES: usize = 4 << 20;
@@ -111,8 +112,8 @@ impl Finding {
 }
 
 struct Ends {
-    source: StandIn,
-    destination: StandIn,
+    source: GrpcLedger,
+    destination: Arc<Replicas>,
     /// The lane as the source has it now.
     truth: TreeHead,
     /// The era of the source that the destination is in.
@@ -130,11 +131,10 @@ impl Client {
         let tip = self.tip(destination).await?.header().clone();
         let (mut ends, mut examinations) = (Vec::new(), Vec::new());
         for &source in sources {
-            let stand_in = |ledger| self.ledger(ledger).cloned().map(StandIn::new);
             let truth = self.tip(source).await?.header().outbound[destination.index()];
             ends.push(Ends {
-                source: stand_in(source)?,
-                destination: stand_in(destination)?,
+                source: GrpcLedger::new(self.ledger(source)?.clone()),
+                destination: self.ledger(destination)?.clone(),
                 truth,
                 adopted: tip.adopted[source.index()],
             });
@@ -181,7 +181,7 @@ impl Client {
         let unknown = (Sequence(*applied), MemoryTree::new());
         let (held_from, tree) =
             suffix.as_ref().filter(|(_, tree)| tree.size() == *applied).unwrap_or(&unknown);
-        let source = StandIn::new(self.ledger(lane.source)?.clone());
+        let source = GrpcLedger::new(self.ledger(lane.source)?.clone());
         let read = |it: Sequence| source.read(lane.destination, it..it.next(), sent, 0);
 
         // A binary search over the trees. A list of forgeries would miss one that was passed over,
@@ -236,7 +236,7 @@ impl Ends {
         era: Era,
         entries: Vec<Applied>,
     ) -> Result<Vec<Finding>, LedgerError> {
-        let to = Source::ledger(&self.destination);
+        let to = self.destination.ledger;
         let (mut entries, block) = (entries.into_iter().peekable(), OnceCell::new());
         let mut findings = Vec::new();
         while let Some(mut applied) = entries.next() {
@@ -254,7 +254,7 @@ impl Ends {
             }
             // Bodies are fetched only for what came under a head that the source does not bear out.
             let submissions =
-                block.get_or_try_init(|| self.destination.submissions(height)).await?;
+                block.get_or_try_init(|| submissions(&self.destination, height)).await?;
             let copies = submissions.iter().filter_map(|submission| match submission {
                 Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(it),
                 _ => None,

@@ -4,7 +4,6 @@
 //!
 //! - [`Client`] sends one transaction at a time, and reads. A [`Wallet`] signs for it.
 //! - [`Session`] sends a hundred thousand a second, and is what [`Client::send`] is made of.
-//! - [`stand_ins`] is the ledgers as validators and relayers know them.
 //!
 //! ```no_run
 //! use tidewater_ledger_state::{AccountId, Action, Asset, Order, Payload};
@@ -27,23 +26,15 @@
 //! ```
 
 mod blocks;
-mod checkpoints;
 mod client;
-mod distance;
 mod error;
 mod examination;
-mod follow;
 mod limits;
 mod lookup;
-mod miss;
 mod nonces;
 mod outcome;
-mod quorums;
-mod rate_limit;
 mod reads;
-mod replicas;
 mod session;
-mod stand_in;
 mod trace;
 mod transaction_id;
 mod wallet;
@@ -55,6 +46,5 @@ pub use examination::{Difference, Examination};
 pub use lookup::MessageStatus;
 pub use reads::Notice;
 pub use session::{Busy, Event, Events, Session, SessionOptions};
-pub use stand_in::{StandIns, stand_ins};
 pub use transaction_id::TransactionId;
 pub use wallet::{Wallet, new_key};

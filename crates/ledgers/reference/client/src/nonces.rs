@@ -1,10 +1,14 @@
 //! Chooses nonces that leave no gaps, since each gap stays in the ledger's state.
 
 use futures::future::try_join_all;
-use tidewater_net::{LedgerError, pb};
+use tidewater_connector::{
+    LedgerError,
+    replicas::{Quorums, Stub},
+};
+use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_protocol::LedgerId;
 
-use crate::{Client, Error, Wallet, replicas::Stub};
+use crate::{Client, Error, Wallet};
 
 /// After losing this many races in a row, a signer takes the other to be a busy one.
 const FAIR_RACES: u32 = 3;
@@ -50,8 +54,8 @@ impl Client {
     async fn nonce_page(&self, ledger: LedgerId, first: usize) -> Result<Vec<u64>, Error> {
         let replicas = self.ledger(ledger)?;
         let request = pb::BalancesRequest { first: first as u64 };
-        let question = |mut stub: Stub| async move {
-            Ok(stub.balances(request).await?.into_inner().next_nonces)
+        let question = |stub: Stub| async move {
+            Ok(stub.ledger().balances(request).await?.into_inner().next_nonces)
         };
         let is_enough = |pages: &[Vec<u64>]| pages.len() >= replicas.quorums.quorum;
         let pages = replicas.gather(question, is_enough).await?;
@@ -62,5 +66,37 @@ impl Client {
             return Err(LedgerError::Unavailable("too few replicas list them".into()).into());
         }
         Ok(nonces)
+    }
+}
+
+/// Why no receipt shows what used a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UsedNonce {
+    /// Nothing used it: it lay in a gap that the account left behind.
+    Retired,
+    /// The record has been pruned.
+    TooOld,
+}
+
+impl UsedNonce {
+    /// What it means that a nonce's lookup found nothing, if `said_used` replicas had called the nonce
+    /// used **before the lookup began**. Only then has one honest replica said both, in that order.
+    pub fn infer(quorums: Quorums, said_used: usize, absence: &LedgerError) -> Option<Self> {
+        match absence {
+            LedgerError::NotYet if said_used >= quorums.quorum => Some(Self::Retired),
+            LedgerError::Pruned if said_used >= quorums.quorum => Some(Self::TooOld),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_quorum_can_retire_a_nonce() {
+        let infer = |said_used| UsedNonce::infer(Quorums::of(4), said_used, &LedgerError::NotYet);
+        assert_eq!([infer(2), infer(3)], [None, Some(UsedNonce::Retired)]);
     }
 }

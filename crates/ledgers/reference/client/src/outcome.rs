@@ -2,17 +2,17 @@
 //! or restored source can give one number to two messages.
 
 use futures::StreamExt;
+use tidewater_connector::{
+    GrpcLedger, LedgerError, Source,
+    replicas::{ReplicaError, Route},
+};
 use tidewater_ledger_state::{BoundReceipt, Outcome, OutcomeProof, Receipt};
-use tidewater_net::{LedgerError, Source};
 use tidewater_protocol::{
     BatchWithProof, Certificate, Decode, Delivery, Message, MessageId, MessageProof, TreeHead,
     VerifiedHeader,
 };
 
-use crate::{
-    Client, Error, MessageStatus, checkpoints::checkpoints, client::RETRY, miss::ReplicaError,
-    replicas::Route, stand_in::StandIn,
-};
+use crate::{Client, Error, MessageStatus, client::RETRY, lookup::Lookups};
 
 impl Client {
     /// What the destination has applied under a number. Compare the bytes with those that you mean.
@@ -37,7 +37,10 @@ impl Client {
         let covers = |block: &VerifiedHeader| {
             block.header().applied.get(id.lane.source.index()) > Some(&id.sequence.0)
         };
-        checkpoints(destination.clone(), false).any(async |next| covers(&next.finality)).await;
+        GrpcLedger::new(destination.clone())
+            .checkpoints(false)
+            .any(async |next| covers(&next.finality))
+            .await;
         loop {
             match self.status(id).await {
                 Ok(MessageStatus::Applied(bound)) => {
@@ -65,7 +68,7 @@ impl Client {
 
     /// A message as its source has it, with its verified inclusion proof under `head`.
     pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<BatchWithProof, Error> {
-        let source = StandIn::new(self.ledger(id.lane.source)?.clone());
+        let source = GrpcLedger::new(self.ledger(id.lane.source)?.clone());
         match source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await {
             // The head shows that it was sent.
             Err(LedgerError::NotYet) => {
@@ -114,7 +117,7 @@ impl Client {
         let question = |stub| async move {
             let (bound, certificate) = destination.bound_receipt(stub, id, true).await?;
             let certificate = Certificate::from_bytes(certificate)?;
-            let handovers = &StandIn::chain_to(source, &certificate.checkpoint).await?;
+            let handovers = &GrpcLedger::chain_to(source, &certificate.checkpoint).await?;
             let no_proof = || ReplicaError::Failed("a certificate that leads to no proof".into());
             let proof = MessageProof::new(
                 Delivery { certificate, batch: bound.excerpt.clone() },

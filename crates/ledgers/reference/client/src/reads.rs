@@ -12,21 +12,18 @@ use futures::{
     future::join_all,
     stream::{self, BoxStream},
 };
+use tidewater_connector::{
+    Destination, GrpcLedger, Inbound, InboundLane, LedgerError, Source,
+    replicas::{DEADLINE, ReplicaError, Stub},
+};
+use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Account, AccountId, Body, ScheduledRecovery};
-use tidewater_net::{Inbound, InboundLane, LedgerError, pb};
 use tidewater_protocol::{
     Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader, VerifyingKey,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{
-    Client, Error,
-    checkpoints::checkpoints,
-    client::RETRY,
-    miss::ReplicaError,
-    replicas::{DEADLINE, Stub},
-    stand_in::inbound::inbound,
-};
+use crate::{Client, Error, client::RETRY};
 
 const PAGE: u32 = 256;
 const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -63,10 +60,10 @@ impl Notice {
 }
 
 pub async fn read_account(
-    mut stub: Stub,
+    stub: Stub,
     id: AccountId,
 ) -> Result<(Height, Option<Account>), ReplicaError> {
-    let reply = stub.account(pb::AccountRequest { account: id.0 }).await?.into_inner();
+    let reply = stub.ledger().account(pb::AccountRequest { account: id.0 }).await?.into_inner();
     let key = VerifyingKey::from_bytes(reply.key).ok();
     let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
     Ok((Height(reply.height), reply.exists.then_some(found)))
@@ -82,8 +79,8 @@ impl Client {
     pub async fn readiness(&self, ledger: LedgerId) -> Result<Vec<bool>, Error> {
         let replicas = self.ledger(ledger)?;
         let is_ready = async |replica| {
-            let mut stub = replicas.stub(replica);
-            let reply = timeout(READINESS_TIMEOUT, stub.status(pb::StatusRequest {})).await;
+            let stub = replicas.stub(replica);
+            let reply = timeout(READINESS_TIMEOUT, stub.relay().status(pb::StatusRequest {})).await;
             reply.is_ok_and(|reply| reply.is_ok_and(|reply| reply.get_ref().ready))
         };
         Ok(join_all((0..replicas.len()).map(is_ready)).await)
@@ -92,7 +89,8 @@ impl Client {
     /// Where each lane into a ledger stands, by source.
     pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
         let replicas = self.ledger(ledger)?;
-        let (mut news, mut lanes) = (inbound(replicas, &[]), BTreeMap::new());
+        let (mut news, mut lanes) =
+            (GrpcLedger::new(replicas.clone()).inbound(&[]), BTreeMap::new());
         let deadline = Instant::now() + DEADLINE;
         while lanes.len() + 1 < replicas.genesis.ledgers.len() {
             match timeout_at(deadline, news.next()).await {
@@ -112,8 +110,8 @@ impl Client {
         &self,
         ledger: LedgerId,
     ) -> Result<Option<ScheduledRecovery>, Error> {
-        let question = |mut stub: Stub| async move {
-            let reply = stub.status(pb::StatusRequest {}).await?.into_inner();
+        let question = |stub: Stub| async move {
+            let reply = stub.relay().status(pb::StatusRequest {}).await?.into_inner();
             let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
             Ok((SignedHeader::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
         };
@@ -141,8 +139,8 @@ impl Client {
         key: Bytes,
     ) -> Result<Option<Bytes>, Error> {
         let request = &pb::ContractRequest { contract: contract.0, key };
-        let question = |mut stub: Stub| async move {
-            let reply = stub.contract(request.clone()).await?.into_inner();
+        let question = |stub: Stub| async move {
+            let reply = stub.ledger().contract(request.clone()).await?.into_inner();
             Ok((Height(reply.height), reply.exists.then_some(reply.value)))
         };
         self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, contract))
@@ -157,8 +155,8 @@ impl Client {
     ) -> Result<Vec<Notice>, Error> {
         let after = after.map(Notice::place);
         let request = pb::NoticesRequest { account: account.0, after, limit: PAGE };
-        let question = |mut stub: Stub| async move {
-            let reply = stub.notices(request).await?.into_inner();
+        let question = |stub: Stub| async move {
+            let reply = stub.ledger().notices(request).await?.into_inner();
             let page: Option<_> =
                 reply.notices.into_iter().map(|n| Notice::read(ledger, n)).collect();
             Ok((
@@ -177,7 +175,8 @@ impl Client {
         after: Option<Notice>,
     ) -> Result<BoxStream<'static, Notice>, Error> {
         // Whatever applies a message is followed by a checkpoint, so each is a cue to look again.
-        let cues = checkpoints(self.ledger(ledger)?.clone(), false).ready_chunks(64);
+        let cues =
+            GrpcLedger::new(self.ledger(ledger)?.clone()).checkpoints(false).ready_chunks(64);
         let start = (self.clone(), cues, after, VecDeque::new());
         let notices = stream::unfold(start, move |(client, mut cues, last, mut page)| async move {
             while page.is_empty() {

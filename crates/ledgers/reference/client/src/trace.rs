@@ -1,14 +1,18 @@
 //! What a message's source knows of it: who sent it, when that arrived, and when it was acknowledged.
 //! The receipts are verified. A time of arrival is a replica's own word.
 
-use tidewater_ledger_state::{LedgerEvent, Receipt, Span, Verdict};
-use tidewater_net::{
-    LedgerError,
+use tidewater_connector::{LedgerError, replicas::Stub};
+use tidewater_ledger_rpc::{
+    LedgerStub,
     pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
 };
+use tidewater_ledger_state::{LedgerEvent, Receipt, Span, Verdict};
 use tidewater_protocol::{Height, MessageId};
 
-use crate::{Client, Error, TransactionId, lookup::about, replicas::Stub};
+use crate::{
+    Client, Error, TransactionId,
+    lookup::{Lookups, about},
+};
 
 fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
     pb::LanePlace { ledger: lane.destination.0.into(), sequence: sequence.0 }
@@ -40,8 +44,8 @@ impl Client {
 
     async fn arrivals(&self, id: TransactionId) -> Vec<u64> {
         let Ok(replicas) = self.ledger(id.ledger) else { return Vec::new() };
-        let question = |mut stub: Stub| async move {
-            Ok(stub.lookup(id.lookup(true)).await?.into_inner().arrived_ms)
+        let question = |stub: Stub| async move {
+            Ok(stub.ledger().lookup(id.lookup(true)).await?.into_inner().arrived_ms)
         };
         replicas.gather(question, |_| false).await.into_iter().flatten().flatten().collect()
     }

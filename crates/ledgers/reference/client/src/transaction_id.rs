@@ -3,11 +3,10 @@
 
 use std::{fmt, str::FromStr};
 
-use tidewater_ledger_state::{LedgerEvent, Receipt, Transaction};
-use tidewater_net::pb::{LookupRequest, lookup_request::Subject};
-use tidewater_protocol::{Digest, Encode, LedgerId, ParseError};
-
 use crate::lookup::about;
+use tidewater_ledger_rpc::pb::{LookupRequest, lookup_request::Subject};
+use tidewater_ledger_state::{LedgerEvent, Receipt, Transaction};
+use tidewater_protocol::{Digest, Encode, LedgerId, ParseError};
 
 /// Written `LEDGER/HASH`. A precision in a format shortens the hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

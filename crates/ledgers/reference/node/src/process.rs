@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_ledger_rpc::{Class, Mesh, pb::diagnostics_server::DiagnosticsServer};
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::{Disk, Folder, Options, Store};
-use tidewater_net::pb::diagnostics_server::DiagnosticsServer;
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{
-    Access, Class, Dialer, Limits, Listing, Mesh, Metrics, Network, Proxy, PublicAccess, Runtimes,
-    keyfile, serve_on, stored, versioned_toml,
+    Access, Dialer, Limits, Listing, Metrics, Network, Proxy, PublicAccess, Runtimes, keyfile,
+    serve_on, stored, versioned_toml,
 };
 use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
@@ -87,7 +87,7 @@ pub trait IoHooks {
 
     /// What is served to clients.
     fn routes(&self, replica: Replica) -> Routes {
-        Routes::new(crate::service(replica))
+        crate::service(replica)
     }
 }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{Block, Executed, LedgerConfig, LedgerState, ScheduledRecovery};
 use tidewater_ledger_store::Store;
-use tidewater_net::InboundLane;
 use tidewater_protocol::{Digest, Height, SigningKey, VerifiedHeader};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use tidewater_connector::pb::{self, validator_client::ValidatorClient};
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::Lookup;
-use tidewater_net::pb::validator_client::ValidatorClient;
-use tidewater_net::{Contact, Dialer, pb};
+use tidewater_net::{Contact, Dialer};
 use tidewater_protocol::{Checkpoint, Decode, Era, LedgerId, SignedHeader, quorum};
 
 use crate::consensus::candidate::Candidate;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_net::CheckpointUpdate;
+use tidewater_connector::CheckpointUpdate;
 use tidewater_protocol::{Checkpoint, Height, VerifiedCertificate, VerifiedHeader};
 
 use super::term;

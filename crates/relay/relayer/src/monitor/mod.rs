@@ -22,7 +22,7 @@ use std::{
 use crate::timing::TIMERS;
 use checkpoint_cache::CheckpointCache;
 pub use request::{EvidenceInputs, EvidenceRequest};
-use tidewater_net::CheckpointUpdate;
+use tidewater_connector::CheckpointUpdate;
 use tidewater_protocol::{
     Attestation, BatchWithProof, Certificate, Checkpoint, Committee, Digest, Epoch, Era, Evidence,
     Genesis, Handover, LedgerId, Offence, VerifiedCertificate, VerifiedEvidence, VerifiedHeader,

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::timing::TIMERS;
-use tidewater_net::InboundLane;
+use tidewater_connector::InboundLane;
 use tidewater_protocol::{Epoch, Era, Handover};
 
 #[derive(Debug, Default)]

@@ -7,7 +7,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use tidewater_net::{InboundLane, LARGE_DELIVERY, SubmitResult};
+use tidewater_connector::{InboundLane, LARGE_DELIVERY, SubmitResult};
 use tidewater_protocol::{
     BatchWithProof, Delivery, Lane, Sequence, Submission, TreeHead, VerifiedCertificate,
 };

@@ -19,7 +19,7 @@ pub use action::{Action, CHUNK_BYTES, ClaimResponse, ReadRequest};
 use handover_sender::HandoverSender;
 use lane_state::LaneState;
 use pending_certificates::PendingCertificates;
-use tidewater_net::{CheckpointUpdate, InboundLane, SubmitResult};
+use tidewater_connector::{CheckpointUpdate, InboundLane, SubmitResult};
 use tidewater_protocol::{
     BatchWithProof, Epoch, Era, Genesis, Handover, Lane, LedgerId, Sequence, Submission,
     VerifiedCertificate,

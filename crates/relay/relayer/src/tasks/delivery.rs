@@ -4,7 +4,7 @@
 use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_net::{Destination, SubmitResult};
+use tidewater_connector::{Destination, SubmitResult};
 use tidewater_protocol::{BatchWithProof, Lane, LedgerId, Sequence, Submission};
 use tokio::{
     sync::mpsc,

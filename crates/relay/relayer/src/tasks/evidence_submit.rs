@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidewater_net::SubmitResult;
+use tidewater_connector::SubmitResult;
 use tidewater_protocol::{Evidence, LedgerId, Submission, VerifiedEvidence};
 use tokio::{
     sync::{Notify, mpsc},

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::timing::TIMERS;
-use tidewater_net::{CheckpointUpdate, LedgerError, Source};
+use tidewater_connector::{CheckpointUpdate, LedgerError, Source};
 use tidewater_protocol::{Evidence, Genesis, Sequence, VerifiedHeader};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 

@@ -19,9 +19,8 @@ use futures::FutureExt;
 use metrics::RelayerMetrics;
 use parking_lot::Mutex;
 use storage::Storage;
-use tidewater_net::{
-    CheckpointUpdate, CpuShare, Destination, InboundLane, Network, Source, listen,
-};
+use tidewater_connector::{CheckpointUpdate, Destination, InboundLane, Source};
+use tidewater_net::{CpuShare, Network, listen};
 use tidewater_protocol::{
     Certificate, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
 };

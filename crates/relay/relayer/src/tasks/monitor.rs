@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_net::{
+use tidewater_connector::{
     Destination, HANDOVERS_PER_PAGE, Handovers, LedgerError, Source, SubmitResult,
 };
 use tidewater_protocol::{

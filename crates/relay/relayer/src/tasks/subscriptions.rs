@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewater_net::{Dialer, Inbound};
+use tidewater_connector::Inbound;
+use tidewater_net::Dialer;
 use tidewater_protocol::{Epoch, LedgerId, Submission};
 use tidewater_validator::{CommitteeHistory, Finding, follow};
 use tokio::{

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidewater_net::{AwaitedHandover, CheckpointUpdate, Handovers};
+use tidewater_connector::{AwaitedHandover, CheckpointUpdate, Handovers};
 use tidewater_protocol::{
     testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
     *,

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tidewater_net::{CheckpointUpdate, InboundLane};
+use tidewater_connector::{CheckpointUpdate, InboundLane};
 use tidewater_protocol::{
     Delivery, LedgerId, Nodes, Submission,
     testing::{Testnet, adoption, committee, finalize},

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use tidewater_net::{CheckpointUpdate, InboundLane, SubmitResult};
+use tidewater_connector::{CheckpointUpdate, InboundLane, SubmitResult};
 use tidewater_protocol::{
     testing::{TestSource, Testnet, finalize},
     *,

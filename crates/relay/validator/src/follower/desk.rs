@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use tidewater_net::Source;
+use tidewater_connector::Source;
 use tidewater_protocol::Attestation;
 use tokio::{
     sync::mpsc,

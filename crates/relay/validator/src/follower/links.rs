@@ -13,11 +13,11 @@ use std::{
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewater_net::{
-    Contact, Dialer, Resumed, Source,
+use tidewater_connector::{
+    Source,
     pb::{self, validator_client::ValidatorClient},
-    resume,
 };
+use tidewater_net::{Contact, Dialer, Resumed, resume};
 use tidewater_protocol::{Decode, Genesis, Height, LedgerId, VerifyingKey, Vote};
 use tokio::{
     sync::{broadcast, mpsc},

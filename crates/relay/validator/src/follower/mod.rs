@@ -18,7 +18,8 @@ use futures::{
 };
 use links::Links;
 use prosecutor::Prosecutor;
-use tidewater_net::{Dialer, Source};
+use tidewater_connector::Source;
+use tidewater_net::Dialer;
 use tidewater_protocol::{Evidence, Handover, VerifiedCertificate};
 use tokio::sync::mpsc;
 

@@ -4,7 +4,7 @@
 //! validator one round trip, not one for each checkpoint. A proof that cannot be had stays missing.
 
 use futures::{Stream, StreamExt, future::try_join_all};
-use tidewater_net::{CheckpointUpdate, Source};
+use tidewater_connector::{CheckpointUpdate, Source};
 use tidewater_protocol::{ConsistencyProof, LedgerId, VerifiedHeader};
 
 const AT_ONCE: usize = 32;

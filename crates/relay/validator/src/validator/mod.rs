@@ -26,12 +26,14 @@ use latest::LatestHeaders;
 use parking_lot::Mutex;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
-use tidewater_net::{
-    Access, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes, Source,
-    keyfile::{self, KeyError},
-    listen,
+use tidewater_connector::{
+    Source,
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
-    serve_on,
+};
+use tidewater_net::{
+    Access, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes,
+    keyfile::{self, KeyError},
+    listen, serve_on,
     tonic::service::Routes,
 };
 use tidewater_protocol::{Epoch, Genesis, Height, LedgerId, VerifyingKey};

@@ -13,9 +13,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidewater_connector::pb::{RotationMessage, rotation_server};
 use tidewater_net::{
     Caller, Channel, Dialer, async_trait, keyfile,
-    pb::{RotationMessage, rotation_server},
     tonic::{self, Response, Status},
 };
 use tidewater_protocol::{Bytes, Decode, Encode, Genesis, PublicKey, VerifyingKey, VoteKey};

@@ -5,9 +5,12 @@
 use std::{sync::Arc, time::SystemTime};
 
 use futures::{StreamExt, stream::BoxStream};
-use tidewater_net::{
-    Caller, async_trait, chosen_sources,
+use tidewater_connector::{
+    chosen_sources,
     pb::{self, validator_server::Validator},
+};
+use tidewater_net::{
+    Caller, async_trait,
     tonic::{Request, Response, Status},
 };
 use tidewater_protocol::{Encode, Height, LedgerId};

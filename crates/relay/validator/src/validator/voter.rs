@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
-use tidewater_net::{CheckpointUpdate, Source};
+use tidewater_connector::{CheckpointUpdate, Source};
 use tidewater_protocol::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
 use tokio::{
     sync::{Notify, watch},

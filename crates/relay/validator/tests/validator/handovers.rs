@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_net::{EPOCHS_PER_READ, Handovers};
+use tidewater_connector::{EPOCHS_PER_READ, Handovers};
 use tidewater_protocol::*;
 use tidewater_validator::*;
 

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use futures::{StreamExt, stream, stream::BoxStream};
 use parking_lot::Mutex;
+use tidewater_connector::*;
 use tidewater_net::*;
 use tidewater_protocol::*;
 use tokio::sync::watch;

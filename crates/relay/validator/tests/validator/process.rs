@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tempfile::TempDir;
-use tidewater_net::{pb::validator_client::ValidatorClient, *};
+use tidewater_connector::pb::validator_client::ValidatorClient;
+use tidewater_connector::*;
+use tidewater_net::*;
 use tidewater_protocol::*;
 use tidewater_validator::*;
 use tokio::{net::TcpSocket, task::JoinHandle, time::timeout};

@@ -1,6 +1,6 @@
 //! What a validator does when a source will not prove that its lanes continue what was signed.
 
-use tidewater_net::LedgerError;
+use tidewater_connector::LedgerError;
 use tidewater_protocol::*;
 use tidewater_validator::*;
 

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_net::{AwaitedHandover, Handovers, ValidatorEntry};
+use tidewater_connector::{AwaitedHandover, Handovers};
+use tidewater_net::ValidatorEntry;
 pub use tidewater_protocol::testing::{committee, identity_key, vote_key};
 use tidewater_protocol::*;
 use tidewater_validator::{CommitteeChain, CommitteeHistory};

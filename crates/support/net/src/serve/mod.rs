@@ -55,7 +55,7 @@ use crate::{
     run_on, tls,
 };
 
-/// The largest gRPC message outside the [`Mesh`](crate::Mesh). Give it to `max_decoding_message_size`.
+/// The largest gRPC message that a client may send. Give it to `max_decoding_message_size`.
 pub const MAX_MESSAGE: usize = 16 << 20;
 const HANDSHAKE: Duration = Duration::from_secs(5);
 /// A `ClientHello` of up to this size is searched for a hint.
@@ -177,7 +177,7 @@ pub struct Runtimes {
     pub nodes: Handle,
     /// For a replica's peers.
     pub peers: Handle,
-    /// Those peers, each with the throttle that [`Mesh::turns`](crate::Mesh::turns) gives.
+    /// Those peers, each with the throttle that its outbound connections use.
     pub peer_throttles: Vec<(VerifyingKey, Turns)>,
 }
 

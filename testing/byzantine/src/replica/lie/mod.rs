@@ -11,9 +11,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tidewater_ledger_node::{IoHooks, Links, Replica};
+use tidewater_ledger_rpc::{Mesh, pb};
 use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::tonic::{Streaming, service::Routes};
-use tidewater_net::{Mesh, pb};
 use tidewater_protocol::{
     BatchWithProof, Decode, Digest, Encode, Height, LedgerId, MessageBatchBuilder, SignedHeader,
     SigningKey,

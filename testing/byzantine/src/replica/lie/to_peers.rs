@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tidewater_ledger_node::Links;
 use tidewater_ledger_node::message::{Answer, Frame, Status};
+use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_store::state_sync::{HistoricBlock, Manifest, Response};
-use tidewater_net::{Class, Mesh};
 use tidewater_protocol::{Decode, Encode, Height};
 
 use super::{Falsify, Liar, either, inflated};

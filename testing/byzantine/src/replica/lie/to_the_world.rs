@@ -1,8 +1,8 @@
 //! What a liar tells clients, validators and relayers: something false in answer to every call.
 
 use bytes::Bytes;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{Block, LedgerEvent};
-use tidewater_net::pb;
 use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader};
 
 use super::{Falsify, Liar, either, inflated};
@@ -19,7 +19,7 @@ impl Falsify for pb::FinalBlock {
 }
 
 /// A block that is not final, or a final one with false trimmings.
-impl Falsify for pb::FinalCheckpoint {
+impl Falsify for pb::CheckpointUpdate {
     fn falsify(&mut self, liar: &Liar) {
         self.excerpts.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));
         match rand::random_range(0..4) {
@@ -80,7 +80,7 @@ impl Falsify for pb::StatusReply {
     }
 }
 
-impl Falsify for pb::FinalAtReply {
+impl Falsify for pb::HeaderReply {
     fn falsify(&mut self, liar: &Liar) {
         liar.recode::<SignedHeader>(&mut self.finality);
     }
@@ -92,7 +92,7 @@ impl Falsify for pb::ConsistencyReply {
     }
 }
 
-impl Falsify for pb::ReadReply {
+impl Falsify for pb::ReadMessagesReply {
     fn falsify(&mut self, liar: &Liar) {
         liar.recode::<BatchWithProof>(&mut self.excerpt);
     }
@@ -109,7 +109,7 @@ impl Falsify for pb::HandoversReply {
     }
 }
 
-impl Falsify for pb::RelayVerdict {
+impl Falsify for pb::SubmitReply {
     fn falsify(&mut self, _: &Liar) {
         self.set_relayed(match self.relayed() {
             pb::SubmitResult::Taken => either(pb::SubmitResult::Refused, pb::SubmitResult::NotYet),

@@ -4,12 +4,12 @@
 use std::{ops::Range, sync::Arc};
 
 use futures::future::join_all;
+use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{LedgerEvent, Receipt};
-use tidewater_net::{LedgerError, Source};
 use tidewater_protocol::{Message, MessageId, Sequence};
 
 use super::receipts::Anchored;
-use crate::{MessageStatus, replicas::Replicas, stand_in::StandIn};
+use crate::{MessageStatus, lookup::Lookups};
 
 /// How many messages are compared one by one in one attempt, and how many bytes they may have.
 const COMPARED: u64 = 16;
@@ -42,7 +42,7 @@ pub async fn look_up(
     let covered = sequences.start..sequences.end.min(applied.sequences.end);
 
     // Both heads include these numbers. If one tree extends the other, they hold the same bytes.
-    let source = StandIn::new(source);
+    let source = GrpcLedger::new(source);
     let (old, new) = (anchor.min(applied.head), anchor.max(applied.head));
     if source.consistency(lane.destination, old, new).await.is_ok() {
         return vec![Finding::Proven(receipt, covered)];

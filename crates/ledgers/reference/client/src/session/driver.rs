@@ -15,12 +15,13 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use parking_lot::Mutex;
-use tidewater_ledger_state::{Receipt, Transaction};
-use tidewater_net::{
-    Resumed, SendQueue,
+use tidewater_connector::replicas::Replicas;
+use tidewater_ledger_rpc::{
+    LedgerStub,
     pb::{self, Declined},
-    resume,
 };
+use tidewater_ledger_state::{Receipt, Transaction};
+use tidewater_net::{Resumed, SendQueue, resume};
 use tidewater_protocol::{Digest, MessageId};
 use tokio::{
     sync::mpsc,
@@ -34,9 +35,7 @@ use super::{
     receipts::Receipts,
     settle::Settle,
 };
-use crate::{
-    FinalBlock, blocks::blocks, quorums::UsedNonce, reads::read_account, replicas::Replicas,
-};
+use crate::{FinalBlock, blocks::blocks, lookup::Lookups, nonces::UsedNonce, reads::read_account};
 
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
@@ -113,8 +112,8 @@ impl Driver {
             stream::select_all(self.queues.iter().enumerate().map(|(replica, queue)| {
                 let (stub, queue) = (self.replicas.bulk_stub(replica), queue.clone());
                 let open = move || {
-                    let (mut stub, batches) = (stub.clone(), queue.drain());
-                    async move { stub.submit(batches).await }
+                    let (stub, batches) = (stub.clone(), queue.drain());
+                    async move { stub.ledger().submit_transactions(batches).await }
                 };
                 resume(open).map(move |event| (replica, event))
             }));
@@ -198,7 +197,8 @@ impl Driver {
             let said_used = self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
             self.seek(Sought::Transaction(id), async move {
                 let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
-                let found = found.map_err(|absent| replicas.quorums.used_nonce(said_used, &absent));
+                let found =
+                    found.map_err(|absent| UsedNonce::infer(replicas.quorums, said_used, &absent));
                 News::NonceFound(id, found.into())
             });
         }

@@ -5,8 +5,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{ExecutionError, MessageError, Verdict};
-use tidewater_net::pb::Declined;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 /// Events that were learned together.

@@ -16,6 +16,7 @@ use std::sync::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_connector::replicas::Replicas;
 use tidewater_ledger_state::Transaction;
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::LedgerId;
@@ -27,7 +28,6 @@ use self::{
     driver::Driver,
     receipts::Receipts,
 };
-use crate::replicas::Replicas;
 
 /// Batches of events that may wait for their reader. Beyond that the session waits.
 const UNREAD: usize = 4096;

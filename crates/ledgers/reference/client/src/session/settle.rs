@@ -3,8 +3,9 @@
 
 use std::time::{Duration, Instant};
 
+use tidewater_connector::replicas::Replicas;
+use tidewater_ledger_rpc::pb::{self, Declined};
 use tidewater_ledger_state::{Applied, LedgerEvent, Receipt, Transaction, Verdict};
-use tidewater_net::pb::{self, Declined};
 use tidewater_protocol::{Digest, Header, Lane};
 
 use super::{
@@ -13,7 +14,7 @@ use super::{
     dispatch::{Decline, Dispatch, PendingTransaction},
     receipts::{Anchored, Receipts},
 };
-use crate::{FinalBlock, quorums::UsedNonce, replicas::Replicas};
+use crate::{FinalBlock, nonces::UsedNonce};
 
 pub struct Settle<'a> {
     dispatch: &'a mut Dispatch,

@@ -1,10 +1,11 @@
 //! A receipt is about the sender's own bytes, and "no" is never the word of too few replicas.
 
+use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{
     Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
 };
 use tidewater_ledger_state::{AccountId, Action, Item, Transaction, Verdict};
-use tidewater_net::{Dialer, LedgerError};
+use tidewater_net::Dialer;
 use tidewater_protocol::{LedgerId, MessageId, Sequence};
 
 use crate::{

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
 use replica::Conduct::{self, Censor, Dead, Forger, Honest, Mute};
-use tidewater_ledger_client::{
-    Client, Error, Event, MessageStatus, Session, SessionOptions, stand_ins,
-};
+use tidewater_connector::{LedgerError, connect_all};
+use tidewater_ledger_client::{Client, Error, Event, MessageStatus, Session, SessionOptions};
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{AccountId, Item, MessageError, Outcome};
-use tidewater_net::{Dialer, LedgerError, pb::Declined};
+use tidewater_net::Dialer;
 use tidewater_protocol::{Epoch, Height, LedgerId, Sequence};
 use world::{ACCOUNTS, World};
 
@@ -100,7 +100,7 @@ async fn what_cannot_take_effect_ends_with_its_reason() {
 #[tokio::test]
 async fn a_source_yields_only_what_is_final() {
     whatever_one_replica_does(async |world| {
-        let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+        let (sources, _) = connect_all(&world.network, &Dialer::anonymous(), 0);
         let (source, chain) = (&sources[0], &world.chains[0]);
         let mut checkpoints = source.checkpoints(false);
         for nonce in 0..10 {
@@ -134,7 +134,7 @@ async fn blocks_are_followed_without_a_gap() {
 async fn a_handover_is_certified_on_the_word_of_two_slow_replicas_and_never_of_one() {
     for (conduct, certified) in [(Conduct::Stale, 1), (Forger, 0)] {
         let world = World::start(conduct);
-        let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+        let (sources, _) = connect_all(&world.network, &Dialer::anonymous(), 0);
         assert_eq!(sources[0].handovers(Epoch(0)).await.unwrap().certified.len(), certified);
     }
 }
@@ -144,7 +144,7 @@ async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
     let world = World::start(Conduct::Starver);
     let transfers = (0..10).map(|nonce| Item::Transaction(world.transfer(0, nonce, 0, 1)));
     world.chains[0].finalize(transfers.collect());
-    let (sources, _) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+    let (sources, _) = connect_all(&world.network, &Dialer::anonymous(), 0);
     let head = world.chains[0].tip().header.outbound[1];
     for end in [6, 10, 99] {
         let read = sources[0].read(LedgerId(1), Sequence(2)..Sequence(end), head, 1536 << 10);
@@ -155,7 +155,7 @@ async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
 #[tokio::test]
 async fn no_replica_decides_on_a_lanes_claims_for_good() {
     let world = World::start(Conduct::Starver);
-    let (_, destinations) = stand_ins(&world.network, &Dialer::anonymous(), 0);
+    let (_, destinations) = connect_all(&world.network, &Dialer::anonymous(), 0);
     let granted = async {
         while destinations[1].claim(LedgerId(0), 9).await.unwrap().is_none() {
             tokio::time::sleep(Duration::from_millis(100)).await;

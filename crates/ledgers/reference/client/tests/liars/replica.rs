@@ -7,12 +7,14 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
+use tidewater_ledger_rpc::pb::{
+    self, Declined, ledger_server::Ledger, lookup_request::Subject, relay_server::Relay,
+};
 use tidewater_ledger_state::{
     Account, AccountId, InvalidTransaction, Item, LedgerEvent, Receipt, Transaction, Verdict,
 };
 use tidewater_net::{
     async_trait,
-    pb::{self, Declined, ledger_server::Ledger, lookup_request::Subject},
     tonic::{Request, Response, Status, Streaming},
 };
 use tidewater_protocol::{
@@ -117,16 +119,29 @@ impl Replica {
         pb::Declines { declines }
     }
 
-    fn find(&self, subject: &Subject) -> pb::LookupReply {
+    /// Without a subject, the reply holds only a header.
+    async fn look_up(&self, subject: Option<&Subject>) -> Reply<pb::LookupReply> {
+        if self.1 == Conduct::Early {
+            sleep(Duration::from_secs(3)).await;
+        } else if self.1 == Conduct::Late && *self.0.denials.borrow() < 3 {
+            self.0.denials.send_modify(|count| *count += 1);
+            self.clone().caught_up().await;
+            sleep(Duration::from_millis(500)).await;
+            return self.reply(pb::LookupReply::default()).await;
+        }
+        self.reply(self.find(subject)).await
+    }
+
+    fn find(&self, subject: Option<&Subject>) -> pb::LookupReply {
         if self.1 == Conduct::Pruned {
             return pb::LookupReply { held: pb::Held::Pruned.into(), ..Default::default() };
         }
         let is_it = |entry: &LedgerEvent| match (subject, entry) {
             _ if self.1 == Conduct::Forger => true,
-            (Subject::Nonce(wanted), LedgerEvent::Transaction { account, nonce, .. }) => {
+            (Some(Subject::Nonce(wanted)), LedgerEvent::Transaction { account, nonce, .. }) => {
                 (wanted.account, wanted.nonce) == (account.0, *nonce)
             }
-            (Subject::Inbound(wanted), LedgerEvent::Applied(applied)) => {
+            (Some(Subject::Inbound(wanted)), LedgerEvent::Applied(applied)) => {
                 applied.sequences.contains(&Sequence(wanted.sequence))
             }
             _ => false,
@@ -138,7 +153,7 @@ impl Replica {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
         };
         let excerpt = match (subject, &entry) {
-            (Subject::Inbound(wanted), LedgerEvent::Applied(applied)) => {
+            (Some(Subject::Inbound(wanted)), LedgerEvent::Applied(applied)) => {
                 let batches = self.0.delivered.lock();
                 let prover = batches.iter().find_map(|it| InclusionProver::new(it, applied.head));
                 prover.and_then(|it| it.prove(Sequence(wanted.sequence))).map(|it| it.to_bytes())
@@ -154,14 +169,9 @@ impl Replica {
 
 /// Implements the calls that are given, and refuses those that are only named.
 macro_rules! serving {
-    ({ $($served:item)* } $($call:ident($request:ty) -> $reply:ty;)*) => {
+    ($service:ident { $($served:item)* } $($call:ident($request:ty) -> $reply:ty;)*) => {
         #[async_trait]
-        impl Ledger for Replica {
-            type SubmitStream = Replies<pb::Declines>;
-            type FollowStream = Replies<pb::FinalBlock>;
-            type CheckpointsStream = Replies<pb::FinalCheckpoint>;
-            type RelayStream = Replies<pb::RelayVerdict>;
-            type InboundStream = Replies<pb::InboundUpdate>;
+        impl $service for Replica {
             $($served)*
             $(async fn $call(&self, _: Request<$request>) -> Reply<$reply> {
                 Err(Status::unimplemented(stringify!($call)))
@@ -170,8 +180,11 @@ macro_rules! serving {
     };
 }
 
-serving! {{
-    async fn submit(&self, batches: Request<Streaming<pb::Transactions>>) -> Reply<Self::SubmitStream> {
+serving! { Ledger {
+    type SubmitTransactionsStream = Replies<pb::Declines>;
+    type FollowStream = Replies<pb::FinalBlock>;
+
+    async fn submit_transactions(&self, batches: Request<Streaming<pb::Transactions>>) -> Reply<Self::SubmitTransactionsStream> {
         let (this, late) = (self.clone(), self.clone());
         let batches = batches.into_inner().and_then(move |batch| late.clone().caught_up().map(|()| Ok(batch)));
         self.reply(batches.map_ok(move |batch| this.take(batch)).boxed()).await
@@ -189,61 +202,8 @@ serving! {{
         self.reply(blocks.boxed()).await
     }
 
-    async fn checkpoints(&self, _: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
-        let (this, is_checkpoint) = (self.clone(), |record: &Record| record.0.header.is_checkpoint);
-        let newest = self.0.history.borrow().iter().rposition(is_checkpoint).unwrap_or(0);
-        let records = self.records(newest as u64 + 1).filter(move |r| std::future::ready(is_checkpoint(r)));
-        let checkpoints = records.map(move |(finality, _)| {
-            let (height, finality) = (finality.header.height.0, this.finality(&finality));
-            Ok(pb::FinalCheckpoint { height, finality, ..Default::default() })
-        });
-        self.reply(checkpoints.boxed()).await
-    }
-
-    async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
-        let record = self.0.history.borrow().get(request.get_ref().height as usize - 1).cloned();
-        let finality = self.finality(&record.ok_or(Status::out_of_range("not yet"))?.0);
-        self.reply(pb::FinalAtReply { finality }).await
-    }
-
-    /// Only slow replicas hold a handover's certificate, and a forger shows it unheld.
-    async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
-        let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
-        let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
-        let shows_it = matches!(self.1, Conduct::Slow | Conduct::Forger);
-        let certified = Vec::from_iter(shows_it.then_some(handover));
-        self.reply(pb::HandoversReply { certified, ..Default::default() }).await
-    }
-
-    async fn consistency(&self, _: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
-        Err(Status::out_of_range("not yet"))
-    }
-
-    async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
-        let span = request.get_ref().sequences.unwrap_or_default();
-        let end = if self.1 == Conduct::Starver { span.start + 1 } else { span.end };
-        let end = end.min(request.get_ref().size);
-        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
-        let excerpt = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
-        self.reply(pb::ReadReply { excerpt: excerpt.expect("held").to_bytes() }).await
-    }
-
-    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
-        let all = pb::Span { start: 0, end: request.get_ref().size };
-        let granted = (self.1 != Conduct::Starver).then_some(all);
-        Ok(Response::new(pb::ClaimReply { granted }))
-    }
-
     async fn lookup(&self, request: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
-        if self.1 == Conduct::Early {
-            sleep(Duration::from_secs(3)).await;
-        } else if self.1 == Conduct::Late && *self.0.denials.borrow() < 3 {
-            self.0.denials.send_modify(|count| *count += 1);
-            self.clone().caught_up().await;
-            sleep(Duration::from_millis(500)).await;
-            return self.reply(pb::LookupReply::default()).await;
-        }
-        self.reply(self.find(request.get_ref().subject.as_ref().expect("a subject"))).await
+        self.look_up(request.get_ref().subject.as_ref()).await
     }
 
     async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
@@ -260,8 +220,64 @@ serving! {{
     balances(pb::BalancesRequest) -> pb::BalancesReply;
     contract(pb::ContractRequest) -> pb::ContractReply;
     notices(pb::NoticesRequest) -> pb::NoticesReply;
+}
+
+serving! { Relay {
+    type CheckpointsStream = Replies<pb::CheckpointUpdate>;
+    type SubmitStream = Replies<pb::SubmitReply>;
+    type InboundStream = Replies<pb::InboundUpdate>;
+
+    async fn checkpoints(&self, _: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
+        let (this, is_checkpoint) = (self.clone(), |record: &Record| record.0.header.is_checkpoint);
+        let newest = self.0.history.borrow().iter().rposition(is_checkpoint).unwrap_or(0);
+        let records = self.records(newest as u64 + 1).filter(move |r| std::future::ready(is_checkpoint(r)));
+        let checkpoints = records.map(move |(finality, _)| {
+            let (height, finality) = (finality.header.height.0, this.finality(&finality));
+            Ok(pb::CheckpointUpdate { height, finality, ..Default::default() })
+        });
+        self.reply(checkpoints.boxed()).await
+    }
+
+    async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
+        let record = self.0.history.borrow().get(request.get_ref().height as usize - 1).cloned();
+        let finality = self.finality(&record.ok_or(Status::out_of_range("not yet"))?.0);
+        self.reply(pb::HeaderReply { finality }).await
+    }
+
+    /// Only slow replicas hold a handover's certificate, and a forger shows it unheld.
+    async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+        let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
+        let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
+        let shows_it = matches!(self.1, Conduct::Slow | Conduct::Forger);
+        let certified = Vec::from_iter(shows_it.then_some(handover));
+        self.reply(pb::HandoversReply { certified, ..Default::default() }).await
+    }
+
+    async fn consistency(&self, _: Request<pb::ConsistencyRequest>) -> Reply<pb::ConsistencyReply> {
+        Err(Status::out_of_range("not yet"))
+    }
+
+    async fn read_messages(&self, request: Request<pb::ReadMessagesRequest>) -> Reply<pb::ReadMessagesReply> {
+        let span = request.get_ref().sequences.unwrap_or_default();
+        let end = if self.1 == Conduct::Starver { span.start + 1 } else { span.end };
+        let end = end.min(request.get_ref().size);
+        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
+        let excerpt = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
+        self.reply(pb::ReadMessagesReply { excerpt: excerpt.expect("held").to_bytes() }).await
+    }
+
+    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+        let all = pb::Span { start: 0, end: request.get_ref().size };
+        let granted = (self.1 != Conduct::Starver).then_some(all);
+        Ok(Response::new(pb::ClaimReply { granted }))
+    }
+
+    async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+        Ok(self.look_up(None).await?.map(|reply| pb::HeaderReply { finality: reply.finality }))
+    }
+}
     status(pb::StatusRequest) -> pb::StatusReply;
-    relay(Streaming<pb::RelayRequest>) -> Self::RelayStream;
+    submit(Streaming<pb::SubmitRequest>) -> Self::SubmitStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
     limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;

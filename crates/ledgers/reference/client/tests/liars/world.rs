@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_ledger_rpc::pb::{ledger_server::LedgerServer, relay_server::RelayServer};
 use tidewater_ledger_state::{AccountId, Action, Asset, Item, Payload, SendRequest, Transaction};
 use tidewater_net::{
-    Description, LedgerEntry, Network, Parameters, ReplicaEntry, listen,
-    pb::ledger_server::LedgerServer, serve, tonic::service::Routes,
+    Description, LedgerEntry, Network, Parameters, ReplicaEntry, listen, serve,
+    tonic::service::Routes,
 };
 use tidewater_protocol::{
     BatchWithProof, Delivery, Digest, LedgerId, SigningKey, Submission, testing,
@@ -86,7 +87,8 @@ impl World {
                 );
                 servers.spawn(async move {
                     let key = testing::replica_key(ledger, index);
-                    let routes = Routes::new(LedgerServer::new(replica));
+                    let routes = Routes::new(LedgerServer::new(replica.clone()))
+                        .add_service(RelayServer::new(replica));
                     serve(listener, &key, routes).await.expect("a thread");
                 });
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewater_net::pb;
+use tidewater_ledger_rpc::pb;
 use tidewater_protocol::{Encode, Header, Height, LedgerId, Sequence, SignedHeader};
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
@@ -20,9 +20,9 @@ const EXCERPT_MESSAGES: u64 = 8192;
 const LOOK_BACK: usize = 4096;
 
 pub struct Checkpoints {
-    newest: Mutex<Option<pb::FinalCheckpoint>>,
-    lean: broadcast::Sender<pb::FinalCheckpoint>,
-    with_excerpts: broadcast::Sender<pb::FinalCheckpoint>,
+    newest: Mutex<Option<pb::CheckpointUpdate>>,
+    lean: broadcast::Sender<pb::CheckpointUpdate>,
+    with_excerpts: broadcast::Sender<pb::CheckpointUpdate>,
 }
 
 impl Default for Checkpoints {
@@ -33,7 +33,7 @@ impl Default for Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn subscribe(&self, with_excerpts: bool) -> Frames<pb::FinalCheckpoint> {
+    pub fn subscribe(&self, with_excerpts: bool) -> Frames<pb::CheckpointUpdate> {
         let later = if with_excerpts { &self.with_excerpts } else { &self.lean }.subscribe();
         let newest = self.newest.lock().clone();
         Box::pin(live(newest, later, |frame| frame.height).map(Ok))
@@ -69,7 +69,7 @@ impl RpcState {
 
     fn publish_checkpoint(&self, finality: &SignedHeader, previous: Option<&Header>) {
         let header = &finality.header;
-        let mut frame = pb::FinalCheckpoint {
+        let mut frame = pb::CheckpointUpdate {
             era: header.era.0,
             height: header.height.0,
             finality: finality.to_bytes(),

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_ledger_state::{AccountId, Applied, LedgerEvent, Receipt, Verdict, entry_leaves};
 use tidewater_ledger_store::{Lookup, Store};
-use tidewater_net::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
     Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, MemoryTree, Sequence,
@@ -101,10 +101,7 @@ impl RpcState {
         request: pb::LookupRequest,
     ) -> Answer<pb::LookupReply> {
         let signed = self.replica.node.executed.borrow().height;
-        let Some(subject) = self.subject(request.subject.clone())? else {
-            self.sealed_through(signed).await?;
-            return self.absent(pb::Held::NotYet, None);
-        };
+        let subject = self.subject(request.subject.clone())?;
         // A block that is signed and not yet sealed may be sealed elsewhere. Its absence is no answer.
         let is_sealed = self.tip()?.block.height >= signed;
         let mut reply = self.search(visitor, subject, request.clone()).await?;
@@ -184,23 +181,20 @@ impl RpcState {
         })
     }
 
-    fn subject(&self, subject: Option<lookup_request::Subject>) -> Answer<Option<Subject>> {
-        let subject =
-            match subject.ok_or_else(|| Status::invalid_argument("say what to look up"))? {
-                lookup_request::Subject::Newest(_) => return Ok(None),
-                lookup_request::Subject::Nonce(used) => {
-                    Ok(Subject::Nonce(AccountId(used.account), used.nonce))
-                }
-                lookup_request::Subject::TransactionId(id) => Digest::from_bytes(id)
-                    .map(Subject::Transaction)
-                    .map_err(|_| Status::invalid_argument("a transaction id has 32 bytes")),
-                lookup_request::Subject::Inbound(place) => self.about(place, Subject::Message),
-                lookup_request::Subject::Outbound(place) => self.about(place, Subject::Sender),
-                lookup_request::Subject::Acknowledged(place) => {
-                    self.about(place, Subject::Acknowledgement)
-                }
-            };
-        subject.map(Some)
+    fn subject(&self, subject: Option<lookup_request::Subject>) -> Answer<Subject> {
+        match subject.ok_or_else(|| Status::invalid_argument("say what to look up"))? {
+            lookup_request::Subject::Nonce(used) => {
+                Ok(Subject::Nonce(AccountId(used.account), used.nonce))
+            }
+            lookup_request::Subject::TransactionId(id) => Digest::from_bytes(id)
+                .map(Subject::Transaction)
+                .map_err(|_| Status::invalid_argument("a transaction id has 32 bytes")),
+            lookup_request::Subject::Inbound(place) => self.about(place, Subject::Message),
+            lookup_request::Subject::Outbound(place) => self.about(place, Subject::Sender),
+            lookup_request::Subject::Acknowledged(place) => {
+                self.about(place, Subject::Acknowledgement)
+            }
+        }
     }
 
     fn about(

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidewater_connector::{InboundLane, chosen_sources};
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{Item, LedgerEvent};
-use tidewater_net::{InboundLane, chosen_sources, pb};
 use tidewater_protocol::{Certificate, Encode, LedgerId, Submission};
 use tokio::sync::{Notify, broadcast};
 use tokio_stream::StreamExt;

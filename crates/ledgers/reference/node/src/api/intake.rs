@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{InvalidTransaction, Transaction};
-use tidewater_net::pb;
 use tidewater_net::tonic::{Status, Streaming};
 use tidewater_protocol::{Decode, DecodeError, Delivery, Digest, Encode, MAX_MEMBERS, Submission};
 use tokio::sync::mpsc;
@@ -174,8 +174,8 @@ impl RpcState {
     pub(super) fn relay(
         self: Arc<Self>,
         visitor: Arc<Connection>,
-        mut requests: Streaming<pb::RelayRequest>,
-    ) -> Answer<Frames<pb::RelayVerdict>> {
+        mut requests: Streaming<pb::SubmitRequest>,
+    ) -> Answer<Frames<pb::SubmitReply>> {
         let room = visitor.stream()?;
         let (verdicts, sent) = mpsc::channel(4 * RELAYS as usize);
         visitor.quota.clone().spawn(async move {
@@ -183,7 +183,7 @@ impl RpcState {
             while let Ok(slot) = verdicts.clone().reserve_owned().await
                 && let Ok(Some(request)) = requests.message().await
             {
-                let pb::RelayRequest { tag, submission, bundle } = request;
+                let pb::SubmitRequest { tag, submission, bundle } = request;
                 if !bundle.is_empty() {
                     let size = bundle.iter().map(Bytes::len).sum();
                     match visitor.charged(size, self.take_bundle(&visitor, bundle)).await {
@@ -317,7 +317,7 @@ async fn unscheduled<T: Send + 'static>(
     done.ok_or_else(stopping)
 }
 
-fn verdict(tag: u64, relayed: SubmitResult) -> pb::RelayVerdict {
+fn verdict(tag: u64, relayed: SubmitResult) -> pb::SubmitReply {
     let (relayed, detail) = match relayed {
         SubmitResult::Taken => (pb::SubmitResult::Taken, String::new()),
         SubmitResult::Redundant => (pb::SubmitResult::Redundant, String::new()),
@@ -327,5 +327,5 @@ fn verdict(tag: u64, relayed: SubmitResult) -> pb::RelayVerdict {
         SubmitResult::TryLater => (pb::SubmitResult::TryLater, String::new()),
         SubmitResult::Refused(refusal) => (pb::SubmitResult::Refused, refusal.to_string()),
     };
-    pb::RelayVerdict { tag, relayed: relayed.into(), detail }
+    pb::SubmitReply { tag, relayed: relayed.into(), detail }
 }

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use tidewater_connector::EPOCHS_PER_READ;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{Ending, EraStart};
 use tidewater_ledger_store::Lookup;
 use tidewater_net::tonic::Status;
-use tidewater_net::{EPOCHS_PER_READ, pb};
 use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof};
 
 use super::{Answer, Connection, RpcState, here};
@@ -14,8 +15,8 @@ impl RpcState {
     pub(super) async fn final_at(
         self: &Arc<Self>,
         visitor: &Connection,
-        request: pb::FinalAtRequest,
-    ) -> Answer<pb::FinalAtReply> {
+        request: pb::HeaderAtRequest,
+    ) -> Answer<pb::HeaderReply> {
         let height = Height(request.height);
         let read = self.query(visitor, move |parts| {
             match parts.stored(|store| store.finality(height))? {
@@ -35,7 +36,7 @@ impl RpcState {
                 held => here(held),
             }
         });
-        Ok(pb::FinalAtReply { finality: read.await??.to_bytes() })
+        Ok(pb::HeaderReply { finality: read.await??.to_bytes() })
     }
 
     pub(super) async fn consistency(
@@ -57,9 +58,9 @@ impl RpcState {
     pub(super) async fn read(
         self: &Arc<Self>,
         visitor: &Connection,
-        request: pb::ReadRequest,
-    ) -> Answer<pb::ReadReply> {
-        let pb::ReadRequest { destination, sequences, size, max_bytes } = request;
+        request: pb::ReadMessagesRequest,
+    ) -> Answer<pb::ReadMessagesReply> {
+        let pb::ReadMessagesRequest { destination, sequences, size, max_bytes } = request;
         let destination = self.lane_of(destination, size)?;
         let sequences = sequences.filter(|span| span.start < span.end.min(size));
         let sequences = sequences
@@ -68,7 +69,7 @@ impl RpcState {
         let read = self.query(visitor, move |parts| {
             let excerpt = parts
                 .stored(|store| store.excerpt(destination, sequences.into(), size, max_bytes))?;
-            Ok(pb::ReadReply { excerpt: here(excerpt)?.to_bytes() })
+            Ok(pb::ReadMessagesReply { excerpt: here(excerpt)?.to_bytes() })
         });
         read.await?
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_net::pb;
+use tidewater_ledger_rpc::pb;
 use tidewater_protocol::Encode;
 
 use super::{Answer, Connection, RpcState};

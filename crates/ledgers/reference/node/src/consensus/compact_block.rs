@@ -15,7 +15,7 @@ use crate::mempool::{Mempool, block_limits};
 
 /// Smaller deliveries cost less to repeat than to wait for, so a proposal includes their messages.
 pub fn is_large(delivery: &Delivery) -> bool {
-    delivery.batch.messages.packed().len() >= tidewater_net::LARGE_DELIVERY
+    delivery.batch.messages.packed().len() >= tidewater_connector::LARGE_DELIVERY
 }
 
 /// A block with some deliveries left out.

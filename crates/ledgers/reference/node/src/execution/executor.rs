@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{Executed, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery};
 use tidewater_ledger_store::{Lookup, Store, state_sync};
-use tidewater_net::InboundLane;
 use tidewater_protocol::{Era, Height, LedgerId, LightClient, VerifiedHeader};
 use tokio::sync::{mpsc, oneshot};
 

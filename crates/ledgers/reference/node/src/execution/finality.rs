@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{Block, Executed, LedgerState, ScheduledRecovery};
-use tidewater_net::InboundLane;
 use tidewater_protocol::{Height, Signature, SignedHeader, VerifiedHeader};
 use tokio::sync::mpsc;
 

@@ -18,8 +18,8 @@ use std::mem::{Discriminant, discriminant};
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{Block, BlockFuel, Item, LedgerState, RateLimiter};
-use tidewater_net::InboundLane;
 use tidewater_protocol::{
     Checkpoint, Delivery, Digest, Encode, Header, Height, LedgerId, MessageBatch, ProvenDelivery,
     Sequence, Submission,

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync;
-use tidewater_net::Class;
 use tidewater_protocol::{Digest, Height, Signature, SignedHeader, canonical};
 
 pub use crate::consensus::compact_block::CompactBlock;

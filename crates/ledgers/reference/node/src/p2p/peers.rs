@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
+use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
-use tidewater_net::Class;
 use tidewater_protocol::{Encode, faults, quorum};
 use tokio::sync::oneshot;
 

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::LedgerEvent;
 use tidewater_ledger_store::Lookup;
-use tidewater_net::pb;
 use tidewater_protocol::{Encode, Height, SignedHeader};
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;

@@ -1,9 +1,9 @@
 //! The `Diagnostics` service: what is wrong with this replica. It answers before the replica has
 //! caught up, which is when an operator most needs it.
 
-use tidewater_net::pb::diagnostics_server::Diagnostics;
+use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
+use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_net::{async_trait, pb};
 use tidewater_protocol::{Encode, VerifiedHeader};
 
 use crate::Replica;
@@ -50,6 +50,7 @@ impl Diagnostics for Replica {
             leader: self.leader().into(),
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
             failed_views,
+            voting: self.node.is_voting(),
         }))
     }
 }

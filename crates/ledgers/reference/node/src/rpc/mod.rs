@@ -29,11 +29,15 @@ mod state;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
+use tidewater_ledger_rpc::pb::{
+    self,
+    ledger_server::{Ledger, LedgerServer},
+    relay_server::{Relay, RelayServer},
+};
 use tidewater_ledger_store::Lookup;
-use tidewater_net::pb::ledger_server::{Ledger, LedgerServer};
-use tidewater_net::tonic::{Request, Response, Status, Streaming};
-use tidewater_net::{Caller, MAX_MESSAGE, async_trait, pb};
-use tidewater_protocol::LedgerId;
+use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
+use tidewater_net::{Caller, MAX_MESSAGE, async_trait};
+use tidewater_protocol::{Encode, LedgerId};
 use tokio::sync::watch;
 
 use crate::{Replica, Sealed};
@@ -65,8 +69,10 @@ struct RpcState {
 }
 
 /// The service of `replica`, ready to be routed to. Call it inside a tokio runtime.
-pub fn service(replica: Replica) -> LedgerServer<Api> {
-    LedgerServer::new(Api::start(replica)).max_decoding_message_size(MAX_MESSAGE)
+pub fn service(replica: Replica) -> Routes {
+    let api = Api::start(replica);
+    Routes::new(LedgerServer::new(api.clone()).max_decoding_message_size(MAX_MESSAGE))
+        .add_service(RelayServer::new(api).max_decoding_message_size(MAX_MESSAGE))
 }
 
 impl Api {
@@ -131,16 +137,13 @@ fn here<T>(held: Lookup<T>) -> Answer<T> {
 
 #[async_trait]
 impl Ledger for Api {
-    type SubmitStream = Frames<pb::Declines>;
+    type SubmitTransactionsStream = Frames<pb::Declines>;
     type FollowStream = Frames<pb::FinalBlock>;
-    type CheckpointsStream = Frames<pb::FinalCheckpoint>;
-    type RelayStream = Frames<pb::RelayVerdict>;
-    type InboundStream = Frames<pb::InboundUpdate>;
 
-    async fn submit(
+    async fn submit_transactions(
         &self,
         request: Request<Streaming<pb::Transactions>>,
-    ) -> Reply<Self::SubmitStream> {
+    ) -> Reply<Self::SubmitTransactionsStream> {
         let (visitor, batches) = self.greet(request)?;
         self.0.clone().submit(visitor, batches).map(Response::new)
     }
@@ -174,6 +177,20 @@ impl Ledger for Api {
         let (visitor, request) = self.greet(request)?;
         self.0.notices(&visitor, request).await.map(Response::new)
     }
+}
+
+#[async_trait]
+impl Relay for Api {
+    type CheckpointsStream = Frames<pb::CheckpointUpdate>;
+    type SubmitStream = Frames<pb::SubmitReply>;
+    type InboundStream = Frames<pb::InboundUpdate>;
+
+    async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+        self.0.tip()?;
+        let signed = self.0.replica.node.executed.borrow().height;
+        self.0.sealed_through(signed).await?;
+        Ok(Response::new(pb::HeaderReply { finality: self.0.tip()?.finality.proof().to_bytes() }))
+    }
 
     async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
         self.0.status().map(Response::new)
@@ -187,7 +204,7 @@ impl Ledger for Api {
         Ok(Response::new(self.0.checkpoints.subscribe(request.with_excerpts)))
     }
 
-    async fn final_at(&self, request: Request<pb::FinalAtRequest>) -> Reply<pb::FinalAtReply> {
+    async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
         let (visitor, request) = self.greet(request)?;
         self.0.final_at(&visitor, request).await.map(Response::new)
     }
@@ -200,7 +217,10 @@ impl Ledger for Api {
         self.0.consistency(&visitor, request).await.map(Response::new)
     }
 
-    async fn read(&self, request: Request<pb::ReadRequest>) -> Reply<pb::ReadReply> {
+    async fn read_messages(
+        &self,
+        request: Request<pb::ReadMessagesRequest>,
+    ) -> Reply<pb::ReadMessagesReply> {
         let (visitor, request) = self.greet(request)?;
         self.0.read(&visitor, request).await.map(Response::new)
     }
@@ -210,10 +230,10 @@ impl Ledger for Api {
         self.0.handovers(&visitor, request).await.map(Response::new)
     }
 
-    async fn relay(
+    async fn submit(
         &self,
-        request: Request<Streaming<pb::RelayRequest>>,
-    ) -> Reply<Self::RelayStream> {
+        request: Request<Streaming<pb::SubmitRequest>>,
+    ) -> Reply<Self::SubmitStream> {
         let visitor = self.0.visitors.of(&request);
         self.0.clone().relay(visitor, request.into_inner()).map(Response::new)
     }

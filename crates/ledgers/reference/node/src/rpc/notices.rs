@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_ledger_store::Notice;
-use tidewater_net::pb;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 use super::history::Subject;

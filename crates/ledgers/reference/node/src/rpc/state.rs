@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use tidewater_connector::HANDOVERS_PER_PAGE;
+use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::AccountId;
-use tidewater_net::{HANDOVERS_PER_PAGE, pb};
 use tidewater_protocol::{Encode, Epoch, Era, LedgerId};
 
 use super::{Answer, Connection, RpcState, inbound};
@@ -22,9 +23,7 @@ impl RpcState {
             finality: tip.finality.proof().to_bytes(),
             scheduled_recovery: tip.scheduled_recovery.map(|it| it.to_bytes()),
             inbound: inbound::lanes(&tip.inbound),
-            leader: self.replica.leader().into(),
             ready: self.replica.is_ready(),
-            voting: self.replica.node.is_voting(),
             clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
         })
     }

@@ -108,7 +108,7 @@ fn a_relayer_that_gives_each_leader_a_delivery_of_its_own_cannot_stretch_the_tim
         let (mut source, mut cursor) = (rig.network.source(THERE), 0u64);
         let attack = async |rig: &Rig| {
             let Ok(next) = proposers.try_recv() else { return };
-            source.send(HERE, &[0; tidewater_net::LARGE_DELIVERY]);
+            source.send(HERE, &[0; tidewater_connector::LARGE_DELIVERY]);
             source.send(HERE, b"not a body, so refused");
             let (checkpoint, end) = (source.cut().checkpoint(), cursor + 2);
             for index in 0..4 {

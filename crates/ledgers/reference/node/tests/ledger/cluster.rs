@@ -10,11 +10,11 @@ use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tidewater_ledger_node::message::{Answer, Frame};
 use tidewater_ledger_node::{ConsensusWal, Links, Replica, Setup};
+use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::{
     AccountId, Action, Asset, Block, LedgerConfig, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Store};
-use tidewater_net::Class;
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{Decode, Encode, LedgerId, Signature, SigningKey};
 use tokio::sync::{mpsc, oneshot};

@@ -12,9 +12,10 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Clock, Supervisor};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tidewater_connector::pb;
 use tidewater_ledger_node::message::{Answer, Frame};
 use tidewater_ledger_node::{Channel, RestartRefusal, Validators};
-use tidewater_net::{Contact, pb};
+use tidewater_net::Contact;
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
 
 use crate::cluster::{Rig, play};

@@ -16,8 +16,9 @@ use std::{
 
 use bytes::Bytes;
 use hashbrown::HashMap;
+use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::Transaction;
-use tidewater_net::{Credit, pb::Declined};
+use tidewater_net::Credit;
 use tidewater_protocol::{Decode, Digest, faults};
 
 use retry_budget::RetryBudget;

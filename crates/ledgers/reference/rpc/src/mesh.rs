@@ -1,0 +1,181 @@
+//! One-way links among a ledger's replicas. A frame that arrives was sent by the peer that it names.
+//! Frames of one class to one peer keep their order, but are lost when a link is down or too slow.
+//! Each peer has one place in the line for the inbox, so no frame waits behind another peer's flood.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::BoxStream};
+use tidewater_net::{
+    Caller, Channel, Contact, Dialer, MAX_FRAME, Resumed, SendQueue, Turns, resume,
+};
+use tidewater_protocol::VerifyingKey;
+use tokio::{
+    sync::{Mutex, mpsc},
+    task::JoinSet,
+};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::pb::{
+    Frame, Nothing,
+    peer_client::PeerClient,
+    peer_server::{Peer, PeerServer},
+};
+
+/// Bulk has its own connection, so that a vote never waits behind a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Small, and on the path to finality.
+    Urgent,
+    /// Seldom needed. It goes with the next urgent frame, and costs no write of its own.
+    Passenger,
+    /// Large, or in no hurry.
+    Bulk,
+}
+
+/// The urgent connection's queue, and the bulk one's.
+type Queues = [Arc<SendQueue<Frame>>; 2];
+
+/// The sending half of the links. They close when its last clone is dropped.
+#[derive(Clone)]
+pub struct Mesh {
+    /// By peer. We have no link to ourselves.
+    queues: Arc<[Option<Queues>]>,
+    turns: Arc<[(VerifyingKey, Turns)]>,
+    _links: Arc<JoinSet<()>>,
+}
+
+impl Mesh {
+    /// Links replica `me` to the others among `peers`. Returns the sending half, the frames that
+    /// arrive with their senders, and the service that must be served for any to arrive.
+    pub fn start(
+        dialer: &Dialer,
+        peers: Vec<Contact>,
+        me: u16,
+    ) -> (Self, mpsc::Receiver<(u16, Bytes)>, PeerServer<MeshInlet>) {
+        let mut links = JoinSet::new();
+        let turns: Arc<[_]> = peers.iter().map(|it| (it.identity, Turns::of_a_peer())).collect();
+        let mut link = |peer: usize, budget| {
+            let (queue, turns) = (SendQueue::new(budget), turns[peer].1.clone());
+            let channel = dialer.clone().taking(turns.clone()).channel(&peers[peer]);
+            links.spawn(turns.take(carry(channel, queue.clone())));
+            queue
+        };
+        let queues = (0..peers.len())
+            .map(|peer| {
+                (peer != usize::from(me))
+                    .then(|| [link(peer, MAX_FRAME / 4), link(peer, MAX_FRAME)])
+            })
+            .collect();
+        let (inlet, arrivals) = MeshInlet::new(peers.iter().map(|peer| peer.identity));
+        let service = PeerServer::new(inlet).max_decoding_message_size(MAX_FRAME + 16);
+        (Self { queues, turns, _links: Arc::new(links) }, arrivals, service)
+    }
+
+    /// Each replica's turns on this thread, for [`serve_on`](tidewater_net::serve_on).
+    pub fn turns(&self) -> Vec<(VerifyingKey, Turns)> {
+        self.turns.to_vec()
+    }
+
+    /// Queues a frame, and never blocks. One that is too large or for no peer is dropped.
+    pub fn send(&self, peer: u16, class: Class, payload: Bytes) {
+        let size = payload.len();
+        match self.queues.get(usize::from(peer)) {
+            _ if size > MAX_FRAME => tracing::error!(size, "dropped a frame that is too large"),
+            Some(Some([urgent, bulk])) => match class {
+                Class::Urgent => urgent.push(Frame { payload }, size),
+                Class::Passenger => urgent.push_quietly(Frame { payload }, size),
+                Class::Bulk => bulk.push(Frame { payload }, size),
+            },
+            _ => {}
+        }
+    }
+
+    /// Drops the clones of `payload` that have yet to be handed to a connection.
+    pub fn withdraw(&self, payload: &Bytes) {
+        for queue in self.queues.iter().flatten().flatten() {
+            queue.retain(|frame| !std::ptr::eq(&*frame.payload, &**payload));
+        }
+    }
+}
+
+async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {
+    let peer = channel.contact().name.clone();
+    let frames = queue.clone();
+    let mut link = resume(move || {
+        let (mut client, frames) = (PeerClient::new(channel.clone()), frames.drain());
+        async move { client.carry(frames).await }
+    });
+    while let Some(event) = link.next().await {
+        if let Resumed::Lost(status) = event {
+            tracing::trace!(peer, reason = status.message(), "no link");
+            // A peer that comes back needs what is current, and would only be held up by the rest.
+            queue.clear();
+        }
+    }
+}
+
+/// The way into the inbox that all of one peer's calls share.
+type Place = Arc<Mutex<mpsc::Sender<(u16, Bytes)>>>;
+
+/// The receiving half of the links.
+pub struct MeshInlet {
+    peers: Vec<(VerifyingKey, Place)>,
+}
+
+impl MeshInlet {
+    fn new(
+        peers: impl ExactSizeIterator<Item = VerifyingKey>,
+    ) -> (Self, mpsc::Receiver<(u16, Bytes)>) {
+        // A peer that waits for its turn keeps the slot that it was given, so there is one for each.
+        let (inbox, arrivals) = mpsc::channel(peers.len().max(1));
+        let place = |peer| (peer, Arc::new(Mutex::new(inbox.clone())));
+        (Self { peers: peers.map(place).collect() }, arrivals)
+    }
+}
+
+#[tidewater_net::async_trait]
+impl Peer for MeshInlet {
+    type CarryStream = BoxStream<'static, Result<Nothing, Status>>;
+
+    async fn carry(
+        &self,
+        request: Request<Streaming<Frame>>,
+    ) -> Result<Response<Self::CarryStream>, Status> {
+        let caller = Caller::of(&request).and_then(|caller| caller.identity);
+        let (peer, (_, place)) = (0..)
+            .zip(&self.peers)
+            .find(|(_, (identity, _))| Some(*identity) == caller)
+            .ok_or_else(|| Status::permission_denied("only this ledger's replicas may call"))?;
+        let (mut frames, place) = (request.into_inner(), place.clone());
+        let receive = async move {
+            while let Some(frame) = frames.message().await? {
+                if place.lock().await.send((peer, frame.payload)).await.is_err() {
+                    break;
+                }
+            }
+            Err(Status::unavailable("the link has closed"))
+        };
+        Ok(Response::new(futures::stream::once(receive).boxed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_that_waits_for_its_turn_keeps_nobody_out_of_the_inbox() {
+        let (inlet, mut arrivals) = MeshInlet::new((0..4).map(|key| VerifyingKey([key; 32])));
+        let send = async |peer: u16| {
+            let (_, place) = &inlet.peers[usize::from(peer)];
+            place.lock().await.send((peer, Bytes::new())).await
+        };
+        let mut flood = std::pin::pin!(async { while send(1).await.is_ok() {} });
+        assert_eq!(flood.as_mut().now_or_never(), None);
+        while arrivals.try_recv().is_ok() {}
+        assert_eq!(send(2).now_or_never(), Some(Ok(())));
+    }
+}

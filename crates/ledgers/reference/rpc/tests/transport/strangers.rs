@@ -1,0 +1,151 @@
+//! Whatever strangers open or leave half sent is rationed, and keeps nobody else out.
+
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use prost::Message;
+use tidewater_ledger_rpc::pb;
+use tidewater_net::{Dialer, Limits, Ration, tonic::body::Body};
+use tokio::{io::AsyncReadExt, net::TcpStream, task::JoinSet, time::timeout};
+use tower_service::Service;
+
+use crate::{EVENTUALLY, Receiver, key};
+
+const TIGHT: Limits = Limits {
+    public_cores: 0.4,
+    node_cores: 0.8,
+    worker_cores: 1,
+    handshakes: 8,
+    public: Ration { connections: 8, bytes: 1 << 20 },
+    listed: Ration { connections: 4, bytes: 1 << 20 },
+    streams: 4,
+};
+
+/// The first `sent` bytes of a frame of `size` bytes.
+fn part_of_a_frame(size: usize, sent: usize) -> Bytes {
+    let message = pb::Frame { payload: vec![0; size].into() }.encode_to_vec();
+    let prefix = u32::try_from(message.len()).expect("a small frame").to_be_bytes();
+    [0].into_iter().chain(prefix).chain(message.into_iter().take(sent)).collect()
+}
+
+/// Sends `start` and then nothing. What it returns ends when the squatter is thrown out.
+async fn squat(receiver: &Receiver, start: Bytes) -> impl Future<Output = ()> + use<> {
+    let frames = stream::iter([Ok::<_, Infallible>(Frame::data(start))]).chain(stream::pending());
+    let request = http::Request::post("/tidewater.v1.Peer/Carry")
+        .header("content-type", "application/grpc")
+        .body(Body::new(StreamBody::new(frames)));
+    let mut channel = Dialer::new(&key(1)).channel(&receiver.peers[0]);
+    let reply = channel.call(request.expect("a request")).await;
+    async move {
+        if let Ok(reply) = reply {
+            drop(reply.into_body().collect().await);
+        }
+        drop(channel);
+    }
+}
+
+async fn thrown_out(squatters: &mut JoinSet<()>, count: usize) {
+    for _ in 0..count {
+        timeout(EVENTUALLY, squatters.join_next()).await.expect("a squatter stayed");
+    }
+}
+
+#[tokio::test]
+async fn handshakes_that_never_end_keep_nobody_out() {
+    let mut receiver = Receiver::start(TIGHT, false);
+    let mut idlers = JoinSet::new();
+    for _ in 0..100 {
+        let mut socket = TcpStream::connect(&receiver.peers[0].address).await.unwrap();
+        idlers.spawn(async move { drop(socket.read(&mut [0]).await) });
+    }
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+    thrown_out(&mut idlers, 100).await;
+}
+
+/// The strangers' share is so small that their first handshake uses it up for hours.
+#[tokio::test]
+async fn a_node_connects_while_strangers_have_used_up_the_time_for_handshakes() {
+    let mut receiver = Receiver::start(Limits { public_cores: 1e-9, ..TIGHT }, true);
+    let mut strangers = JoinSet::new();
+    for network in 1..=20 {
+        let dialer = Dialer::anonymous().from_address([127, network, 0, 1].into());
+        let mut channel = dialer.channel(&receiver.peers[0]);
+        strangers.spawn(channel.call(http::Request::post("/").body(Body::empty()).unwrap()));
+    }
+    strangers.join_all().await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+}
+
+#[tokio::test]
+async fn idle_connections_from_many_addresses_do_not_keep_a_newcomer_out() {
+    let public = Ration { connections: 64, ..TIGHT.public };
+    let mut receiver = Receiver::start(Limits { public, ..TIGHT }, false);
+    let mut idlers = Vec::new();
+    for host in 1..=64 {
+        let dialer = Dialer::anonymous().from_address([127, host, 0, 1].into());
+        let mut channel = dialer.channel(&receiver.peers[0]);
+        channel.call(http::Request::post("/").body(Body::empty()).unwrap()).await.unwrap();
+        idlers.push(channel);
+    }
+    let mesh = receiver.sender(&Dialer::new(&key(1)).from_address([127, 0, 2, 1].into()));
+    receiver.hears(&mesh, "let in").await;
+}
+
+#[tokio::test]
+async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
+    let mut receiver = Receiver::start(TIGHT, false);
+    let mut squatters = JoinSet::new();
+    for _ in 0..40 {
+        squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 0)).await);
+    }
+    thrown_out(&mut squatters, 40 - TIGHT.public.connections).await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+}
+
+#[tokio::test]
+async fn half_sent_messages_cost_their_senders_the_connection_and_nobody_else() {
+    let mut receiver = Receiver::start(TIGHT, false);
+    let honest = squat(&receiver, part_of_a_frame(500_000, 100)).await;
+    let mut bystander = JoinSet::new();
+    bystander.spawn(honest);
+    let mut squatters = JoinSet::new();
+    for _ in 0..5 {
+        squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 400_000)).await);
+    }
+    thrown_out(&mut squatters, 3).await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)));
+    receiver.hears(&mesh, "let in").await;
+    assert!(bystander.try_join_next().is_none());
+}
+
+#[tokio::test]
+async fn the_buffers_that_whole_messages_leave_behind_are_rationed_too() {
+    let receiver = Receiver::start(TIGHT, false);
+    let mut squatters = JoinSet::new();
+    for _ in 0..5 {
+        squatters.spawn(squat(&receiver, part_of_a_frame(400_000, usize::MAX)).await);
+    }
+    thrown_out(&mut squatters, 3).await;
+}
+
+/// Peer frames have no list, so this shows the count is made before decoding, whatever the message.
+#[tokio::test]
+async fn a_message_of_countless_empty_fields_is_refused_undecoded() {
+    let receiver = Receiver::start(Limits::default(), true);
+    let message = [0x0a, 0].repeat(2 * tidewater_net::MAX_ITEMS);
+    let prefix = u32::try_from(message.len()).unwrap().to_be_bytes();
+    let frame: Bytes = [0].into_iter().chain(prefix).chain(message).collect();
+    let request = http::Request::post("/tidewater.v1.Peer/Carry")
+        .header("content-type", "application/grpc")
+        .body(Body::new(http_body_util::Full::new(frame)));
+    let mut channel = Dialer::new(&key(1)).channel(&receiver.peers[0]);
+    let (head, body) = channel.call(request.unwrap()).await.unwrap().into_parts();
+    let trailers = body.collect().await.unwrap().trailers().cloned().unwrap_or(head.headers);
+    assert!(trailers["grpc-message"].to_str().unwrap().contains("65536"), "{trailers:?}");
+}

@@ -1,0 +1,161 @@
+//! Reads a ledger's handovers, a few epochs at a time.
+//!
+//! A certificate counts only if f + 1 replicas hold it, since only then is it final on the ledger.
+//! Committees are slow to decode and verify, so that work is rate-limited for each ledger.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tidewater_protocol::{
+    Chain, Checkpoint, Committee, CommitteeChange, Decode, Encode, Epoch, Era, Handover,
+    RecoveryProof, SignedHeader, quorum,
+};
+use tokio::time::Instant;
+
+use super::{GrpcLedger, response_filter::Testimony};
+use crate::{
+    AwaitedHandover, EPOCHS_PER_READ, Handovers, LedgerError, pb,
+    replicas::{ReplicaError, Replicas, Stub},
+};
+
+/// Enough for a recovery and [`EPOCHS_PER_READ`] epochs with the largest committees.
+const LARGEST_REPLY: usize = 4 << 20;
+/// The most handovers that are read for one proof. They are not verified yet.
+const MAX_HANDOVERS: usize = 4096;
+/// About how long the caller takes to verify one handover.
+const SIGNATURE_CHECK: Duration = Duration::from_millis(2);
+/// One ledger's handovers may take a quarter of a core, over time.
+const TIME_SHARE: u32 = 4;
+
+impl GrpcLedger {
+    /// What leads from genesis to the committee of `checkpoint`, or as much of that as the ledger
+    /// shows. The handovers are not verified.
+    pub async fn chain_to(
+        replicas: &Arc<Replicas>,
+        checkpoint: &Checkpoint,
+    ) -> Result<Chain, LedgerError> {
+        let (ledger, mut chain, mut from) = (Self::new(replicas.clone()), Chain::EMPTY, Epoch(0));
+        while from < checkpoint.epoch || checkpoint.era > Era(0) && chain.recovery.is_none() {
+            let mut page = ledger.handovers_in(Some(checkpoint.era), from).await?;
+            chain.recovery = page.recoveries.pop();
+            let last = page.certified.last().filter(|it| it.epoch().next() > from);
+            let Some(last) = last.filter(|_| chain.handovers.len() < MAX_HANDOVERS) else { break };
+            from = last.epoch().next();
+            chain.handovers.extend(page.certified);
+        }
+        Ok(chain)
+    }
+
+    /// As `Source::handovers`, for any era. `None` is the current one.
+    pub(super) async fn handovers_in(
+        &self,
+        era: Option<Era>,
+        from: Epoch,
+    ) -> Result<Handovers, LedgerError> {
+        let now = Instant::now();
+        if self.handover_limit.lock().ready_at(now) > now {
+            return Err(LedgerError::Unavailable("its handovers exceed their rate limit".into()));
+        }
+        let request = pb::HandoversRequest { from_epoch: from.0, era: era.map(|era| era.0) };
+        let question = |stub: Stub| async move {
+            let stub = stub.max_decoding_message_size(LARGEST_REPLY);
+            let mut reply = stub.relay().handovers(request).await?.into_inner();
+            reply.certified.truncate(EPOCHS_PER_READ);
+            reply.awaited.truncate(EPOCHS_PER_READ);
+            reply.awaited_next.truncate(EPOCHS_PER_READ);
+            // A proof needs no decisions.
+            reply.changes.truncate(if era.is_none() { EPOCHS_PER_READ } else { 0 });
+            Ok(reply)
+        };
+        // A quorum's replies include f + 1 honest ones, however quick the liars are. While they
+        // differ, one more may be the second witness of something.
+        let quorum = quorum(self.replicas.len());
+        let enough = |replies: &[pb::HandoversReply]| {
+            let is_same = |it: &&pb::HandoversReply| {
+                (&it.certified, &it.changes) == (&replies[0].certified, &replies[0].changes)
+            };
+            replies.iter().filter(is_same).count() >= quorum
+        };
+        let replies = self.replicas.gather_at_least(quorum, question, enough).await?;
+
+        // The caller's thread serves other ledgers too.
+        let (handover_limit, recovery) = (self.handover_limit.clone(), self.recovery.clone());
+        let ledger = Self { handover_limit, recovery, ..Self::new(self.replicas.clone()) };
+        let sifted = tokio::task::spawn_blocking(move || {
+            let began = Instant::now();
+            let handovers = ledger.sift(replies, era, from);
+            let proofs = handovers.certified.len() + handovers.changes.len();
+            let cost = began.elapsed() + SIGNATURE_CHECK * proofs as u32;
+            ledger.handover_limit.lock().charge(Instant::now(), cost * TIME_SHARE);
+            handovers
+        });
+        sifted.await.map_err(|error| LedgerError::Unavailable(error.to_string()))
+    }
+
+    fn sift(&self, replies: Vec<pb::HandoversReply>, era: Option<Era>, from: Epoch) -> Handovers {
+        let testimony = Testimony::of(&self.replicas);
+        let lists = replies.iter().map(|reply| reply.certified.clone());
+        let mut certified: Vec<Handover> = testimony.confirmed(&Vec::from_iter(lists));
+        certified.retain(|handover| handover.epoch() >= from);
+        certified.sort_by_key(Handover::epoch);
+
+        let lists = replies.iter().map(|reply| reply.changes.clone());
+        let mut changes: Vec<CommitteeChange> = testimony.candidates(&Vec::from_iter(lists));
+        changes.sort_by_key(|change| change.proposal.epoch);
+
+        let recoveries = Vec::from_iter(self.newest_recovery(&replies, era));
+
+        let nexts = replies.iter().map(|reply| reply.awaited_next.clone());
+        let nexts: Vec<Committee> = testimony.confirmed(&Vec::from_iter(nexts));
+        let mut awaited = Vec::<AwaitedHandover>::new();
+        for reply in replies {
+            // A replica's first lie is the last of its claims that we spend time on.
+            let _ = reply
+                .awaited
+                .into_iter()
+                .try_for_each(|claim| self.note_awaited(claim, &nexts, &mut awaited));
+        }
+        awaited.retain(|handover| handover.finality.header().epoch >= from);
+        awaited.sort_by_key(|handover| handover.finality.header().epoch);
+        Handovers { certified, awaited, changes, recoveries }
+    }
+
+    /// The newest recovery that the replicas have shown, now or before. Each is decoded once.
+    fn newest_recovery(
+        &self,
+        replies: &[pb::HandoversReply],
+        era: Option<Era>,
+    ) -> Option<RecoveryProof> {
+        let (ledger, mut newest) = (self.replicas.ledger, self.recovery.lock());
+        let known = newest.as_ref().map_or(Era(0), |it| it.recovery.era);
+        // A recovery's encoding begins with its source and era.
+        let prefix = (ledger, known).to_bytes();
+        let shown = replies.iter().map(|it| &it.recovery).filter(|it| !it.starts_with(&prefix));
+        let lists = Vec::from_iter(shown.map(|it| vec![it.clone()]));
+        for proof in Testimony::of(&self.replicas).candidates::<RecoveryProof>(&lists) {
+            let known = newest.as_ref().map_or(Era(0), |it| it.recovery.era);
+            let is_newer = proof.recovery.source == ledger && proof.recovery.era > known;
+            let is_asked_for = era.is_none_or(|era| era == proof.recovery.era);
+            if is_newer && is_asked_for && proof.verify_began(&self.replicas.genesis).is_ok() {
+                *newest = Some(proof);
+            }
+        }
+        newest.clone()
+    }
+
+    fn note_awaited(
+        &self,
+        finality: Bytes,
+        nexts: &[Committee],
+        awaited: &mut Vec<AwaitedHandover>,
+    ) -> Result<(), ReplicaError> {
+        let finality = SignedHeader::from_bytes(finality)?;
+        if awaited.iter().all(|known| *known.finality.header() != finality.header) {
+            let next = nexts.iter().find(|next| Some(next.digest()) == finality.header.next);
+            let next =
+                next.ok_or_else(|| ReplicaError::Failed("not the next committee".into()))?.clone();
+            awaited.push(AwaitedHandover { finality: self.replicas.verify(&finality)?, next });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! The ways in which one replica can fail to answer. None of them is yet the ledger's answer.
+
+use crate::LedgerError;
+use tidewater_net::tonic::{Code, Status};
+use tidewater_protocol::{DecodeError, VerifyError};
+
+/// Why one replica's reply is no answer.
+#[derive(Debug)]
+pub enum ReplicaError {
+    /// The replica says that it has not reached what was asked for.
+    NotYet,
+    /// The replica says that it has pruned what was asked for.
+    Pruned,
+    /// The call failed, or the reply is invalid, for this reason.
+    Failed(String),
+}
+
+impl ReplicaError {
+    /// Fails with a description of the invalid reply unless the condition holds.
+    pub fn unless(holds: bool, lie: &str) -> Result<(), Self> {
+        holds.then_some(()).ok_or_else(|| Self::Failed(lie.to_owned()))
+    }
+}
+
+impl From<Status> for ReplicaError {
+    fn from(status: Status) -> Self {
+        match status.code() {
+            Code::OutOfRange => Self::NotYet,
+            Code::NotFound => Self::Pruned,
+            _ => Self::Failed(status.message().to_owned()),
+        }
+    }
+}
+
+impl From<LedgerError> for ReplicaError {
+    fn from(unanswered: LedgerError) -> Self {
+        match unanswered {
+            LedgerError::NotYet => Self::NotYet,
+            LedgerError::Pruned => Self::Pruned,
+            LedgerError::Unavailable(why) => Self::Failed(why),
+        }
+    }
+}
+
+impl From<DecodeError> for ReplicaError {
+    fn from(error: DecodeError) -> Self {
+        Self::Failed(format!("a malformed reply: {error}"))
+    }
+}
+
+impl From<VerifyError> for ReplicaError {
+    fn from(error: VerifyError) -> Self {
+        Self::Failed(format!("a false reply: {error}"))
+    }
+}

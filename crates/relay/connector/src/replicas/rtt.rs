@@ -1,0 +1,125 @@
+//! Which of a ledger's replicas are near, by how quickly each answers.
+//!
+//! A replica has a block's finality proof about as soon as another could pass it on. So the nearest is the best to hear.
+//! Distance only chooses among replicas: a liar gains no trust by being near. See journal/distance.md.
+
+use std::{sync::Arc, time::Duration};
+
+use super::{DEADLINE, Stub};
+use crate::pb;
+use parking_lot::Mutex;
+use tidewater_protocol::faults;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+/// Round trips that differ by no more are alike, and a shorter one is no distance at all.
+const SLACK: Duration = Duration::from_millis(20);
+/// The pause before each measurement, so that a short command makes none.
+const PAUSE: Duration = Duration::from_secs(1);
+/// The same for a replica whose last answer showed no distance.
+const PAUSE_IF_NEAR: Duration = Duration::from_secs(3);
+
+/// By replica, its round trip, if it has ever answered.
+#[derive(Clone)]
+pub struct RoundTrips(pub Vec<Option<Duration>>);
+
+impl RoundTrips {
+    /// Whether another replica is known to be clearly nearer.
+    pub fn is_far(&self, replica: usize) -> bool {
+        let nearest = self.0.iter().flatten().min();
+        nearest.zip(self.0[replica]).is_some_and(|(&nearest, own)| own > nearest + SLACK)
+    }
+
+    /// The first of `others` that is near, if all of `ours` are far.
+    pub fn nearer(&self, mut ours: impl Iterator<Item = usize>, others: &[usize]) -> Option<usize> {
+        ours.all(|replica| self.is_far(replica)).then_some(())?;
+        others.iter().position(|&replica| self.0[replica].is_some() && !self.is_far(replica))
+    }
+
+    /// The longest, but for f that may only pretend.
+    pub fn reach(&self) -> Duration {
+        let mut far = Vec::from_iter(self.0.iter().flatten().filter(|&&trip| trip > SLACK));
+        far.sort_unstable();
+        far.into_iter().nth_back(faults(self.0.len())).copied().unwrap_or_default()
+    }
+}
+
+/// One replica's round trips.
+#[derive(Clone, Copy)]
+struct Samples {
+    shortest: Duration,
+    last_two: [Duration; 2],
+}
+
+/// Measures from the first question on, over connections of its own.
+pub struct Distances {
+    known: Arc<Mutex<Vec<Option<Samples>>>>,
+    measuring: Mutex<(Vec<Stub>, JoinSet<()>)>,
+}
+
+impl Distances {
+    /// Prepares to measure the round trips over these connections.
+    pub fn new(stubs: Vec<Stub>) -> Self {
+        let known = Arc::new(Mutex::new(vec![None; stubs.len()]));
+        Self { known, measuring: Mutex::new((stubs, JoinSet::new())) }
+    }
+
+    /// The shortest that were ever measured, which no load lengthens.
+    pub fn round_trips(&self) -> RoundTrips {
+        self.by(|it| it.shortest)
+    }
+
+    /// The shorter of the last two, since a near replica can become slow to reach.
+    pub fn recent_round_trips(&self) -> RoundTrips {
+        self.by(|it| it.last_two[0].min(it.last_two[1]))
+    }
+
+    fn by(&self, estimate: fn(Samples) -> Duration) -> RoundTrips {
+        let (unasked, tasks) = &mut *self.measuring.lock();
+        for (replica, stub) in unasked.drain(..).enumerate() {
+            tasks.spawn(measure(replica, stub, self.known.clone()));
+        }
+        RoundTrips(self.known.lock().iter().map(|it| it.map(estimate)).collect())
+    }
+}
+
+async fn measure(replica: usize, stub: Stub, known: Arc<Mutex<Vec<Option<Samples>>>>) {
+    let (mut shortest, mut last) = (DEADLINE, DEADLINE);
+    loop {
+        sleep(if last > SLACK { PAUSE } else { PAUSE_IF_NEAR }).await;
+        let began = Instant::now();
+        if let Ok(Ok(_)) = timeout(DEADLINE, stub.relay().status(pb::StatusRequest {})).await {
+            let last_two = [std::mem::replace(&mut last, began.elapsed()), last];
+            shortest = shortest.min(last);
+            known.lock()[replica] = Some(Samples { shortest, last_two });
+        }
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    /// Zero stands for a replica that never answered.
+    pub fn round_trips(millis: [u64; 4]) -> RoundTrips {
+        RoundTrips(millis.map(|ms| (ms > 0).then(|| Duration::from_millis(ms))).to_vec())
+    }
+
+    #[test]
+    fn a_follower_moves_only_to_a_replica_that_has_answered_and_only_if_it_has_no_near_one() {
+        let nearer = |millis| round_trips(millis).nearer([0, 1].into_iter(), &[2, 3]);
+        assert_eq!(nearer([220, 220, 80, 1]), Some(1));
+        assert_eq!(nearer([220, 220, 0, 80]), Some(1));
+        assert_eq!(nearer([220, 15, 80, 1]), None);
+        assert_eq!(nearer([220, 221, 219, 220]), None);
+        assert_eq!(nearer([0, 0, 0, 0]), None);
+    }
+
+    #[test]
+    fn a_liar_who_dawdles_cannot_make_its_ledger_seem_far() {
+        assert_eq!(round_trips([4_000, 1, 15, 15]).reach(), Duration::ZERO);
+        assert_eq!(round_trips([4_000, 1, 80, 220]).reach(), Duration::from_millis(220));
+    }
+}
