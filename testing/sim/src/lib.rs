@@ -1,21 +1,24 @@
-//! A whole network in one thread, on simulated time. A seed decides all that happens, and replays it.
+//! A deterministic simulation of a whole network, in one thread and on simulated time. A seed
+//! decides everything that happens, so any failure can be replayed.
 //!
-//! The `nodes` are the product's own logic: whole replicas on their stores, each validator's signer
-//! and journal, each relayer's collectors, courier and watch, with real signatures. Only what joins
-//! them to sockets is played here, over a `net` that loses, delays, repeats and reorders.
-//! The `stories` do things to them, `attack` lies to them, and the `referee` holds them to the promises.
+//! The `nodes` run the product's own logic with real signatures: whole replicas on their stores,
+//! each validator's signer and write-ahead log, and each relayer's aggregators, scheduler and
+//! monitor. Only the sockets are replaced, by a `net` that loses, delays, duplicates and reorders
+//! packets. The `scenarios` inject faults, `attack` holds the Byzantine nodes, and `invariants`
+//! checks the promises.
 //!
-//! It says nothing about speed, TLS or gRPC: `tidewater bench` plays faults against real processes.
+//! The simulation says nothing about speed, TLS or gRPC. `tidewater bench` plays faults against
+//! real processes.
 
 mod attack;
-mod dice;
-mod drive;
+mod cluster;
+mod counters;
+mod invariants;
 mod net;
 mod nodes;
-mod referee;
-mod stage;
-mod stories;
-mod tally;
+mod rng;
+mod scenarios;
+mod storage;
 mod world;
 
 use std::panic::catch_unwind;
@@ -24,25 +27,26 @@ use anyhow::{Result, anyhow};
 use commonware_runtime::Runner as _;
 use commonware_runtime::deterministic::Runner;
 
-pub use stories::Story;
-pub use tally::Tally;
+pub use counters::Counters;
+pub use scenarios::Scenario;
 
-/// A run in which every promise held.
+/// The result of a run in which every invariant held.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Report {
     /// What happened, and how often.
-    pub tally: Tally,
-    /// A checksum of every step that every task took, and of all that the engines wrote.
+    pub counters: Counters,
+    /// A hash of every step that every task took, and of everything that the consensus engines
+    /// wrote.
     pub fingerprint: String,
 }
 
-/// Plays the story of `seed`. The error is the first promise that broke, or a panic.
+/// Runs the scenario of `seed`. The error is the first invariant that was violated, or a panic.
 pub fn run(seed: u64) -> Result<Report> {
     let play = || {
         Runner::seeded(seed).start(async |context| {
             let auditor = context.auditor();
-            let tally = Story::of(seed).play(context, seed).await?;
-            Ok(Report { tally, fingerprint: auditor.state() })
+            let counters = Scenario::of(seed).play(context, seed).await?;
+            Ok(Report { counters, fingerprint: auditor.state() })
         })
     };
     catch_unwind(play).unwrap_or_else(|_| Err(anyhow!("a node panicked")))

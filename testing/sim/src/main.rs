@@ -1,14 +1,14 @@
-//! Plays ranges of seeds on every core, and says which failed.
+//! The simulation's command: runs ranges of seeds on every core, and reports those that fail.
 
 use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
 use rayon::prelude::*;
-use tidewater_sim::{Story, Tally, run};
+use tidewater_sim::{Counters, Scenario, run};
 use tracing_subscriber::EnvFilter;
 
-/// Runs Tidewater's deterministic simulation. RUST_LOG=info tells a seed's story.
+/// Runs Tidewater's deterministic simulation. Set RUST_LOG=info to see a seed's events.
 #[derive(Parser)]
 struct Arguments {
     /// Seeds, such as 17 or 0..1000.
@@ -33,13 +33,14 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt().without_time().with_env_filter(filter).init();
 
     let play = |&seed: &u64| {
-        let failed = |error: &_| println!("seed {seed} ({:?}) failed: {error:#}", Story::of(seed));
-        run(seed).inspect_err(failed).ok().map(|report| report.tally)
+        let failed =
+            |error: &_| println!("seed {seed} ({:?}) failed: {error:#}", Scenario::of(seed));
+        run(seed).inspect_err(failed).ok().map(|report| report.counters)
     };
     let outcomes = seeds.iter().par_bridge().map(play);
-    let passed: Vec<Tally> =
+    let passed: Vec<Counters> =
         outcomes.take_any_while(|it| it.is_some() || !fail_fast).flatten().collect();
     let count = passed.len();
-    println!("{}{count} of {} seeds passed", passed.into_iter().sum::<Tally>(), seeds.len());
+    println!("{}{count} of {} seeds passed", passed.into_iter().sum::<Counters>(), seeds.len());
     if count == seeds.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,5 +1,6 @@
-//! The network. Each letter has a fate of its own, so any may be lost, late, repeated or overtaken,
-//! and may reach a later life of its addressee. Nobody can write under another's name.
+//! The simulated network. Each packet is treated independently, so any may be lost, delayed,
+//! duplicated or reordered, and may arrive after its recipient has restarted. Senders cannot be
+//! spoofed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,16 +15,16 @@ use tidewater_protocol::{
 use tidewater_validator::{Reply, Request};
 use tokio::sync::mpsc;
 
-use crate::dice::Dice;
+use crate::rng::SimRng;
 
-/// Who sends or receives. A twin has the key of the node that is not one, and a disk of its own.
+/// A node's address. A twin has the same key as the original node, and a disk of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Name {
     Replica { ledger: LedgerId, index: u16, twin: bool },
     Validator { number: u16, twin: bool },
     Relayer(u16),
     Client(u16),
-    Forger,
+    ByzantineRelayer,
 }
 
 impl Name {
@@ -39,21 +40,21 @@ impl Name {
         matches!(self, Self::Relayer(_))
     }
 
-    /// Whether it follows the validators' votes.
+    /// Whether this node follows the validators' votes.
     pub fn collects(self) -> bool {
-        matches!(self, Self::Relayer(_) | Self::Forger)
+        matches!(self, Self::Relayer(_) | Self::ByzantineRelayer)
     }
 }
 
-/// What the product's streams and one-way calls carry.
+/// One item of a gRPC stream, or a call that has no reply.
 #[expect(clippy::large_enum_variant, reason = "a letter is stored once, and shared")]
-pub enum Letter {
-    /// From a replica to its peer.
+pub enum Packet {
+    /// A message from a replica to its peer.
     Frame(Bytes),
     Transaction(Transaction),
     Submission(Submission),
     Bundle(Vec<tidewater_protocol::Delivery>),
-    /// A replica's newest checkpoint, and the messages that it gained.
+    /// A replica's newest checkpoint, and the messages that are new in it.
     Checkpoint(SignedHeader, Vec<BatchWithProof>),
     /// A destination's lanes at a height, and the certificates of its recent blocks.
     Inbound(Height, Vec<InboundLane>, Vec<(Height, Certificate)>),
@@ -64,9 +65,9 @@ pub enum Letter {
     RotationReply(Reply),
 }
 
-pub type Mailbox = mpsc::Receiver<(Name, Arc<Letter>)>;
+pub type Mailbox = mpsc::Receiver<(Name, Arc<Packet>)>;
 
-/// Where a node stands in a partition. One that has no side reaches both.
+/// A node's side of a partition. A node with no side reaches both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
     Left,
@@ -75,23 +76,24 @@ pub enum Side {
     Mute,
 }
 
-/// The chances, in percent, of what may befall a letter.
+/// The probability of each network fault for a packet, in percent.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct LinkConditions {
     pub lost: u64,
     pub repeated: u64,
-    /// Held for up to two seconds.
+    /// The packet is delayed by up to two seconds.
     pub late: u64,
     pub jitter_ms: u64,
 }
 
 #[derive(Default)]
 pub struct Net {
-    pub weather: Weather,
+    pub conditions: LinkConditions,
     pub sides: BTreeMap<Name, Side>,
-    mailboxes: BTreeMap<Name, mpsc::Sender<(Name, Arc<Letter>)>>,
-    /// By arrival and then by number: sender, addressee, letter.
-    in_flight: BTreeMap<(Duration, u64), (Name, Name, Arc<Letter>)>,
+    mailboxes: BTreeMap<Name, mpsc::Sender<(Name, Arc<Packet>)>>,
+    /// The sender, recipient and contents of each packet, ordered by arrival time and then by
+    /// number.
+    in_flight: BTreeMap<(Duration, u64), (Name, Name, Arc<Packet>)>,
     posted: u64,
 }
 
@@ -102,36 +104,36 @@ impl Net {
         mailbox
     }
 
-    /// How long the way takes this time, or `None` if it leads nowhere.
-    pub fn journey(&self, dice: &Dice, from: Name, to: Name) -> Option<Duration> {
-        let Weather { lost, late, jitter_ms, .. } = self.weather;
-        let longest = if dice.percent(late) { 2000 } else { 2 + jitter_ms };
-        (self.reaches(from, to) && !dice.percent(lost)).then(|| dice.ms(1..longest))
+    /// Draws a packet's delay, or `None` if it is lost.
+    pub fn draw_delay(&self, rng: &SimRng, from: Name, to: Name) -> Option<Duration> {
+        let LinkConditions { lost, late, jitter_ms, .. } = self.conditions;
+        let longest = if rng.percent(late) { 2000 } else { 2 + jitter_ms };
+        (self.reaches(from, to) && !rng.percent(lost)).then(|| rng.ms(1..longest))
     }
 
-    /// Sends a copy of `letter` to each node that `is_addressee`.
+    /// Sends a copy of a packet to each node that `is_addressee`.
     pub fn post(
         &mut self,
-        (dice, now): (&Dice, Duration),
+        (rng, now): (&SimRng, Duration),
         from: Name,
         is_addressee: impl Fn(Name) -> bool,
-        letter: &Arc<Letter>,
+        packet: &Arc<Packet>,
     ) {
         for &to in self.mailboxes.keys().filter(|to| is_addressee(**to)) {
-            for _ in 0..1 + u8::from(dice.percent(self.weather.repeated)) {
-                let Some(journey) = self.journey(dice, from, to) else { continue };
+            for _ in 0..1 + u8::from(rng.percent(self.conditions.repeated)) {
+                let Some(draw_delay) = self.draw_delay(rng, from, to) else { continue };
                 self.posted += 1;
-                self.in_flight.insert((now + journey, self.posted), (from, to, letter.clone()));
+                self.in_flight.insert((now + draw_delay, self.posted), (from, to, packet.clone()));
             }
         }
     }
 
-    /// Hands over all that is due.
+    /// Delivers every packet that is due.
     pub fn deliver(&mut self, now: Duration) {
         while let Some(due) = self.in_flight.first_entry().filter(|next| next.key().0 <= now) {
-            let (from, to, letter) = due.remove();
+            let (from, to, packet) = due.remove();
             if self.reaches(from, to) {
-                _ = self.mailboxes[&to].try_send((from, letter));
+                _ = self.mailboxes[&to].try_send((from, packet));
             }
         }
     }

@@ -1,4 +1,5 @@
-//! What all of a run's tasks share: the clock, the dice, the network and the referee.
+//! The state that all of a run's tasks share: the clock, the random numbers, the network and the
+//! invariant checker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
@@ -15,16 +16,17 @@ use tidewater_ledger_store::Options;
 use tidewater_protocol::testing::{Testnet, committee};
 use tidewater_protocol::{Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
 
-use crate::Tally;
-use crate::dice::Dice;
-use crate::net::{Letter, Name, Net};
-use crate::referee::Referee;
+use crate::Counters;
+use crate::invariants::Invariants;
+use crate::net::{Name, Net, Packet};
+use crate::rng::SimRng;
 
 pub const LEDGERS: [LedgerId; 2] = [LedgerId(0), LedgerId(1)];
-/// The validators who sit in both committees, those who leave, and those who come in their place.
+/// The validators that are in both committees. The next two ranges are those that leave and those
+/// that join.
 pub const STAYING: std::ops::Range<u16> = 0..37;
 pub const LEAVING: std::ops::Range<u16> = 37..40;
-pub const COMING: std::ops::Range<u16> = 40..43;
+pub const JOINING: std::ops::Range<u16> = 40..43;
 
 // Made once for all seeds, since 40 proofs of possession take long to check.
 pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
@@ -32,7 +34,7 @@ pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
     network.genesis.recovery_delay_ms = 500;
     network
 });
-pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| committee(COMING.chain(STAYING)));
+pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| committee(JOINING.chain(STAYING)));
 
 /// The key of each ledger's one account.
 pub fn payer() -> SigningKey {
@@ -45,18 +47,18 @@ pub fn other(ledger: LedgerId) -> LedgerId {
 }
 
 /// What a seed decides before anything runs.
-pub struct Rules {
+pub struct Setup {
     pub snapshot_blocks: u64,
     pub lane_limit: u64,
     pub retention_ms: u64,
     pub segment_bytes: u64,
     /// The validators whose keys an attacker has.
-    pub corrupt: BTreeSet<u16>,
+    pub byzantine_validators: BTreeSet<u16>,
     /// The replicas whose keys an attacker has.
-    pub traitors: BTreeSet<(LedgerId, u16)>,
+    pub byzantine_replicas: BTreeSet<(LedgerId, u16)>,
 }
 
-impl Rules {
+impl Setup {
     pub fn charter(&self, ledger: LedgerId) -> LedgerConfig {
         let keys = payer().verifying_key().0.to_vec().into();
         let mut charter = LedgerConfig::new(NETWORK.genesis.clone(), ledger, keys);
@@ -73,40 +75,41 @@ impl Rules {
 
 pub struct World {
     clock: Context,
-    pub dice: Dice,
-    pub rules: Rules,
+    pub rng: SimRng,
+    pub setup: Setup,
     pub genesis: Arc<Genesis>,
     pub net: Mutex<Net>,
     /// The replicas that are running.
     pub replicas: Mutex<BTreeMap<Name, Replica>>,
     /// The validators that are running, and the newest checkpoint that each signed, by ledger.
     pub signed: Mutex<BTreeMap<Name, [Option<Checkpoint>; LEDGERS.len()]>>,
-    /// What no honest replica would put in a block, and a traitor will, by ledger.
-    pub contraband: Mutex<[Vec<Submission>; LEDGERS.len()]>,
-    /// What each validator keeps beside its key, where a lost disk does not reach it.
+    /// For each ledger, invalid submissions that its Byzantine replica will propose.
+    pub invalid_submissions: Mutex<[Vec<Submission>; LEDGERS.len()]>,
+    /// Each validator's record of the committee agreement. It is kept beside the key, so it
+    /// survives a lost data disk.
     pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
     /// Whether the corrupt validators keep their votes on handovers to themselves.
     pub withholds_handovers: AtomicBool,
-    pub referee: Mutex<Referee>,
-    pub tally: Mutex<Tally>,
+    pub invariants: Mutex<Invariants>,
+    pub counters: Mutex<Counters>,
     broken: Mutex<Option<anyhow::Error>>,
 }
 
 impl World {
-    pub fn new(clock: Context, dice: Dice, rules: Rules) -> Self {
+    pub fn new(clock: Context, rng: SimRng, setup: Setup) -> Self {
         Self {
             clock,
-            dice,
-            referee: Mutex::new(Referee::new(&rules)),
-            rules,
+            rng,
+            invariants: Mutex::new(Invariants::new(&setup)),
+            setup,
             genesis: Arc::new(NETWORK.genesis.clone()),
             net: Mutex::default(),
             replicas: Mutex::default(),
             signed: Mutex::default(),
-            contraband: Mutex::default(),
+            invalid_submissions: Mutex::default(),
             rotation_files: Mutex::default(),
             withholds_handovers: AtomicBool::default(),
-            tally: Mutex::default(),
+            counters: Mutex::default(),
             broken: Mutex::default(),
         }
     }
@@ -119,30 +122,30 @@ impl World {
         self.clock.sleep(duration)
     }
 
-    pub fn post(&self, from: Name, is_addressee: impl Fn(Name) -> bool, letter: Letter) {
-        self.net.lock().post((&self.dice, self.now()), from, is_addressee, &Arc::new(letter));
+    pub fn post(&self, from: Name, is_addressee: impl Fn(Name) -> bool, packet: Packet) {
+        self.net.lock().post((&self.rng, self.now()), from, is_addressee, &Arc::new(packet));
     }
 
     /// Uploads to all of a ledger's replicas.
     pub fn submit(&self, from: Name, ledger: LedgerId, submission: Submission) {
-        self.post(from, |to| to.is_replica_of(ledger), Letter::Submission(submission));
+        self.post(from, |to| to.is_replica_of(ledger), Packet::Submission(submission));
     }
 
-    /// Counts an event, and tells of it.
+    /// Counts and logs an event.
     pub fn note(&self, event: &'static str, about: impl std::fmt::Debug) {
         tracing::info!("{:>6} ms  {event}: {about:?}", self.now().as_millis());
-        self.tally.lock().add(event, 1);
+        self.counters.lock().add(event, 1);
     }
 
-    /// Shows the referee something. The first objection ends the run.
-    pub fn judge(&self, show: impl FnOnce(&mut Referee) -> Result<()>) {
-        if let Err(error) = show(&mut self.referee.lock()) {
+    /// Runs a check of the invariants. The first violation ends the run.
+    pub fn check_invariants(&self, show: impl FnOnce(&mut Invariants) -> Result<()>) {
+        if let Err(error) = show(&mut self.invariants.lock()) {
             self.broken.lock().get_or_insert(error.context(format!("at {:?}", self.now())));
         }
     }
 
-    /// Tells how far each replica has come, and how many votes the last checkpoints have.
-    pub fn log_standing(&self) {
+    /// Logs each replica's height, and how many votes the last checkpoints have.
+    pub fn log_progress(&self) {
         for (name, replica) in &*self.replicas.lock() {
             let (store, tip) =
                 (replica.store(), replica.tip().borrow().as_ref().map(|it| it.block.height));
@@ -150,7 +153,7 @@ impl World {
             tracing::info!(?name, ?tip, ?held, %unsealed, snapshot = ?store.snapshot_height());
         }
         for source in LEDGERS {
-            let cast = &self.referee.lock().votes.cast;
+            let cast = &self.invariants.lock().votes.cast;
             for (checkpoint, votes) in
                 cast.iter().filter(|(it, _)| it.source == source).rev().take(3)
             {

@@ -1,4 +1,5 @@
-//! Real books fork with no message on either branch, and a real signer keeps to one of them.
+//! Forks a real ledger with no message on either branch, and checks that a real signer stays on one
+//! branch.
 #![allow(clippy::unwrap_used)]
 
 use std::io;
@@ -23,7 +24,7 @@ impl Branch {
         Self { books, trail: MemoryTree::new() }
     }
 
-    /// A checkpoint that moves no lane. Branches differ by the `greeting`.
+    /// Makes a checkpoint that changes no lane. Branches differ only in a recovery nonce.
     fn cut(&mut self, greeting: u64) -> VerifiedHeader {
         let Header { block: parent, height, network, .. } = *self.books.header();
         let (height, greetings) = (height.next(), vec![greeting]);
@@ -48,7 +49,7 @@ impl Branch {
     }
 }
 
-/// A journal that is only ever opened.
+/// A write-ahead log that is opened and never written.
 struct Blank;
 
 impl Medium for Blank {

@@ -1,15 +1,15 @@
-//! A few seeds of each story. `.ci/run` plays a few hundred, and plants bugs.
+//! Runs a few seeds of each scenario. `.ci/run` runs a few hundred, and again with planted bugs.
 
 use rayon::prelude::*;
-use tidewater_sim::{Story, Tally, run};
+use tidewater_sim::{Counters, Scenario, run};
 
-fn pass(seeds: impl IntoIterator<Item = u64>) -> Tally {
-    let play = |seed| run(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")).tally;
+fn pass(seeds: impl IntoIterator<Item = u64>) -> Counters {
+    let play = |seed| run(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")).counters;
     Vec::from_iter(seeds).into_par_iter().map(play).collect::<Vec<_>>().into_iter().sum()
 }
 
-fn seeds_of(story: Story, count: usize) -> impl Iterator<Item = u64> {
-    (0..).filter(move |seed| Story::of(*seed) == story).take(count)
+fn seeds_of(scenario: Scenario, count: usize) -> impl Iterator<Item = u64> {
+    (0..).filter(move |seed| Scenario::of(*seed) == scenario).take(count)
 }
 
 #[test]
@@ -21,8 +21,8 @@ fn a_seed_replays_exactly_and_no_two_are_alike() {
 }
 
 #[test]
-fn after_any_storm_27_validators_and_one_relayer_deliver_everything() {
-    let tally = pass(seeds_of(Story::Storm, 16));
+fn after_any_faults_27_validators_and_one_relayer_deliver_everything() {
+    let counters = pass(seeds_of(Scenario::RandomFaults, 16));
     for event in [
         "partitions",
         "crashes",
@@ -40,32 +40,32 @@ fn after_any_storm_27_validators_and_one_relayer_deliver_everything() {
         "deliveries that a block held in vain",
         "messages applied",
     ] {
-        assert!(tally.of(event) > 0, "there were no {event}");
+        assert!(counters.of(event) > 0, "there were no {event}");
     }
 }
 
 #[test]
 fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
-    assert!(pass(seeds_of(Story::Fork { twins: 14 }, 6)).of("rotations") > 0);
+    assert!(pass(seeds_of(Scenario::Fork { twins: 14 }, 6)).of("rotations") > 0);
 }
 
 #[test]
 fn thirteen_twins_cannot_fork_a_lane() {
-    let tally = pass(seeds_of(Story::Fork { twins: 13 }, 6));
-    assert!(tally.of("rotations") > 0 && tally.of("refusals to sign the other branch") > 0);
+    let counters = pass(seeds_of(Scenario::Fork { twins: 13 }, 6));
+    assert!(counters.of("rotations") > 0 && counters.of("refusals to sign the other branch") > 0);
 }
 
 #[test]
 fn a_handover_at_a_far_height_is_convicted_by_a_relayer_that_never_saw_it() {
-    assert_eq!(pass(Story::USURPATIONS.take(6)).of("usurpations"), 6);
+    assert_eq!(pass(Scenario::FAR_HANDOVER_SEEDS.take(6)).of("usurpations"), 6);
 }
 
 #[test]
-fn a_recovery_in_a_storm_loses_no_message_and_repeats_none() {
-    assert_eq!(pass(Story::RECOVERY_SEEDS.take(6)).of("recoveries"), 6);
+fn a_recovery_under_random_faults_loses_no_message_and_repeats_none() {
+    assert_eq!(pass(Scenario::RECOVERY_SEEDS.take(6)).of("recoveries"), 6);
 }
 
 #[test]
 fn a_captured_ledger_costs_the_other_no_more_than_its_cap_and_frames_no_validator() {
-    assert_eq!(pass(Story::CAPTURES.take(8)).of("captures"), 8);
+    assert_eq!(pass(Scenario::CAPTURE_SEEDS.take(8)).of("captures"), 8);
 }

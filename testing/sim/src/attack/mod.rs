@@ -1,8 +1,9 @@
-//! Those who lie on purpose, with real keys. Twins need no code: they are honest nodes, twice.
+//! Byzantine nodes that hold real keys. Twins need no code here: a twin is a second honest node
+//! with the same key.
 
-mod forger;
+mod byzantine_relayer;
+mod byzantine_replica;
 pub mod private_handover;
-mod traitor;
 
-pub use forger::Forger;
-pub use traitor::Traitor;
+pub use byzantine_relayer::ByzantineRelayer;
+pub use byzantine_replica::ByzantineReplica;

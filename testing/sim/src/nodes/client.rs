@@ -1,4 +1,4 @@
-//! Those who want something of a ledger. They ask again and again until it has happened.
+//! Simulated clients. Each repeats its request until it has taken effect.
 
 use std::sync::Arc;
 
@@ -11,22 +11,23 @@ use tidewater_protocol::{Encode, Epoch, LedgerId, Submission};
 use tidewater_validator::{Offer, Request};
 
 use super::{Caller, REPEAT};
-use crate::net::{Letter, Name};
+use crate::net::{Name, Packet};
 use crate::world::{NETWORK, SUCCESSORS, World, other, payer};
 
 const ACCOUNT: AccountId = AccountId(0);
 
-/// Sends so many transfers in one transaction. Some go to nobody, and must be refunded.
+/// Sends a number of transfers in one transaction. Some go to an unknown account, and must be
+/// refunded.
 pub fn pay(
     world: Arc<World>,
     me: Name,
     ledger: LedgerId,
     transfers: u64,
 ) -> impl Future<Output = ()> {
-    let nonce = world.referee.lock().chains[ledger.index()].next_nonce();
-    let nobody = world.dice.within(0..5 * transfers);
+    let nonce = world.invariants.lock().chains[ledger.index()].next_nonce();
+    let nobody = world.rng.within(0..5 * transfers);
     let transfer = |number| {
-        let (amount, memo) = (world.dice.within(1..1000), (nonce, number).to_bytes());
+        let (amount, memo) = (world.rng.within(1..1000), (nonce, number).to_bytes());
         let (to, payload) = (
             AccountId((number == nobody).into()),
             Payload::Transfer { asset: Asset(0), amount, memo },
@@ -36,8 +37,8 @@ pub fn pay(
     let action = Action::Send((0..transfers).map(transfer).collect());
     let signed = Transaction::sign(world.genesis.network, ledger, ACCOUNT, nonce, action, &payer());
     let transaction = signed.expect("the stories keep within a transaction's limits");
-    let letter = move || Letter::Transaction(transaction.clone());
-    insist(Caller { world, me }, ledger, letter, move |books| books.has_used(ACCOUNT, nonce))
+    let packet = move || Packet::Transaction(transaction.clone());
+    retry_until(Caller { world, me }, ledger, packet, move |books| books.has_used(ACCOUNT, nonce))
 }
 
 /// Hands the validators an approved proposal, until a ledger has handed over to the successors.
@@ -51,12 +52,13 @@ pub async fn propose(world: Arc<World>, me: Name) {
         committee: founders.digest(),
         offer: Some(Offer::Proposal(approved)),
     };
-    while world.referee.lock().chains.iter().all(|chain| chain.header().next_epoch() == Epoch(0)) {
+    while world.invariants.lock().chains.iter().all(|chain| chain.header().next_epoch() == Epoch(0))
+    {
         let chosen = Name::Validator {
-            number: world.dice.within(0..founders.len() as u64) as u16,
+            number: world.rng.within(0..founders.len() as u64) as u16,
             twin: false,
         };
-        world.post(me, |to| to == chosen, Letter::RotationRequest(request.clone()));
+        world.post(me, |to| to == chosen, Packet::RotationRequest(request.clone()));
         world.sleep(REPEAT / 2).await;
     }
 }
@@ -66,21 +68,21 @@ pub fn rotate(world: Arc<World>, me: Name) -> impl Future<Output = ()> {
     world.note("rotations", me);
     let change = NETWORK.change(Epoch(0), &world.genesis.committee, &SUCCESSORS);
     let (ledger, submission) = (LedgerId(0), Submission::CommitteeChange(change));
-    let letter = move || Letter::Submission(submission.clone());
-    insist(Caller { world, me }, ledger, letter, |books| books.trust().epoch() > Epoch(0))
+    let packet = move || Packet::Submission(submission.clone());
+    retry_until(Caller { world, me }, ledger, packet, |books| books.trust().epoch() > Epoch(0))
 }
 
-pub(super) async fn insist(
+pub(super) async fn retry_until(
     caller: Caller,
     ledger: LedgerId,
-    letter: impl Fn() -> Letter,
+    packet: impl Fn() -> Packet,
     is_done: impl Fn(&LedgerState) -> bool,
 ) {
     let Caller { world, me } = &caller;
     loop {
-        let chosen = world.dice.within(0..4) as u16;
+        let chosen = world.rng.within(0..4) as u16;
         let is_chosen = |to| matches!(to, Name::Replica { index, .. } if index == chosen);
-        world.post(*me, |to| to.is_replica_of(ledger) && is_chosen(to), letter());
+        world.post(*me, |to| to.is_replica_of(ledger) && is_chosen(to), packet());
         world.sleep(REPEAT / 2).await;
         if caller.ask(ledger, |replica, _| Ok(Lookup::Found(is_done(&replica.books())))).await
             == Ok(true)

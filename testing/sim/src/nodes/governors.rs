@@ -10,9 +10,9 @@ use tidewater_protocol::{
 };
 use tidewater_validator::CommitteeHistory;
 
-use super::client::insist;
+use super::client::retry_until;
 use super::{Caller, REPEAT};
-use crate::net::{Letter, Name};
+use crate::net::{Name, Packet};
 use crate::world::{NETWORK, World, other};
 
 /// Takes `source` and its lane into era 1, with the founding committee.
@@ -21,8 +21,8 @@ pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
     let caller = Caller { world: world.clone(), me };
     let recovery = NETWORK.recovery(source, Era(1), Epoch(0), &world.genesis.committee);
     let order =
-        || Letter::Submission(Submission::Recovery { recovery: recovery.clone(), lost: None });
-    insist(caller.clone(), source, order, |books| books.trust().era() == Era(1)).await;
+        || Packet::Submission(Submission::Recovery { recovery: recovery.clone(), lost: None });
+    retry_until(caller.clone(), source, order, |books| books.trust().era() == Era(1)).await;
 
     let proof = loop {
         let roster = caller.read_roster(CommitteeHistory::new(world.genesis.clone(), source)).await;
@@ -33,21 +33,21 @@ pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
     };
     let adopt = || {
         let adoption = adoption(other(source), &proof, resumption(&world, &proof));
-        Letter::Submission(Submission::Adoption(adoption))
+        Packet::Submission(Submission::Adoption(adoption))
     };
     let has_adopted = |books: &LedgerState| books.light_clients()[source.index()].era() == Era(1);
-    insist(caller, other(source), adopt, has_adopted).await;
+    retry_until(caller, other(source), adopt, has_adopted).await;
 }
 
 /// Resumes at the cursor as the referee has it. The destination refuses that if it has moved on.
 fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
-    let (source, referee) = (proof.recovery.source, world.referee.lock());
+    let (source, invariants) = (proof.recovery.source, world.invariants.lock());
     let lane = Lane { source, destination: other(source) };
     let leaf = |(number, body): (u64, &Vec<u8>)| {
         MessageId { lane, sequence: Sequence(number) }.leaf_hash(body)
     };
-    let tree = MemoryTree::from_iter((0..).zip(&referee.chains[source.index()].sent).map(leaf));
-    let cursor = referee.chains[lane.destination.index()].applied;
+    let tree = MemoryTree::from_iter((0..).zip(&invariants.chains[source.index()].sent).map(leaf));
+    let cursor = invariants.chains[lane.destination.index()].applied;
     let sent = proof.signed_header.header.outbound[lane.destination.index()].size;
     let prefix = tree.head_at(cursor).zip(ConsistencyProof::build(&tree, cursor, sent));
     prefix.map(|(from, proof)| Resumption::at(from, proof, Sequence(cursor))).unwrap_or_default()

@@ -1,14 +1,15 @@
-//! Each role's logic, joined to the simulated network as its process joins it to sockets.
+//! Connects each role's logic to the simulated network, as its process connects it to sockets.
 //!
-//! A stream that reconnects begins with the newest item, so here each node repeats its newest.
+//! A real stream that reconnects starts with the newest item, so here each node periodically
+//! resends its newest.
 
-mod calls;
 pub mod client;
-mod front;
 pub mod governors;
-mod latest;
+mod ledger_requests;
 mod relayer;
 mod replica;
+mod replica_streams;
+mod restore_check;
 mod rotation;
 mod validator;
 
@@ -20,17 +21,17 @@ use commonware_runtime::deterministic::Context;
 use tidewater_ledger_node::FatalError;
 use tidewater_ledger_store::Error;
 
-pub use calls::Caller;
+pub use ledger_requests::Caller;
 
-use crate::attack::Forger;
-use crate::drive::Drive;
+use crate::attack::ByzantineRelayer;
 use crate::net::Name;
+use crate::storage::Drive;
 use crate::world::World;
 
-/// How soon a broken stream is made good.
+/// The interval at which nodes resend, which stands for the time to reconnect a stream.
 const REPEAT: Duration = Duration::from_millis(400);
 
-/// One life of a node, from its start until it fails or is stopped.
+/// Runs a node from its start until it fails or is stopped.
 pub async fn live(context: Context, world: Arc<World>, me: Name, drive: Drive) -> Result<()> {
     let mailbox = world.net.lock().connect(me);
     let caller = Caller { world, me };
@@ -40,12 +41,12 @@ pub async fn live(context: Context, world: Arc<World>, me: Name, drive: Drive) -
         }
         Name::Validator { number, .. } => validator::live(caller, number, drive, mailbox).await,
         Name::Relayer(_) => relayer::live(caller, mailbox).await,
-        Name::Forger => Forger::new(caller).live(mailbox).await,
+        Name::ByzantineRelayer => ByzantineRelayer::new(caller).live(mailbox).await,
         Name::Client(_) => std::future::pending().await,
     }
 }
 
-/// Whether a node stopped because its disk refused, as opposed to finding nonsense on it.
+/// Whether a node stopped because a disk operation failed, and not because it found corrupt data.
 pub fn is_disk_failure(failure: &anyhow::Error) -> bool {
     let store = match failure.downcast_ref() {
         Some(FatalError::Store(error)) => Some(error),

@@ -1,4 +1,5 @@
-//! A relayer: the product's collectors, courier, monitors and dossier. It keeps nothing over a restart.
+//! A simulated relayer: the product's aggregators, scheduler, monitors and evidence pool. It keeps
+//! nothing across a restart.
 
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ use tidewater_validator::{
 };
 
 use super::{Caller, REPEAT};
-use crate::net::{Letter, Mailbox, Name};
+use crate::net::{Mailbox, Name, Packet};
 use crate::world::{LEDGERS, other};
 
 enum Answer {
@@ -39,10 +40,10 @@ struct Followed {
     aggregator: SourceAggregator,
     monitor: Monitor,
     checkpoint: Height,
-    /// The era and epoch that its headers have shown.
+    /// The era and epoch of the ledger's newest header.
     term: (Era, Epoch),
     inbound: Height,
-    /// Whether it has frozen the lane from the other ledger.
+    /// Whether the ledger has frozen the lane from the other ledger.
     has_frozen: bool,
 }
 
@@ -69,15 +70,15 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         (DeliveryScheduler::new(&genesis), EvidencePool::default(), Default::default());
     let chain = CommitteeChain::from_genesis(&genesis);
     let mut relayer = Relayer { caller, chain, scheduler, ledgers, evidence_pool, calls };
-    let (mut letters, mut repeat_at) = (Vec::new(), world.now());
+    let (mut packets, mut repeat_at) = (Vec::new(), world.now());
     loop {
         tokio::select! {
             biased;
             Some(answer) = relayer.calls.next() => answer.into_iter().for_each(|it| relayer.on_answer(it)),
-            _ = mailbox.recv_many(&mut letters, 4096) => {}
+            _ = mailbox.recv_many(&mut packets, 4096) => {}
             () = world.sleep(TICK) => {}
         }
-        letters.drain(..).for_each(|(from, letter)| relayer.on_letter(from, letter));
+        packets.drain(..).for_each(|(from, packet)| relayer.on_packet(from, packet));
         if repeat_at <= world.now() {
             repeat_at = world.now() + REPEAT;
             relayer.ask_for_change();
@@ -89,10 +90,10 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
 }
 
 impl Relayer {
-    fn on_letter(&mut self, from: Name, letter: Arc<Letter>) {
+    fn on_packet(&mut self, from: Name, packet: Arc<Packet>) {
         let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
-        match (&*letter, from) {
-            (Letter::Votes(votes), Name::Validator { number, .. }) => {
+        match (&*packet, from) {
+            (Packet::Votes(votes), Name::Validator { number, .. }) => {
                 let from = identity_key(number).verifying_key();
                 for vote in votes {
                     self.ledgers[vote.checkpoint.source.index()]
@@ -100,8 +101,8 @@ impl Relayer {
                         .on_vote(from, vote.clone());
                 }
             }
-            (Letter::RotationReply(Reply::Decided(change)), _) => _ = self.chain.extend(change),
-            (Letter::Checkpoint(finality, excerpts), _) => {
+            (Packet::RotationReply(Reply::Decided(change)), _) => _ = self.chain.extend(change),
+            (Packet::Checkpoint(finality, excerpts), _) => {
                 let (header, source) =
                     (&finality.header, &mut self.ledgers[finality.header.ledger.index()]);
                 let is_news = header.height > source.checkpoint;
@@ -113,7 +114,7 @@ impl Relayer {
                 source.monitor.on_finalized(&finalized);
                 self.scheduler.on_finalized(now, finalized);
             }
-            (Letter::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
+            (Packet::Inbound(height, lanes, certificates), Name::Replica { ledger, .. }) => {
                 let destination = &mut self.ledgers[ledger.index()];
                 if *height > destination.inbound {
                     let lane = lanes[other(ledger).index()];
@@ -178,11 +179,12 @@ impl Relayer {
 
     fn ask_for_change(&self) {
         let (epoch, committee) = (self.chain.epoch(), self.chain.sitting().digest());
-        let request = Letter::RotationRequest(Request { epoch, committee, offer: None });
+        let request = Packet::RotationRequest(Request { epoch, committee, offer: None });
         self.caller.world.post(self.caller.me, Name::is_validator, request);
     }
 
-    /// Presses on with what is unfinished: a source's changes and handovers, and freezing its lane.
+    /// Resubmits unfinished work for a source: committee changes, handovers, and the evidence that
+    /// freezes its lane.
     fn repeat(&mut self, source: LedgerId) {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
         let mut roster = followed.aggregator.roster().clone();
@@ -196,7 +198,7 @@ impl Relayer {
             });
         }
         for height in followed.aggregator.uncertified_handovers() {
-            world.post(me, Name::is_validator, Letter::Sign(source, height));
+            world.post(me, Name::is_validator, Packet::Sign(source, height));
         }
         for handover in followed.aggregator.certified_handovers() {
             self.on_handover(handover.clone());
@@ -247,7 +249,7 @@ impl Relayer {
                 Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
                 Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
                 Outcome::Stalled => {
-                    world.post(me, Name::is_validator, Letter::Sign(source, followed.checkpoint));
+                    world.post(me, Name::is_validator, Packet::Sign(source, followed.checkpoint));
                 }
             }
         }
@@ -263,7 +265,7 @@ impl Relayer {
         let Caller { world, me } = &self.caller;
         match action {
             Action::Bundle { destination, deliveries } => {
-                world.post(*me, |to| to.is_replica_of(destination), Letter::Bundle(deliveries));
+                world.post(*me, |to| to.is_replica_of(destination), Packet::Bundle(deliveries));
             }
             Action::Submit(ledger, submission) => world.submit(*me, ledger, *submission),
             Action::Read(read_request) => self.call(async |caller| {
@@ -273,7 +275,7 @@ impl Relayer {
                 Some(Answer::Read(read_request, excerpt))
             }),
             Action::Claim { lane, size } => self.call(async move |caller| {
-                caller.world.tally.lock().add("claims on a backlog", 1);
+                caller.world.counters.lock().add("claims on a backlog", 1);
                 let grant = caller.ask(lane.destination, |it, _| {
                     Ok(Lookup::Found(it.claim(lane.source, size, None)))
                 });
@@ -302,7 +304,7 @@ impl Relayer {
                 "pieces of evidence",
                 (me, conviction.conflict(), conviction.offenders().len()),
             );
-            world.judge(|referee| referee.on_evidence(&evidence));
+            world.check_invariants(|invariants| invariants.on_evidence(&evidence));
             world.submit(*me, other(conviction.source()), Submission::Evidence(evidence));
         }
     }

@@ -1,4 +1,5 @@
-//! A whole replica, engine and store included. The referee overhears what it tells its peers.
+//! A simulated replica, with its consensus engine and store. The invariants are checked on every
+//! message that it sends to its peers.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -17,11 +18,11 @@ use tidewater_protocol::testing::replica_key;
 use tidewater_protocol::{Decode, LedgerId, Submission};
 use tokio::sync::mpsc;
 
-use super::{Caller, front};
-use crate::attack::Traitor;
-use crate::drive::{Drive, DriveId};
-use crate::net::{Letter, Mailbox, Name};
-use crate::referee::Voter;
+use super::{Caller, replica_streams};
+use crate::attack::ByzantineReplica;
+use crate::invariants::Voter;
+use crate::net::{Mailbox, Name, Packet};
+use crate::storage::{Drive, DriveId};
 
 pub async fn live(
     context: Context,
@@ -31,38 +32,44 @@ pub async fn live(
     mut mailbox: Mailbox,
 ) -> Result<()> {
     let Caller { world, me } = caller.clone();
-    let store = Store::open(Arc::new(drive.disk.clone()), world.rules.store(ledger))?;
-    world.judge(|referee| referee.on_store_opened(me, drive.id, store.committed()));
-    let wires = Wires {
+    let store = Store::open(Arc::new(drive.disk.clone()), world.setup.store(ledger))?;
+    world
+        .check_invariants(|invariants| invariants.on_store_opened(me, drive.id, store.committed()));
+    let wires = PeerLinks {
         caller: caller.clone(),
         seat,
         drive: drive.id,
         started: world.now(),
         first_vote: OnceLock::new(),
         passengers: Mutex::default(),
-        traitor: world.rules.traitors.contains(&seat).then(|| Traitor::new(ledger, index)),
+        byzantine: world
+            .setup
+            .byzantine_replicas
+            .contains(&seat)
+            .then(|| ByzantineReplica::new(ledger, index)),
     };
     let (inlet, inbox) = mpsc::channel(1024);
     let setup = Setup {
-        charter: world.rules.charter(ledger),
+        charter: world.setup.charter(ledger),
         key: replica_key(ledger, index),
         store,
         journal: ConsensusWal::with_laps_of(64 << 10, &drive.votes)?,
         links: Arc::new(wires),
         inbox,
-        validators: (!world.rules.traitors.contains(&seat)).then(|| Arc::new(caller.clone()) as _),
+        validators: (!world.setup.byzantine_replicas.contains(&seat))
+            .then(|| Arc::new(caller.clone()) as _),
         timings: Box::new(|_, _, _| {}),
     };
     let (replica, failure) = Replica::start(context.child("replica"), setup)?;
     world.replicas.lock().insert(me, replica.clone());
 
     let receiving = async {
-        while let Some((from, letter)) = mailbox.recv().await {
-            if let (Letter::Frame(frame), Name::Replica { index, .. }) = (&*letter, from) {
+        while let Some((from, packet)) = mailbox.recv().await {
+            if let (Packet::Frame(frame), Name::Replica { index, .. }) = (&*packet, from) {
                 _ = inlet.try_send((index, frame.clone()));
             } else {
                 let replica = replica.clone();
-                context.child("door").spawn(|_| knock(replica, letter));
+                context.child("door").spawn(|_| knock(replica, packet));
             }
         }
     };
@@ -70,60 +77,63 @@ pub async fn live(
         biased;
         failure = failure => Err(failure.into()),
         () = receiving => Ok(()),
-        () = front::publish(&caller, &replica) => Ok(()),
+        () = replica_streams::publish(&caller, &replica) => Ok(()),
     };
     world.replicas.lock().remove(&me);
     failure
 }
 
-async fn knock(replica: Replica, letter: Arc<Letter>) {
+async fn knock(replica: Replica, packet: Arc<Packet>) {
     let has_tip = replica.tip().borrow().is_some();
-    match &*letter {
-        Letter::Transaction(it) if has_tip => drop(replica.submit(vec![it.clone()]).await),
-        Letter::Submission(it) if has_tip || matches!(it, Submission::Delivery(_)) => {
+    match &*packet {
+        Packet::Transaction(it) if has_tip => drop(replica.submit(vec![it.clone()]).await),
+        Packet::Submission(it) if has_tip || matches!(it, Submission::Delivery(_)) => {
             replica.relay(it.clone(), &mut Standing::default()).await;
         }
-        Letter::Bundle(it) => _ = replica.relay_bundle(it.clone(), &mut Standing::Proven).await,
+        Packet::Bundle(it) => _ = replica.relay_bundle(it.clone(), &mut Standing::Proven).await,
         _ => {}
     }
 }
 
-struct Wires {
+struct PeerLinks {
     caller: Caller,
     seat: (LedgerId, u16),
     drive: DriveId,
     started: Duration,
     first_vote: OnceLock<Duration>,
-    /// What waits for the next urgent frame to each peer.
+    /// The messages that wait to be sent with the next urgent one, for each peer.
     passengers: Mutex<BTreeMap<u16, Vec<Bytes>>>,
-    traitor: Option<Traitor>,
+    byzantine: Option<ByzantineReplica>,
 }
 
-impl Links for Wires {
+impl Links for PeerLinks {
     fn send(&self, peer: u16, class: Class, mut bytes: Bytes) {
         let Self { caller: Caller { world, me }, seat, drive, .. } = self;
-        match (Frame::from_bytes(bytes.clone()), &self.traitor) {
-            (Err(malformed), _) => world.judge(|_| Err(malformed.into())),
-            (Ok(frame), Some(traitor)) => bytes = traitor.alter(world, frame).unwrap_or(bytes),
+        match (Frame::from_bytes(bytes.clone()), &self.byzantine) {
+            (Err(malformed), _) => world.check_invariants(|_| Err(malformed.into())),
+            (Ok(frame), Some(byzantine)) => bytes = byzantine.alter(world, frame).unwrap_or(bytes),
             (Ok(Frame::Engine(Channel::Votes, vote)), None) => {
                 let waited = *self.first_vote.get_or_init(|| world.now()) - self.started;
                 let voter = Voter { seat: *seat, drive: *drive, waited };
-                world.judge(|referee| referee.engines.on_vote(voter, vote));
+                world
+                    .check_invariants(|invariants| invariants.consensus_votes.on_vote(voter, vote));
             }
             (Ok(Frame::Signature { height, signature, .. }), None) => {
-                world.judge(|referee| referee.engines.on_header(*seat, height, signature));
-                world.referee.lock().on_header_signed(*drive, height);
+                world.check_invariants(|invariants| {
+                    invariants.consensus_votes.on_header(*seat, height, signature)
+                });
+                world.invariants.lock().on_header_signed(*drive, height);
             }
             _ => {}
         }
         let twins = [false, true].map(|twin| Name::Replica { ledger: seat.0, index: peer, twin });
-        let post = |bytes| world.post(*me, |to| twins.contains(&to), Letter::Frame(bytes));
+        let post = |bytes| world.post(*me, |to| twins.contains(&to), Packet::Frame(bytes));
         let mut passengers = self.passengers.lock();
         let waiting = passengers.entry(peer).or_default();
         match class {
             Class::Bulk => post(bytes),
-            // Now and then a link's writer is awake in any case.
-            Class::Passenger if world.dice.percent(75) => waiting.push(bytes),
+            // Sometimes a link's writer is already awake, and sends such a message at once.
+            Class::Passenger if world.rng.percent(75) => waiting.push(bytes),
             Class::Passenger | Class::Urgent => waiting.drain(..).chain([bytes]).for_each(post),
         }
     }

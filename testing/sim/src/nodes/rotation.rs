@@ -7,7 +7,7 @@ use anyhow::Result;
 use tidewater_validator::{Reply, Rotation, Signer, Synced};
 
 use super::Caller;
-use crate::net::{Letter, Name};
+use crate::net::{Name, Packet};
 
 pub struct RotationNode {
     caller: Caller,
@@ -24,18 +24,18 @@ impl RotationNode {
         Ok(node)
     }
 
-    pub fn on_letter(&mut self, from: Name, letter: &Letter, signer: &mut Signer) {
-        match (letter, from) {
-            (Letter::RotationRequest(request), _) => {
+    pub fn on_packet(&mut self, from: Name, packet: &Packet, signer: &mut Signer) {
+        match (packet, from) {
+            (Packet::RotationRequest(request), _) => {
                 request.offer.iter().for_each(|offer| _ = self.core.on_offer(offer.clone()));
                 let reply = self.step(signer).reply(request.epoch, request.committee);
                 self.caller.world.post(
                     self.caller.me,
                     |to| to == from,
-                    Letter::RotationReply(reply),
+                    Packet::RotationReply(reply),
                 );
             }
-            (Letter::RotationReply(reply), Name::Validator { number, .. }) => {
+            (Packet::RotationReply(reply), Name::Validator { number, .. }) => {
                 _ = self.core.on_reply(
                     &self.caller.world.genesis.committee.members()[usize::from(number)].key,
                     reply.clone(),
@@ -52,7 +52,7 @@ impl RotationNode {
         let founders = (0..world.genesis.committee.len() as u16).filter(|_| synced.is_deciding());
         for peer in founders.map(|number| Name::Validator { number, twin: false }) {
             let request = synced.request(self.last_replies.get(&peer));
-            world.post(*me, |to| to == peer && to != *me, Letter::RotationRequest(request));
+            world.post(*me, |to| to == peer && to != *me, Packet::RotationRequest(request));
         }
     }
 

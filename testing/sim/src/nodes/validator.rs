@@ -1,4 +1,5 @@
-//! A validator: the product's voting and signer behind the product's journal, on a disk that can crash.
+//! A simulated validator: the product's voting logic, signer and write-ahead log, on a disk that
+//! can crash.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,8 +17,8 @@ use tidewater_validator::{
 use super::rotation::RotationNode;
 use super::{Caller, REPEAT};
 use crate::attack::private_handover::public_votes;
-use crate::drive::Drive;
-use crate::net::{Letter, Mailbox, Name};
+use crate::net::{Mailbox, Name, Packet};
+use crate::storage::Drive;
 use crate::world::LEDGERS;
 
 const FILE: &str = "journal";
@@ -26,9 +27,9 @@ struct Validator {
     caller: Caller,
     signer: Signer,
     rotation: RotationNode,
-    /// By source, the newest checkpoint that needs no more attention.
+    /// For each source, the height of the newest checkpoint that has been handled.
     dealt_with: [Height; 2],
-    /// This life's votes.
+    /// The votes sent since this validator started.
     posted: BTreeMap<(LedgerId, Height), Vote>,
 }
 
@@ -37,11 +38,14 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
     if drive.disk.contents(FILE).is_none() {
         drive.disk.damage(FILE, |bytes| *bytes = new_journal(LEDGERS.len()));
     }
-    let mut journal = match Journal::open(Sectors(drive.disk.open(FILE)?), &world.genesis) {
-        Err(JournalError::Io(error)) => return Err(error.into()),
-        journal => journal?,
-    };
-    world.judge(|referee| referee.votes.on_journal_opened(me, drive.id, journal.pledges()));
+    let mut journal =
+        match Journal::open(SimulatedWalStorage(drive.disk.open(FILE)?), &world.genesis) {
+            Err(JournalError::Io(error)) => return Err(error.into()),
+            journal => journal?,
+        };
+    world.check_invariants(|invariants| {
+        invariants.votes.on_journal_opened(me, drive.id, journal.pledges())
+    });
     let mut signer = Signer::new(&world.genesis, vote_key(number), &journal);
     let rotation = RotationNode::open(caller.clone(), &mut signer)?;
     let mut validator = Validator {
@@ -51,7 +55,7 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
         dealt_with: Default::default(),
         posted: BTreeMap::new(),
     };
-    let (mut letters, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
+    let (mut packets, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
     loop {
         world.signed.lock().insert(me, LEDGERS.map(|it| validator.signer.newest(it).cloned()));
         tokio::select! {
@@ -60,14 +64,14 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
                 validator.repeat().await;
                 repeat_at = world.now() + REPEAT;
             }
-            _ = mailbox.recv_many(&mut letters, 4096) => {}
+            _ = mailbox.recv_many(&mut packets, 4096) => {}
         }
-        validator.on_letters(std::mem::take(&mut letters)).await;
+        validator.on_packets(std::mem::take(&mut packets)).await;
         let Some(batch) = validator.signer.take_batch() else { continue };
-        world.sleep(world.dice.ms(0..20)).await;
+        world.sleep(world.rng.ms(0..20)).await;
         let votes = batch.sign().release(journal.record(&batch)?);
         for vote in &votes {
-            world.judge(|referee| referee.on_vote(number, drive.id, vote));
+            world.check_invariants(|invariants| invariants.on_vote(number, drive.id, vote));
             validator.posted.insert((vote.checkpoint.source, vote.checkpoint.height), vote.clone());
         }
         validator.post(votes);
@@ -77,15 +81,16 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
 impl Validator {
     fn post(&self, votes: Vec<Vote>) {
         let Caller { world, me } = &self.caller;
-        world.post(*me, Name::collects, Letter::Votes(public_votes(world, *me, votes)));
+        world.post(*me, Name::collects, Packet::Votes(public_votes(world, *me, votes)));
     }
 
-    /// A source that does not answer is asked once for all that has piled up: the rest is repeated.
-    async fn on_letters(&mut self, letters: Vec<(Name, Arc<Letter>)>) {
+    /// Handles a batch of packets. A source that does not answer is asked only once in a batch,
+    /// since it resends its headers anyway.
+    async fn on_packets(&mut self, packets: Vec<(Name, Arc<Packet>)>) {
         let (world, mut is_silent) = (self.caller.world.clone(), [false; 2]);
-        for (from, letter) in letters {
-            match &*letter {
-                Letter::Checkpoint(finality, _) => {
+        for (from, packet) in packets {
+            match &*packet {
+                Packet::Checkpoint(finality, _) => {
                     let (source, height) = (finality.header.ledger.index(), finality.header.height);
                     if is_silent[source] || height <= self.dealt_with[source] {
                         continue;
@@ -97,7 +102,7 @@ impl Validator {
                         false => is_silent[source] = true,
                     }
                 }
-                &Letter::Sign(source, height) => match self.posted.get(&(source, height)) {
+                &Packet::Sign(source, height) => match self.posted.get(&(source, height)) {
                     Some(vote) => self.post(vec![vote.clone()]),
                     None if std::mem::replace(&mut is_silent[source.index()], true) => {}
                     None => {
@@ -107,7 +112,7 @@ impl Validator {
                         }
                     }
                 },
-                other => self.rotation.on_letter(from, other, &mut self.signer),
+                other => self.rotation.on_packet(from, other, &mut self.signer),
             }
         }
     }
@@ -133,7 +138,7 @@ impl Validator {
         }
     }
 
-    /// Runs `voting` to its end, and tells whether its checkpoint needs no more attention.
+    /// Runs `voting` to its end, and returns whether its checkpoint has been handled.
     async fn vote(&mut self, source: LedgerId, mut voting: Voting) -> bool {
         let (mut reply, mut has_proofs) = (None, false);
         let outcome = loop {
@@ -145,7 +150,7 @@ impl Validator {
             has_proofs = matches!(reply, Some(SourceReply::Proofs(_)));
         };
         if outcome == VotingOutcome::Forked || outcome == VotingOutcome::NotYet && has_proofs {
-            self.caller.world.tally.lock().add("refusals to sign the other branch", 1);
+            self.caller.world.counters.lock().add("refusals to sign the other branch", 1);
         }
         !matches!(
             outcome,
@@ -173,10 +178,10 @@ async fn ask(caller: &Caller, source: LedgerId, query: SourceQuery) -> SourceRep
     reply.await.unwrap_or_else(SourceReply::Failed)
 }
 
-/// The journal's medium on a simulated disk.
-struct Sectors(Arc<dyn File>);
+/// The write-ahead log's storage, on a simulated disk.
+struct SimulatedWalStorage(Arc<dyn File>);
 
-impl Medium for Sectors {
+impl Medium for SimulatedWalStorage {
     fn read(&mut self) -> io::Result<Vec<u8>> {
         let mut image = vec![0; self.0.size()? as usize];
         self.0.read(0, &mut image).map(|()| image)

@@ -1,8 +1,8 @@
-//! All that one node keeps: its files, and for a replica the engine's journal beside them.
+//! A node's simulated storage: its files and, for a replica, the consensus write-ahead log.
 
 use tidewater_ledger_store::MemoryDisk;
 
-/// Tells a disk from the one that replaced it, and from its copies.
+/// Distinguishes a disk from its replacement and from its copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DriveId(pub u32);
 
@@ -10,7 +10,8 @@ pub struct DriveId(pub u32);
 pub struct Drive {
     pub id: DriveId,
     pub disk: MemoryDisk,
-    /// Apart, so that the journal neither takes the store's faults nor syncs its folder.
+    /// The disk of the consensus write-ahead log. It is separate, so that the store's faults and
+    /// syncs do not affect the log.
     pub votes: MemoryDisk,
 }
 

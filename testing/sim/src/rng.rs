@@ -1,4 +1,5 @@
-//! Every choice of a run but the order of its tasks, which the runtime draws from the same seed.
+//! The seeded random number generator behind every choice in a run, except the order of tasks,
+//! which the runtime draws from the same seed.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,9 +9,9 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-pub struct Dice(Mutex<Xoshiro256PlusPlus>);
+pub struct SimRng(Mutex<Xoshiro256PlusPlus>);
 
-impl Dice {
+impl SimRng {
     pub fn new(seed: u64) -> Self {
         Self(Mutex::new(SeedableRng::seed_from_u64(seed)))
     }

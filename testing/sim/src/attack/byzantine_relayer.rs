@@ -1,5 +1,5 @@
-//! A relayer in league with the corrupt validators and the traitors among the replicas.
-//! It follows the votes, and so has each certificate as soon as any honest relayer does.
+//! A Byzantine relayer that colludes with the Byzantine validators and replicas. It follows the
+//! votes, so it has each certificate as soon as any honest relayer does.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,29 +11,29 @@ use tidewater_protocol::{
     LedgerId, MessageBatch, Sequence, Submission, ValidatorIndex, Vote, VoteKey,
 };
 
-use crate::net::{Letter, Mailbox, Name};
+use crate::invariants::{QUORUM, committee_of};
+use crate::net::{Mailbox, Name, Packet};
 use crate::nodes::Caller;
-use crate::referee::{QUORUM, committee_of};
 use crate::world::{NETWORK, other};
 
-/// How many pieces of contraband wait for a traitor's turn.
-const HOLD: usize = 3;
+/// How many invalid submissions are kept for a Byzantine replica to propose.
+const KEPT_SUBMISSIONS: usize = 3;
 
-pub struct Forger {
+pub struct ByzantineRelayer {
     caller: Caller,
     votes: BTreeMap<Checkpoint, BTreeMap<ValidatorIndex, CheckpointSignature>>,
-    /// True deliveries, to be played again.
+    /// Valid deliveries, kept for replay attacks.
     past: Vec<Delivery>,
 }
 
-impl Forger {
+impl ByzantineRelayer {
     pub fn new(caller: Caller) -> Self {
         Self { caller, votes: BTreeMap::new(), past: Vec::new() }
     }
 
     pub async fn live(mut self, mut mailbox: Mailbox) -> Result<()> {
-        while let Some((_, letter)) = mailbox.recv().await {
-            let Letter::Votes(votes) = &*letter else { continue };
+        while let Some((_, packet)) = mailbox.recv().await {
+            let Packet::Votes(votes) = &*packet else { continue };
             for Vote { checkpoint, signer: seat, signature } in votes {
                 let votes = self.votes.entry(checkpoint.clone()).or_default();
                 match votes.insert(*seat, signature.clone()).is_none().then_some(votes.len()) {
@@ -46,10 +46,10 @@ impl Forger {
         Ok(())
     }
 
-    /// What the corrupt can do without any honest signature.
+    /// Runs the attacks that need no honest signature.
     async fn lie_about(&self, truth: &Checkpoint) -> Option<()> {
         let (world, committee) = (&self.caller.world, committee_of(truth));
-        let number = *world.rules.corrupt.first()?;
+        let number = *world.setup.byzantine_validators.first()?;
         let (key, liar) = (vote_key(number), Name::Validator { number, twin: true });
         let seat = committee.index_of(&key.public_key())?;
         let forged = Checkpoint { block: Digest::of(b"forged"), ..truth.clone() };
@@ -57,22 +57,23 @@ impl Forger {
             Some(_) => Vote::sign(forged, seat, &key),
             None => Vote::sign_batch(&[(forged, seat)], &key).remove(0),
         };
-        let lie = match world.dice.within(0..10) {
+        let lie = match world.rng.within(0..10) {
             0 => "attacks: a vote for what is not final",
             1 => {
                 vote.checkpoint = truth.clone();
                 "attacks: a vote with a bad signature"
             }
             2 => return self.forge(truth, committee),
-            3 => return self.jump_the_gun(truth).await,
+            3 => return self.show_unfinalized_header(truth).await,
             _ => return None,
         };
         world.note(lie, liar);
-        world.post(liar, Name::is_relayer, Letter::Votes(vec![vote]));
+        world.post(liar, Name::is_relayer, Packet::Votes(vec![vote]));
         Some(())
     }
 
-    /// A lane of its own making, signed by the corrupt alone, who may claim that others signed too.
+    /// Forges a lane that only the Byzantine validators sign. The certificate may claim other
+    /// signers too.
     fn forge(&self, truth: &Checkpoint, committee: &Committee) -> Option<()> {
         let (world, destination) = (&self.caller.world, other(truth.source));
         let (mut source, mut checkpoint) = (NETWORK.source(truth.source), truth.clone());
@@ -88,54 +89,57 @@ impl Forger {
                 false => Vote::sign_batch(&[(checkpoint, seat)], &key).remove(0),
             })
         };
-        let votes = Vec::from_iter(world.rules.corrupt.iter().filter_map(|&it| sign(vote_key(it))));
+        let votes = Vec::from_iter(
+            world.setup.byzantine_validators.iter().filter_map(|&it| sign(vote_key(it))),
+        );
         let votes = Vec::from_iter(votes.iter().map(|vote| (vote.signer, &vote.signature)));
-        let claimed = if world.dice.percent(50) { committee.len() } else { votes.len() };
+        let claimed = if world.rng.percent(50) { committee.len() } else { votes.len() };
         let certificate = certificate_claiming(claimed, &checkpoint, &votes)?;
         let attack = match is_aggregate {
             true => "attacks: a forged lane under a BLS aggregate",
             false => "attacks: a forged lane under batch votes",
         };
         let excerpt = source.batch(destination, 0..size, size);
-        self.smuggle(attack, destination, Delivery { certificate, batch: excerpt })
+        self.inject(attack, destination, Delivery { certificate, batch: excerpt })
     }
 
-    /// Shows the validators a header that only a traitor has signed.
-    async fn jump_the_gun(&self, truth: &Checkpoint) -> Option<()> {
+    /// Shows the validators a header that only a Byzantine replica has signed.
+    async fn show_unfinalized_header(&self, truth: &Checkpoint) -> Option<()> {
         let world = &self.caller.world;
-        let &(ledger, index) = world.rules.traitors.iter().find(|it| it.0 == truth.source)?;
+        let &(ledger, index) =
+            world.setup.byzantine_replicas.iter().find(|it| it.0 == truth.source)?;
         let last = self.caller.final_at(ledger, truth.height).await.ok()?.header().clone();
         let header =
             Header { height: last.height.next(), parent: last.digest(), next: None, ..last };
         let mut finality = finalize_by(&header, [index]);
-        if world.dice.percent(50) {
+        if world.rng.percent(50) {
             finality.signatures =
                 (0..3).map(|claimed| (claimed, finality.signatures[0].1)).collect();
         }
-        let traitor = Name::Replica { ledger, index, twin: true };
-        world.note("attacks: a header that is not final", traitor);
-        world.post(traitor, Name::is_validator, Letter::Checkpoint(finality, Vec::new()));
+        let byzantine = Name::Replica { ledger, index, twin: true };
+        world.note("attacks: a header that is not final", byzantine);
+        world.post(byzantine, Name::is_validator, Packet::Checkpoint(finality, Vec::new()));
         Some(())
     }
 
-    /// What a relayer can do with true votes.
+    /// Runs the attacks that a relayer can make with valid votes.
     async fn misdeliver(&mut self, checkpoint: &Checkpoint) -> Option<()> {
         let (world, destination) = (self.caller.world.clone(), other(checkpoint.source));
         let size = checkpoint.lane(destination)?.size;
         let (last, recent) = (size.checked_sub(1)?, size.saturating_sub(20));
-        match world.dice.within(0..8) {
+        match world.rng.within(0..8) {
             0 | 1 => {
                 let delivery = self.deliver(checkpoint, last..size, QUORUM).await?;
-                self.smuggle("attacks: a skip", destination, delivery)
+                self.inject("attacks: a skip", destination, delivery)
             }
             2 => {
                 let delivery = self.deliver(checkpoint, recent..size, QUORUM - 1).await?;
-                self.smuggle("attacks: one vote short", destination, delivery.clone());
+                self.inject("attacks: one vote short", destination, delivery.clone());
                 let votes = self.votes[checkpoint].iter().map(|(seat, it)| (*seat, it));
                 let votes = Vec::from_iter(votes.take(QUORUM - 1));
                 let certificate = certificate_claiming(QUORUM, checkpoint, &votes)?;
                 let padded = Delivery { certificate, ..delivery };
-                self.smuggle("attacks: one vote forged", destination, padded)
+                self.inject("attacks: one vote forged", destination, padded)
             }
             3 => {
                 let mut delivery = self.deliver(checkpoint, recent..size, QUORUM).await?;
@@ -143,17 +147,17 @@ impl Forger {
                 let mut packed = run.packed().to_vec();
                 *packed.last_mut()? ^= 1;
                 *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).ok()?;
-                self.smuggle("attacks: an altered message", destination, delivery)
+                self.inject("attacks: an altered message", destination, delivery)
             }
             4 => {
                 let delivery = self.deliver(checkpoint, recent..size, QUORUM).await?;
-                self.smuggle("attacks: the wrong destination", checkpoint.source, delivery)
+                self.inject("attacks: the wrong destination", checkpoint.source, delivery)
             }
             _ => {
-                let range = recent..world.dice.within(recent..size) + 1;
+                let range = recent..world.rng.within(recent..size) + 1;
                 self.past.extend(self.deliver(checkpoint, range, QUORUM).await);
-                let delivery = world.dice.any(&self.past)?.clone();
-                self.smuggle("attacks: a replay", delivery.lane().destination, delivery)
+                let delivery = world.rng.any(&self.past)?.clone();
+                self.inject("attacks: a replay", delivery.lane().destination, delivery)
             }
         }
     }
@@ -174,14 +178,14 @@ impl Forger {
         Some(Delivery { certificate: certificate.ok()?, batch: excerpt })
     }
 
-    /// Tries the door, and leaves a copy for the ledger's traitor.
-    fn smuggle(&self, attack: &'static str, ledger: LedgerId, delivery: Delivery) -> Option<()> {
+    /// Submits an invalid delivery, and gives a copy to the ledger's Byzantine replica to propose.
+    fn inject(&self, attack: &'static str, ledger: LedgerId, delivery: Delivery) -> Option<()> {
         let Caller { world, me } = &self.caller;
         world.note(attack, (ledger, delivery.range()));
         world.submit(*me, ledger, Submission::Delivery(delivery.clone()));
-        let hold = &mut world.contraband.lock()[ledger.index()];
+        let hold = &mut world.invalid_submissions.lock()[ledger.index()];
         hold.insert(0, Submission::Delivery(delivery));
-        hold.truncate(HOLD);
+        hold.truncate(KEPT_SUBMISSIONS);
         Some(())
     }
 }

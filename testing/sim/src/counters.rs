@@ -1,4 +1,4 @@
-//! How often each thing happened: a fault that is never played proves nothing.
+//! Counts of the events in a run, so that tests can check that each fault was really injected.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -6,9 +6,9 @@ use std::iter::Sum;
 
 /// Counts of events, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally(BTreeMap<&'static str, u64>);
+pub struct Counters(BTreeMap<&'static str, u64>);
 
-impl Tally {
+impl Counters {
     /// How often `event` happened.
     pub fn of(&self, event: &str) -> u64 {
         self.0.get(event).copied().unwrap_or(0)
@@ -19,15 +19,15 @@ impl Tally {
     }
 }
 
-impl Sum for Tally {
+impl Sum for Counters {
     fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
         let mut all = Self::default();
-        tallies.flat_map(|tally| tally.0).for_each(|(event, times)| all.add(event, times));
+        tallies.flat_map(|counters| counters.0).for_each(|(event, times)| all.add(event, times));
         all
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for Counters {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(event, times)| writeln!(f, "{times:>12}  {event}"))
     }

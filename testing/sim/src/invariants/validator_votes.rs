@@ -1,4 +1,4 @@
-//! Every vote that left a validator, whether or not it ever arrived.
+//! A record of every vote that a validator sent, whether or not it arrived.
 
 use std::collections::BTreeMap;
 
@@ -9,8 +9,8 @@ use tidewater_protocol::{
 use tidewater_validator::Pledges;
 
 use super::QUORUM;
-use crate::drive::DriveId;
 use crate::net::Name;
+use crate::storage::DriveId;
 
 #[derive(Default)]
 pub struct Votes {
@@ -26,15 +26,15 @@ impl Votes {
         *released = checkpoint.position().max(*released);
     }
 
-    /// Whether its seat has signed nothing else at that height.
+    /// Whether the vote's signer has signed nothing else at that height.
     pub fn is_sole(&self, vote: &Vote) -> bool {
         let place = |it: &Checkpoint| (it.source, it.height, it.epoch);
         let rivals = self.cast.iter().filter(|(it, _)| place(it) == place(&vote.checkpoint));
         rivals.filter(|(_, seats)| seats.contains_key(&vote.signer)).count() == 1
     }
 
-    /// A vote that has left is remembered after any crash, unless the journal has entered a later era,
-    /// which forbids every vote in that one.
+    /// Checks that a vote that was sent is remembered after a crash, unless the log has entered a
+    /// later era, which forbids every vote in the earlier one.
     pub fn on_journal_opened(
         &self,
         name: Name,
@@ -52,7 +52,8 @@ impl Votes {
         Ok(())
     }
 
-    /// A destination believes only a final checkpoint that 27 distinct members really signed.
+    /// Checks that a destination accepts only a final checkpoint that 27 distinct validators really
+    /// signed.
     pub fn check(
         &self,
         believed: &Certificate,

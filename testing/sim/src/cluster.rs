@@ -1,7 +1,8 @@
-//! The machines: starting them, cutting their power, and changing their disks while they are down.
+//! The simulated machines: starting them, cutting their power, and replacing their disks while they
+//! are down.
 //!
-//! A node may stop by itself only when its disk was made to fail. It then starts again, like any
-//! that was stopped for a while.
+//! A node may stop by itself only if a disk fault was injected. It is then restarted, like any node
+//! that was stopped.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,14 +14,15 @@ use commonware_runtime::{Handle, Spawner, Supervisor};
 use futures::FutureExt;
 use tidewater_ledger_store::Fault;
 
-use crate::dice::Dice;
-use crate::drive::{Drive, DriveId};
 use crate::net::Name;
 use crate::nodes;
-use crate::world::{Rules, World};
+use crate::rng::SimRng;
+use crate::storage::{Drive, DriveId};
+use crate::world::{Setup, World};
 
-/// How often the stage looks at its machines. A stopped node's last task is gone by the next look.
-const LOOK: Duration = Duration::from_millis(10);
+/// The interval at which the machines are polled. A stopped node's last task has ended by the next
+/// poll.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub const FOR_GOOD: Duration = Duration::from_secs(3600);
 
 enum Power {
@@ -31,28 +33,28 @@ enum Power {
 struct Machine {
     power: Power,
     drive: Drive,
-    /// A copy of its drive, from an earlier start.
+    /// A copy of the machine's drive from an earlier start.
     backup: Option<Drive>,
 }
 
-pub struct Stage {
+pub struct Cluster {
     pub world: Arc<World>,
     context: Context,
     machines: BTreeMap<Name, Machine>,
     drives: u32,
 }
 
-impl Stage {
-    pub fn new(context: Context, dice: Dice, rules: Rules) -> Self {
-        let world = Arc::new(World::new(context.child("clock"), dice, rules));
-        let stage = Self { world, context, machines: BTreeMap::new(), drives: 0 };
-        stage.spawn(|world| async move {
+impl Cluster {
+    pub fn new(context: Context, rng: SimRng, setup: Setup) -> Self {
+        let world = Arc::new(World::new(context.child("clock"), rng, setup));
+        let cluster = Self { world, context, machines: BTreeMap::new(), drives: 0 };
+        cluster.spawn(|world| async move {
             loop {
                 world.sleep(Duration::from_millis(1)).await;
                 world.net.lock().deliver(world.now());
             }
         });
-        stage
+        cluster
     }
 
     /// Starts a task that no fault touches.
@@ -86,9 +88,9 @@ impl Stage {
         matches!(self.machines[&name].power, Power::On { .. })
     }
 
-    /// Stops a node wherever it is, or changes when a stopped one comes back.
+    /// Stops a node at once, or changes when a stopped node restarts.
     pub fn stop(&mut self, name: Name, outage: Duration) {
-        let off = Power::OffUntil(self.world.now() + outage.max(LOOK));
+        let off = Power::OffUntil(self.world.now() + outage.max(POLL_INTERVAL));
         if let Power::On { life, .. } = std::mem::replace(&mut self.machine(name).power, off) {
             life.abort();
         }
@@ -96,21 +98,21 @@ impl Stage {
         self.world.signed.lock().remove(&name);
     }
 
-    /// Lets a running node's disk do so many more operations, and then fail.
-    pub fn doom(&mut self, name: Name, operations: u64, fault: Fault) {
-        if let Some(drive) = self.endanger(name) {
+    /// Makes a running node's disk fail after a number of further operations.
+    pub fn fail_disk_after(&mut self, name: Name, operations: u64, fault: Fault) {
+        if let Some(drive) = self.allow_failure(name) {
             drive.disk.fail_after(operations, fault);
         }
     }
 
-    /// The same for a replica's journal of votes.
-    pub fn doom_journal(&mut self, name: Name, operations: u64, fault: Fault) {
-        if let Some(drive) = self.endanger(name) {
+    /// Makes the disk of a replica's consensus log fail after a number of further operations.
+    pub fn fail_wal_after(&mut self, name: Name, operations: u64, fault: Fault) {
+        if let Some(drive) = self.allow_failure(name) {
             drive.votes.fail_after(operations, fault);
         }
     }
 
-    fn endanger(&mut self, name: Name) -> Option<&Drive> {
+    fn allow_failure(&mut self, name: Name) -> Option<&Drive> {
         let Machine { power: Power::On { may_fail, .. }, drive, .. } = self.machine(name) else {
             return None;
         };
@@ -121,7 +123,7 @@ impl Stage {
     /// Makes a node run from now on, on a disk that will not fail.
     pub fn revive(&mut self, name: Name) {
         if !matches!(self.machines[&name].power, Power::On { may_fail: false, .. }) {
-            self.stop(name, LOOK);
+            self.stop(name, POLL_INTERVAL);
         }
     }
 
@@ -137,16 +139,16 @@ impl Stage {
     pub async fn wait(&mut self, duration: Duration) -> Result<()> {
         let end = self.world.now() + duration;
         while self.world.now() < end {
-            self.world.sleep(LOOK).await;
+            self.world.sleep(POLL_INTERVAL).await;
             for name in self.names() {
-                self.tend(name)?;
+                self.poll_machines(name)?;
             }
             self.world.verdict()?;
         }
         Ok(())
     }
 
-    /// Waits until `goal` has no more objections, and fails with its last if that takes too long.
+    /// Waits until `goal` succeeds, and returns its last error if that takes too long.
     pub async fn reach(
         &mut self,
         limit: Duration,
@@ -155,15 +157,15 @@ impl Stage {
         let end = self.world.now() + limit;
         while let Err(objection) = goal(self) {
             if self.world.now() >= end {
-                self.world.log_standing();
+                self.world.log_progress();
                 return Err(objection.context(format!("after waiting for {limit:?}")));
             }
-            self.wait(5 * LOOK).await?;
+            self.wait(5 * POLL_INTERVAL).await?;
         }
         Ok(())
     }
 
-    fn tend(&mut self, name: Name) -> Result<()> {
+    fn poll_machines(&mut self, name: Name) -> Result<()> {
         let world = self.world.clone();
         match &mut self.machine(name).power {
             Power::OffUntil(end) if *end <= world.now() => self.start(name),
@@ -172,7 +174,7 @@ impl Stage {
                 None => {}
                 Some(Ok(Err(failure))) if *may_fail && nodes::is_disk_failure(&failure) => {
                     world.note("crashes inside a write or a sync", name);
-                    self.stop(name, world.dice.ms(10..600));
+                    self.stop(name, world.rng.ms(10..600));
                 }
                 Some(Ok(Err(failure))) => bail!("{name:?} stopped by itself: {failure:#}"),
                 Some(_) => bail!("{name:?} stopped by itself"),
@@ -183,10 +185,11 @@ impl Stage {
 
     fn start(&mut self, name: Name) {
         let (world, drive) = (self.world.clone(), self.machines[&name].drive.clone());
-        // Mostly the power had failed, and sometimes only the process had died.
-        let lost_power = world.dice.percent(80);
+        // Most stops are power losses. In the others only the process dies, and unsynced writes
+        // survive.
+        let lost_power = world.rng.percent(80);
         for disk in [&drive.disk, &drive.votes] {
-            if lost_power { disk.crash(world.dice.within(0..u64::MAX)) } else { disk.restart() }
+            if lost_power { disk.crash(world.rng.within(0..u64::MAX)) } else { disk.restart() }
         }
         if drive.disk.operations() > 0 {
             world.note("restarts", name);
@@ -209,8 +212,8 @@ impl Stage {
     }
 }
 
-impl Drop for Stage {
-    /// The replicas' links lead back to the world, and the runtime must be the last thing left.
+impl Drop for Cluster {
+    /// The replicas hold references to the world, and must be dropped before the runtime.
     fn drop(&mut self) {
         self.world.replicas.lock().clear();
     }

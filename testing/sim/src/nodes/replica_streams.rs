@@ -1,5 +1,5 @@
-//! What a replica shows the world: its newest checkpoint and its inbound lanes.
-//! The referee sees each tip before anybody else does.
+//! A replica's public streams: its newest checkpoint and its inbound lanes. The invariants are
+//! checked on each new header before any node sees it.
 
 use std::collections::VecDeque;
 
@@ -8,10 +8,10 @@ use tidewater_ledger_state::{Item, LedgerEvent};
 use tidewater_protocol::{BatchWithProof, Certificate, Height, Sequence, SignedHeader, Submission};
 
 use super::{Caller, REPEAT};
-use crate::net::{Letter, Name};
+use crate::net::{Name, Packet};
 use crate::world::other;
 
-/// How many certificates are told again with each update.
+/// How many recent certificates are repeated in each update.
 const RECENT: usize = 4;
 /// A lane that gained more than this is a backlog, and comes without its messages.
 const EXCERPT_MESSAGES: u64 = 1024;
@@ -27,16 +27,23 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
             () = world.sleep(REPEAT) => {}
         }
         let Some(tip) = replica.tip().borrow().clone() else {
-            // A replica that shows nothing yet may prune what it has sealed before it does.
+            // A replica that is still catching up may prune a signed header before it publishes
+            // any, so that header is checked here.
             let sealed = Height(replica.store().first_unsealed().0.saturating_sub(1));
             if let Some(proof) = replica.store().finality(sealed).ok().and_then(|it| it.here()) {
-                world.judge(|referee| referee.on_tip(&proof.header, replica.store()));
+                world.check_invariants(|invariants| {
+                    invariants.on_tip(&proof.header, replica.store())
+                });
             }
             continue;
         };
-        world.judge(|referee| referee.on_tip(tip.finality.header(), replica.store()));
+        world.check_invariants(|invariants| {
+            invariants.on_tip(tip.finality.header(), replica.store())
+        });
         let evidence = replica.books().trust().evidence().to_vec();
-        world.judge(|referee| evidence.iter().try_for_each(|it| referee.on_evidence(it)));
+        world.check_invariants(|invariants| {
+            evidence.iter().try_for_each(|it| invariants.on_evidence(it))
+        });
         let is_repeat = repeat_at <= world.now();
         if is_repeat {
             repeat_at = world.now() + REPEAT;
@@ -53,12 +60,12 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         let (excerpts, is_fresh) = (excerpts.collect(), fresh.is_some());
         newest = fresh.or(newest);
         if let Some(finality) = newest.clone().filter(|_| is_fresh || is_repeat) {
-            world.judge(|referee| referee.on_final(&finality.header));
+            world.check_invariants(|invariants| invariants.on_final(&finality.header));
             let follows = |to: Name| to.is_validator() || to.is_relayer();
-            world.post(*me, follows, Letter::Checkpoint(finality, excerpts));
+            world.post(*me, follows, Packet::Checkpoint(finality, excerpts));
         }
         if std::mem::replace(&mut lanes, tip.inbound.clone()) != lanes || is_repeat {
-            let update = Letter::Inbound(seen, lanes.clone(), certificates.clone().into());
+            let update = Packet::Inbound(seen, lanes.clone(), certificates.clone().into());
             world.post(*me, Name::is_relayer, update);
         }
     }

@@ -1,4 +1,5 @@
-//! One ledger's final blocks, executed once more, and what they applied held against what was sent.
+//! Re-executes one ledger's final blocks, and compares the messages that they applied with those
+//! that the source sent.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,7 @@ pub struct Chain {
     pub books: LedgerState,
     /// The bodies of the outbound lane.
     pub sent: Vec<Vec<u8>>,
-    /// How many messages of the inbound lane were applied, by the referee's own count.
+    /// How many messages of the inbound lane were applied, counted independently of the ledger.
     pub applied: u64,
     /// The nonces that clients have signed with, and that no block has used yet.
     pub pending: BTreeSet<u64>,
@@ -119,7 +120,7 @@ fn certificate(item: &Item) -> Option<&Certificate> {
     }
 }
 
-/// Whether `delivery` holds every message that `applied` speaks of, just as `source` sent it.
+/// Whether `delivery` holds every message in `applied`, exactly as `source` sent it.
 fn holds(delivery: &Delivery, applied: &Applied, source: &Chain) -> bool {
     let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
     let mut bodies = delivery.batch.messages.iter();

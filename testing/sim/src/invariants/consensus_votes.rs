@@ -1,8 +1,8 @@
-//! The votes of honest replicas within their ledgers. None contradicts itself, in any of its lives.
+//! Checks that no honest replica casts conflicting consensus votes, even across restarts.
 //!
-//! There is one excuse, which counts as the ledger's one fault: it had lost the disk that held the
-//! first vote, and had waited in vain for the ledger to go on without it. Nothing excuses a second
-//! header at one height.
+//! There is one exception, which counts as the ledger's one fault: the replica lost the disk that
+//! held its first vote, and the ledger could not make progress without it. Signing two headers at
+//! one height is never allowed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,24 +16,24 @@ use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
 use tidewater_protocol::{Height, LedgerId, Signature};
 
-use crate::drive::DriveId;
+use crate::storage::DriveId;
 
-/// The least that a replica waits for its greeting to be final.
-const PATIENCE: Duration = Duration::from_millis(900);
+/// The shortest time that a restarted replica waits for its recovery nonce to become final.
+const REJOIN_WAIT: Duration = Duration::from_millis(900);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Voter {
     pub seat: (LedgerId, u16),
     pub drive: DriveId,
-    /// From its start to its first vote.
+    /// The time from the replica's start to its first vote.
     pub waited: Duration,
 }
 
-/// A replica answers each of these once in a view.
+/// The decisions on which a replica votes once in a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Question {
     WhichBlock,
-    /// With a block, or with none.
+    /// Whether the view ends with a block or with none.
     HowItEnds,
 }
 
@@ -41,13 +41,13 @@ enum Question {
 type Ballot = ((LedgerId, u16), u64, Question);
 
 #[derive(Default)]
-pub struct Engines {
+pub struct ConsensusVotes {
     answers: BTreeMap<Ballot, (Option<sha256::Digest>, DriveId)>,
     headers: BTreeMap<((LedgerId, u16), Height), Signature>,
     pub excused: u64,
 }
 
-impl Engines {
+impl ConsensusVotes {
     /// Ed25519 is deterministic, so another signature means another header.
     pub fn on_header(
         &mut self,
@@ -71,7 +71,7 @@ impl Engines {
         let before = self.answers.insert((voter.seat, view, question), (answer, voter.drive));
         if let Some((earlier, drive)) = before.filter(|(earlier, _)| *earlier != answer) {
             ensure!(
-                drive != voter.drive && voter.waited >= PATIENCE,
+                drive != voter.drive && voter.waited >= REJOIN_WAIT,
                 "a replica contradicted itself in view {view}: {voter:?} said {earlier:?} with {drive:?}, and now {answer:?}"
             );
             self.excused += 1;

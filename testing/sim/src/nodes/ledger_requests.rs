@@ -1,5 +1,5 @@
-//! Questions to a ledger, put to one replica after another as the client library does.
-//! A replica answers only once it has caught up, and only about what is sealed.
+//! Simulated requests to a ledger, tried on one replica after another, as the connector does. A
+//! replica answers only once it has caught up, and only about final, signed blocks.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,8 +18,8 @@ use crate::attack::private_handover;
 use crate::net::Name;
 use crate::world::World;
 
-/// How long one replica's answer is awaited before the next is asked.
-const HEDGE: Duration = Duration::from_millis(100);
+/// How long a request waits for one replica before it tries the next.
+const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
 
 type Answer<T> = Result<T, LedgerError>;
 
@@ -30,7 +30,7 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// `question` is shown a replica and the header at its tip.
+    /// Runs `question` on a replica that answers, with that replica's newest header.
     pub async fn ask<T>(
         &self,
         ledger: LedgerId,
@@ -39,7 +39,7 @@ impl Caller {
         Ok(self.ask_whom(ledger, question).await?.1)
     }
 
-    /// The same, and who answered.
+    /// Like [`Self::ask`], but also returns which replica answered.
     async fn ask_whom<T>(
         &self,
         ledger: LedgerId,
@@ -48,13 +48,13 @@ impl Caller {
         let Self { world, me } = self;
         let replicas = Vec::from_iter(world.replicas.lock().keys().copied());
         let mut pruned = 0;
-        for name in world.dice.shuffled(replicas.into_iter().filter(|it| it.is_replica_of(ledger)))
-        {
-            let journey = |from, to| world.net.lock().journey(&world.dice, from, to);
-            let ways = journey(*me, name).zip(journey(name, *me));
-            let Some((there, back)) = ways.filter(|(there, back)| *there + *back < 5 * HEDGE)
+        for name in world.rng.shuffled(replicas.into_iter().filter(|it| it.is_replica_of(ledger))) {
+            let draw_delay = |from, to| world.net.lock().draw_delay(&world.rng, from, to);
+            let ways = draw_delay(*me, name).zip(draw_delay(name, *me));
+            let Some((there, back)) =
+                ways.filter(|(there, back)| *there + *back < 5 * REPLICA_TIMEOUT)
             else {
-                world.sleep(HEDGE).await;
+                world.sleep(REPLICA_TIMEOUT).await;
                 continue;
             };
             world.sleep(there).await;
@@ -65,7 +65,9 @@ impl Caller {
             match answer {
                 Some(Ok(Lookup::Found(answer))) => return Ok((name, answer)),
                 Some(Ok(Lookup::Pruned)) => pruned += 1,
-                Some(Err(error)) if error.is_corruption() => world.judge(|_| Err(error.into())),
+                Some(Err(error)) if error.is_corruption() => {
+                    world.check_invariants(|_| Err(error.into()))
+                }
                 _ => {}
             }
         }
@@ -83,7 +85,7 @@ impl Caller {
             }
         };
         let finality = self.ask(ledger, read).await?;
-        self.world.judge(|referee| referee.on_final(&finality.header));
+        self.world.check_invariants(|invariants| invariants.on_final(&finality.header));
         finality.verify(&self.world.genesis).map_err(|it| LedgerError::Unavailable(it.to_string()))
     }
 
@@ -95,14 +97,14 @@ impl Caller {
         .await
     }
 
-    /// Often fewer messages than were asked for, as if they were large.
+    /// Reads messages from a lane. It often returns fewer than requested, as if they were large.
     pub async fn read(
         &self,
         lane: Lane,
         range: Range<Sequence>,
         head: TreeHead,
     ) -> Option<BatchWithProof> {
-        let bytes = self.world.dice.one_of([1000, 100_000, 100_000]);
+        let bytes = self.world.rng.one_of([1000, 100_000, 100_000]);
         let read = |replica: &Replica, tip: &Header| match is_sealed(tip, lane, head.size) {
             true => replica.store().excerpt(lane.destination, range.clone(), head.size, bytes),
             false => Ok(Lookup::NotYet),
@@ -110,8 +112,9 @@ impl Caller {
         self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
     }
 
-    /// `roster`, continued by the handovers that its source has now. This takes one replica's word, where
-    /// the product wants that of f + 1, so the signing rules alone must withstand a traitor.
+    /// Extends a committee history with its source's newest handovers. This believes one replica,
+    /// where the product needs f + 1, so that the signing rules alone must withstand a Byzantine
+    /// replica.
     pub async fn read_roster(&self, mut roster: CommitteeHistory) -> Answer<CommitteeHistory> {
         let read = |replica: &Replica, tip: &Header| {
             let (mut handovers, books) = (Handovers::default(), replica.books());
@@ -127,7 +130,7 @@ impl Caller {
                 );
             }
             for ending in books.trust().endings() {
-                self.world.judge(|referee| referee.on_final(&ending.header));
+                self.world.check_invariants(|invariants| invariants.on_final(&ending.header));
                 let stored = replica.store().finality(ending.header.height)?.here();
                 let finality = ending.finality.clone().or(stored);
                 handovers.changes.push(ending.change.clone());

@@ -1,8 +1,10 @@
-//! Two of a source's four replicas are twins, and fork it. Some validators are twins too and sign
-//! both branches; the others are split evenly, and each branch has a relayer and a client.
+//! The fork scenario. Two of a source's four replicas run as twins, and fork it. Some validators
+//! are twins too and sign both branches. The others are split evenly, and each branch has a relayer
+//! and a client.
 //!
-//! With 14 twins evidence must name exactly those, and freeze the lane. With 13 the honest then
-//! change sides, and still all the votes ever cast cannot make a certificate on each branch.
+//! With 14 twins, evidence must name exactly those and freeze the lane. With 13, the honest
+//! validators then change sides, and all the votes ever cast must still not make a certificate on
+//! both branches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,12 +16,12 @@ use tidewater_protocol::testing::vote_key;
 use tidewater_protocol::{Certificate, Checkpoint, ConflictKind, Epoch, LedgerId, Offence, Vote};
 
 use super::assemble;
-use crate::dice::Dice;
-use crate::net::{Name, Side, Weather};
+use crate::cluster::{Cluster, FOR_GOOD};
+use crate::invariants::{QUORUM, committee_of};
+use crate::net::{LinkConditions, Name, Side};
 use crate::nodes::client;
-use crate::referee::{QUORUM, committee_of};
-use crate::stage::{FOR_GOOD, Stage};
-use crate::world::{COMING, LEAVING, Rules, STAYING, World};
+use crate::rng::SimRng;
+use crate::world::{JOINING, LEAVING, STAYING, Setup, World};
 
 const SOURCE: LedgerId = LedgerId(0);
 const DESTINATION: LedgerId = LedgerId(1);
@@ -34,76 +36,76 @@ enum Handover {
     OnBothBranches,
 }
 
-pub async fn play(context: Context, dice: Dice, twins: usize) -> Result<Stage> {
+pub async fn play(context: Context, rng: SimRng, twins: usize) -> Result<Cluster> {
     use Handover::{BeforeTheFork, Never, OnBothBranches, OnOneBranch};
     let handover =
-        dice.one_of([Never, Never, BeforeTheFork, OnOneBranch(0), OnOneBranch(1), OnBothBranches]);
-    let rules = Rules {
+        rng.one_of([Never, Never, BeforeTheFork, OnOneBranch(0), OnOneBranch(1), OnBothBranches]);
+    let setup = Setup {
         snapshot_blocks: 20,
         lane_limit: 1 << 20,
         retention_ms: 60_000,
         segment_bytes: 16 << 10,
-        corrupt: dice.shuffled(STAYING).into_iter().take(twins).collect(),
-        traitors: [(SOURCE, 0), (SOURCE, 1)].into(),
+        byzantine_validators: rng.shuffled(STAYING).into_iter().take(twins).collect(),
+        byzantine_replicas: [(SOURCE, 0), (SOURCE, 1)].into(),
     };
-    let mut stage = Stage::new(context, dice, rules);
-    let world = stage.world.clone();
-    let (lost, jitter_ms) = (world.dice.one_of([0, 2]), world.dice.one_of([0, 10, 30]));
-    world.net.lock().weather = Weather { lost, repeated: 5, late: 0, jitter_ms };
-    assemble(&mut stage, handover != Never);
-    send(&stage, 0);
+    let mut cluster = Cluster::new(context, rng, setup);
+    let world = cluster.world.clone();
+    let (lost, jitter_ms) = (world.rng.one_of([0, 2]), world.rng.one_of([0, 10, 30]));
+    world.net.lock().conditions = LinkConditions { lost, repeated: 5, late: 0, jitter_ms };
+    assemble(&mut cluster, handover != Never);
+    send(&cluster, 0);
     if handover == BeforeTheFork {
-        stage.spawn(|world| client::rotate(world, Name::Client(0)));
+        cluster.spawn(|world| client::rotate(world, Name::Client(0)));
     }
     let epoch = Epoch((handover == BeforeTheFork).into());
-    stage.reach(LIMIT, |stage| is_quiet(&stage.world, epoch)).await?;
-    let trunk = world.referee.lock().chains[SOURCE.index()].header().checkpoint();
+    cluster.reach(LIMIT, |cluster| is_quiet(&cluster.world, epoch)).await?;
+    let trunk = world.invariants.lock().chains[SOURCE.index()].header().checkpoint();
 
-    split(&mut stage).await?;
+    split(&mut cluster).await?;
     world.note(if twins > 13 { "forks with 14 twins" } else { "forks with 13 twins" }, handover);
     for client in 0..2 {
-        send(&stage, client);
+        send(&cluster, client);
         if handover == OnOneBranch(client) || handover == OnBothBranches {
-            stage.wait(world.dice.ms(0..400)).await?;
-            stage.spawn(|world| client::rotate(world, Name::Client(client)));
+            cluster.wait(world.rng.ms(0..400)).await?;
+            cluster.spawn(|world| client::rotate(world, Name::Client(client)));
         }
     }
     if twins > 13 {
-        stage.reach(LIMIT, |stage| is_convicted(&stage.world)).await?;
-        return Ok(stage);
+        cluster.reach(LIMIT, |cluster| is_convicted(&cluster.world)).await?;
+        return Ok(cluster);
     }
 
     let has_left_the_trunk = |it: &Checkpoint| {
         (it.source, it.epoch) == (SOURCE, epoch) && (size(it) > size(&trunk) || it.next.is_some())
     };
-    let is_certified = |stage: &Stage| {
-        let cast = &stage.world.referee.lock().votes.cast;
+    let is_certified = |cluster: &Cluster| {
+        let cast = &cluster.world.invariants.lock().votes.cast;
         let certified =
             cast.iter().find(|(it, votes)| has_left_the_trunk(it) && votes.len() >= QUORUM);
         certified.map(drop).context("the larger side has certified nothing")
     };
-    stage.reach(LIMIT, is_certified).await?;
+    cluster.reach(LIMIT, is_certified).await?;
     for _ in 0..2 {
-        change_sides(&mut stage);
-        (0..2).for_each(|client| send(&stage, client));
-        stage.wait(Duration::from_millis(1200)).await?;
+        change_sides(&mut cluster);
+        (0..2).for_each(|client| send(&cluster, client));
+        cluster.wait(Duration::from_millis(1200)).await?;
     }
     check_one_branch_is_certified(&world, &trunk)?;
-    Ok(stage)
+    Ok(cluster)
 }
 
 fn size(checkpoint: &Checkpoint) -> u64 {
     checkpoint.outbound[DESTINATION.index()].size
 }
 
-fn send(stage: &Stage, client: u16) {
-    let transfers = stage.world.dice.within(1..6);
-    stage.spawn(|world| client::pay(world, Name::Client(client), SOURCE, transfers));
+fn send(cluster: &Cluster, client: u16) {
+    let transfers = cluster.world.rng.within(1..6);
+    cluster.spawn(|world| client::pay(world, Name::Client(client), SOURCE, transfers));
 }
 
-/// Nothing is on its way, so the first message of each branch will differ from the other's.
+/// Checks that no message is in flight, so that the first messages of the two branches will differ.
 fn is_quiet(world: &World, epoch: Epoch) -> Result<()> {
-    let [source, destination] = &world.referee.lock().chains;
+    let [source, destination] = &world.invariants.lock().chains;
     ensure!(
         source.pending.is_empty() && source.sent.len() as u64 == destination.applied,
         "nothing arrives"
@@ -112,61 +114,67 @@ fn is_quiet(world: &World, epoch: Epoch) -> Result<()> {
     Ok(())
 }
 
-async fn split(stage: &mut Stage) -> Result<()> {
-    let world = stage.world.clone();
+async fn split(cluster: &mut Cluster) -> Result<()> {
+    let world = cluster.world.clone();
     let replica = |index, twin| Name::Replica { ledger: SOURCE, index, twin };
     let validator = |number, twin| Name::Validator { number, twin };
     let twins = [0, 1].map(|index| [false, true].map(|twin| replica(index, twin)));
-    let corrupt =
-        world.rules.corrupt.iter().map(|&it| [false, true].map(|twin| validator(it, twin)));
-    let twins = Vec::from_iter(twins.into_iter().chain(corrupt));
-    let honest = STAYING.chain(LEAVING).filter(|number| !world.rules.corrupt.contains(number));
-    let honest = world.dice.shuffled(honest).into_iter().map(|number| validator(number, false));
+    let byzantine_validators = world
+        .setup
+        .byzantine_validators
+        .iter()
+        .map(|&it| [false, true].map(|twin| validator(it, twin)));
+    let twins = Vec::from_iter(twins.into_iter().chain(byzantine_validators));
+    let honest =
+        STAYING.chain(LEAVING).filter(|number| !world.setup.byzantine_validators.contains(number));
+    let honest = world.rng.shuffled(honest).into_iter().map(|number| validator(number, false));
 
     let mut sides: BTreeMap<Name, Side> = honest.zip(SIDES.into_iter().cycle()).collect();
-    for (leaving, coming) in LEAVING.zip(COMING) {
+    for (leaving, coming) in LEAVING.zip(JOINING) {
         // Only an even split needs each newcomer where its predecessor was.
-        let is_even = world.rules.corrupt.len() > 13;
+        let is_even = world.setup.byzantine_validators.len() > 13;
         let side =
-            if is_even { sides[&validator(leaving, false)] } else { world.dice.one_of(SIDES) };
+            if is_even { sides[&validator(leaving, false)] } else { world.rng.one_of(SIDES) };
         sides.insert(validator(coming, false), side);
     }
     let pairs =
         [[2, 3].map(|it| replica(it, false)), [0, 1].map(Name::Relayer), [0, 1].map(Name::Client)];
     sides.extend(twins.iter().chain(&pairs).flat_map(|pair| pair.iter().copied().zip(SIDES)));
 
-    twins.iter().for_each(|[original, _]| stage.stop(*original, FOR_GOOD));
-    stage.wait(Duration::from_millis(20)).await?;
+    twins.iter().for_each(|[original, _]| cluster.stop(*original, FOR_GOOD));
+    cluster.wait(Duration::from_millis(20)).await?;
     world.net.lock().sides = sides;
-    world.referee.lock().forked = Some(SOURCE);
+    world.invariants.lock().forked = Some(SOURCE);
     for [original, twin] in twins {
-        stage.add_twin(twin, original);
-        stage.revive(original);
+        cluster.add_twin(twin, original);
+        cluster.revive(original);
     }
     Ok(())
 }
 
 /// Each honest validator may cross over, and may lose its power on the way, but not its disk.
-fn change_sides(stage: &mut Stage) {
-    let world = stage.world.clone();
-    for name in stage.names() {
-        if matches!(name, Name::Validator { number, .. } if !world.rules.corrupt.contains(&number))
+fn change_sides(cluster: &mut Cluster) {
+    let world = cluster.world.clone();
+    for name in cluster.names() {
+        if matches!(name, Name::Validator { number, .. } if !world.setup.byzantine_validators.contains(&number))
         {
-            world.net.lock().sides.insert(name, world.dice.one_of(SIDES));
-            if world.dice.percent(50) {
-                stage.stop(name, world.dice.ms(0..200));
+            world.net.lock().sides.insert(name, world.rng.one_of(SIDES));
+            if world.rng.percent(50) {
+                cluster.stop(name, world.rng.ms(0..200));
             }
         }
     }
 }
 
 fn is_convicted(world: &World) -> Result<()> {
-    let referee = world.referee.lock();
-    // Any guilty committee names these too: the referee allows no others, and 14 are needed.
-    let conviction = referee.convictions.iter().find(|it| it.offence() == Offence::GuiltyCommittee);
+    let invariants = world.invariants.lock();
+    // Evidence of a guilty committee names exactly the twins: the invariants allow no other names,
+    // and it needs 14.
+    let conviction =
+        invariants.convictions.iter().find(|it| it.offence() == Offence::GuiltyCommittee);
     let guilty = conviction.context("nobody has evidence from two certificates")?.offenders();
     let named = BTreeSet::from_iter(guilty.iter().map(|culprit| culprit.name.clone()));
-    ensure!(named == referee.corrupt, "the evidence names {named:?}");
+    ensure!(named == invariants.byzantine_validators, "the evidence names {named:?}");
     for (name, replica) in world.replicas.lock().iter().filter(|it| it.0.is_replica_of(DESTINATION))
     {
         let tip = replica.tip().borrow().clone();
@@ -180,11 +188,11 @@ fn is_convicted(world: &World) -> Result<()> {
 
 /// Adds the twins' signatures to every checkpoint that anybody signed, and sees which then verify.
 fn check_one_branch_is_certified(world: &World, trunk: &Checkpoint) -> Result<()> {
-    let referee = world.referee.lock();
+    let invariants = world.invariants.lock();
     let mut certified = Vec::new();
-    for (checkpoint, votes) in referee.votes.cast.iter().filter(|(it, _)| it.source == SOURCE) {
+    for (checkpoint, votes) in invariants.votes.cast.iter().filter(|(it, _)| it.source == SOURCE) {
         let (committee, mut votes) = (committee_of(checkpoint), votes.clone());
-        for key in world.rules.corrupt.iter().map(|&number| vote_key(number)) {
+        for key in world.setup.byzantine_validators.iter().map(|&number| vote_key(number)) {
             let seat = committee.index_of(&key.public_key()).context("a twin has no seat")?;
             let vote = || match checkpoint.next {
                 Some(_) => Vote::sign(checkpoint.clone(), seat, &key),

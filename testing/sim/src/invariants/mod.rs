@@ -1,10 +1,11 @@
-//! Sees all that any node signs, shows or finds on its disk, and objects when a promise breaks.
+//! The invariant checker. It sees everything that any node signs, publishes or finds on its disk,
+//! and fails the run when a promise is broken.
 //!
-//! Its numbers are the promises' own, and never taken from the product. No node can see it.
+//! Its thresholds come from the promises, never from the product's code. No node can see its state.
 
-mod chain;
-mod engines;
-mod votes;
+mod consensus_votes;
+mod reexecution;
+mod validator_votes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,32 +17,33 @@ use tidewater_protocol::{
     VerifiedEvidence, Vote,
 };
 
-use chain::Chain;
-use engines::Engines;
-pub use engines::Voter;
-use votes::Votes;
+use consensus_votes::ConsensusVotes;
+pub use consensus_votes::Voter;
+use reexecution::Chain;
+use validator_votes::Votes;
 
-use crate::drive::DriveId;
 use crate::net::Name;
-use crate::world::{LEDGERS, NETWORK, Rules, SUCCESSORS, other};
+use crate::storage::DriveId;
+use crate::world::{LEDGERS, NETWORK, SUCCESSORS, Setup, other};
 
 pub const QUORUM: usize = 27;
 
-/// The committee that answers for a true checkpoint.
+/// Returns the committee that must sign a true checkpoint.
 pub fn committee_of(checkpoint: &Checkpoint) -> &'static Committee {
     if checkpoint.epoch == Epoch(0) { &NETWORK.genesis.committee } else { &SUCCESSORS }
 }
 
-pub struct Referee {
+pub struct Invariants {
     pub chains: [Chain; 2],
-    pub engines: Engines,
+    pub consensus_votes: ConsensusVotes,
     pub votes: Votes,
     /// What each honest validator first signed at each height, in whichever epoch.
     voted: BTreeMap<(u16, LedgerId, (Era, Height)), Digest>,
-    pub corrupt: BTreeSet<String>,
-    /// What the evidence of relayers and ledgers proves.
+    pub byzantine_validators: BTreeSet<String>,
+    /// The verified evidence that relayers and ledgers have produced.
     pub convictions: Vec<VerifiedEvidence>,
-    /// The ledger that a story has forked. From then on there is no one truth to hold lanes to.
+    /// The ledger that the scenario has forked. From then on there is no single history to compare
+    /// its lanes with.
     pub forked: Option<LedgerId>,
     evidence: BTreeSet<Digest>,
     finals: BTreeMap<(LedgerId, Height), BTreeSet<Digest>>,
@@ -51,14 +53,18 @@ pub struct Referee {
     signed: BTreeMap<DriveId, Height>,
 }
 
-impl Referee {
-    pub fn new(rules: &Rules) -> Self {
+impl Invariants {
+    pub fn new(setup: &Setup) -> Self {
         Self {
-            chains: LEDGERS.map(|ledger| Chain::new(rules.charter(ledger))),
-            engines: Engines::default(),
+            chains: LEDGERS.map(|ledger| Chain::new(setup.charter(ledger))),
+            consensus_votes: ConsensusVotes::default(),
             votes: Votes::default(),
             voted: BTreeMap::new(),
-            corrupt: rules.corrupt.iter().map(|number| format!("validator/{number}")).collect(),
+            byzantine_validators: setup
+                .byzantine_validators
+                .iter()
+                .map(|number| format!("validator/{number}"))
+                .collect(),
             convictions: Vec::new(),
             forked: None,
             evidence: BTreeSet::new(),
@@ -68,7 +74,7 @@ impl Referee {
         }
     }
 
-    /// A ledger has one final header at each height.
+    /// Checks that a ledger has only one final header at each height.
     pub fn on_final(&mut self, header @ &Header { ledger, height, .. }: &Header) -> Result<()> {
         let finals = self.finals.entry((ledger, height)).or_default();
         finals.insert(header.digest());
@@ -79,8 +85,8 @@ impl Referee {
         Ok(())
     }
 
-    /// Audits all the blocks up to a replica's tip that it has, and that no other has shown yet.
-    /// One whose turn has not come is copied, for its replicas may have pruned it by then.
+    /// Audits the blocks up to a replica's newest header that no other replica has shown yet. A
+    /// block that cannot be audited yet is copied, because its replicas may prune it meanwhile.
     pub fn on_tip(&mut self, tip: &Header, store: &Store) -> Result<()> {
         self.on_final(tip)?;
         if self.forked.is_some() {
@@ -115,11 +121,11 @@ impl Referee {
         Ok(self.waiting.remove(&next).is_some())
     }
 
-    /// An honest validator signs only what is final, and one thing at a height.
+    /// Checks that an honest validator signs only final checkpoints, and only one at each height.
     pub fn on_vote(&mut self, number: u16, drive: DriveId, vote: &Vote) -> Result<()> {
         let Checkpoint { source, height, .. } = vote.checkpoint;
         self.votes.record(drive, vote);
-        if !self.corrupt.contains(&format!("validator/{number}")) {
+        if !self.byzantine_validators.contains(&format!("validator/{number}")) {
             let is_final = is_final(&self.finals, &vote.checkpoint);
             ensure!(is_final, "validator {number} signed what is not final, at {source}/{height}");
             let (digest, place) = (vote.checkpoint.digest(), vote.checkpoint.position());
@@ -137,7 +143,7 @@ impl Referee {
         *signed = height.max(*signed);
     }
 
-    /// What a replica has signed for is on its disk after any crash.
+    /// Checks that every block that a replica signed is on its disk after a crash.
     pub fn on_store_opened(&self, name: Name, drive: DriveId, committed: Height) -> Result<()> {
         let signed = self.signed.get(&drive).copied().unwrap_or_default();
         ensure!(
@@ -147,19 +153,20 @@ impl Referee {
         Ok(())
     }
 
-    /// Evidence verifies and names no honest validator.
+    /// Checks that evidence verifies and names no honest validator.
     pub fn on_evidence(&mut self, evidence: &Evidence) -> Result<()> {
         if !self.evidence.insert(evidence.id()) {
             return Ok(());
         }
         let conviction = evidence.verify(&NETWORK.genesis)?;
-        // Only a guilty quorum can make a ledger follow a committee that never sat.
+        // Only a guilty quorum can make a ledger follow a committee that was never elected.
         let has_sat = committee_of(&evidence.subject()).digest() == conviction.committee();
         ensure!(
-            evidence.is_fork() || has_sat || self.corrupt.len() >= QUORUM,
+            evidence.is_fork() || has_sat || self.byzantine_validators.len() >= QUORUM,
             "evidence accuses a committee that never sat"
         );
-        let innocent = conviction.offenders().iter().find(|it| !self.corrupt.contains(&it.name));
+        let innocent =
+            conviction.offenders().iter().find(|it| !self.byzantine_validators.contains(&it.name));
         ensure!(innocent.is_none(), "evidence names an honest validator: {innocent:?}");
         self.convictions.push(conviction);
         Ok(())

@@ -22,12 +22,13 @@ impl Validators for Caller {
         Box::pin(async move {
             let Ok(NodeName::Validator(number)) = name else { return None };
             let name = Name::Validator { number, twin: false };
-            let journey = |from, to| world.net.lock().journey(&world.dice, from, to);
-            let (there, back) = journey(me, name).zip(journey(name, me))?;
+            let draw_delay = |from, to| world.net.lock().draw_delay(&world.rng, from, to);
+            let (there, back) = draw_delay(me, name).zip(draw_delay(name, me))?;
             world.sleep(there).await;
             let signed = world.signed.lock().get(&name)?[source.index()].clone();
             // More than f could simply stop every ledger, which no story is about.
-            let lies = world.rules.corrupt.iter().take(faults(40)).any(|it| *it == number);
+            let lies =
+                world.setup.byzantine_validators.iter().take(faults(40)).any(|it| *it == number);
             let clock_ms = world.now().as_millis() as u64 + if lies { LIE_MS } else { 0 };
             world.sleep(back).await;
             let signed = signed.map(|it| it.to_bytes());

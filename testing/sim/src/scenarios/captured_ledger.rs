@@ -1,8 +1,10 @@
-//! An attacker holds every replica key of one ledger. It mints, and then shows each validator and
-//! relayer whatever headers it likes, while validators restart and the committee changes.
+//! The captured ledger scenario. An attacker holds every replica key of one ledger. It mints, and
+//! then shows each validator and relayer any headers that it likes, while validators restart and
+//! the committee changes.
 //!
 //! The other ledger must lose no more than its cap, freeze the lane, change its committee and keep
-//! getting certificates. No honest validator may sign a malformed or conflicting checkpoint, or be named.
+//! getting certificates. No honest validator may sign a malformed or conflicting checkpoint, or be
+//! named.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,83 +19,83 @@ use tidewater_protocol::{
 };
 
 use super::assemble;
-use crate::dice::Dice;
-use crate::net::{Letter, Name, Weather};
+use crate::cluster::{Cluster, FOR_GOOD};
+use crate::invariants::QUORUM;
+use crate::net::{LinkConditions, Name, Packet};
 use crate::nodes::client;
-use crate::referee::QUORUM;
-use crate::stage::{FOR_GOOD, Stage};
-use crate::world::{LEDGERS, Rules, SUCCESSORS, World};
+use crate::rng::SimRng;
+use crate::world::{LEDGERS, SUCCESSORS, Setup, World};
 
 const CAPTURED: LedgerId = LedgerId(0);
 const HONEST: LedgerId = LedgerId(1);
 const LIMIT: Duration = Duration::from_secs(10);
 const FALSE_HEADERS: usize = 40;
 
-pub async fn play(context: Context, dice: Dice) -> Result<Stage> {
-    let (corrupt, traitors) = Default::default();
-    let rules = Rules {
+pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
+    let (byzantine_validators, byzantine_replicas) = Default::default();
+    let setup = Setup {
         snapshot_blocks: 20,
         lane_limit: 1 << 20,
         retention_ms: 60_000,
         segment_bytes: 16 << 10,
-        corrupt,
-        traitors,
+        byzantine_validators,
+        byzantine_replicas,
     };
-    let mut stage = Stage::new(context, dice, rules);
-    let world = stage.world.clone();
-    let (lost, jitter_ms) = (world.dice.one_of([0, 2]), world.dice.one_of([0, 10, 30]));
-    world.net.lock().weather = Weather { lost, repeated: 5, late: 0, jitter_ms };
-    assemble(&mut stage, true);
-    stage.reach(LIMIT, |stage| is_tip_certified(&stage.world)).await?;
+    let mut cluster = Cluster::new(context, rng, setup);
+    let world = cluster.world.clone();
+    let (lost, jitter_ms) = (world.rng.one_of([0, 2]), world.rng.one_of([0, 10, 30]));
+    world.net.lock().conditions = LinkConditions { lost, repeated: 5, late: 0, jitter_ms };
+    assemble(&mut cluster, true);
+    cluster.reach(LIMIT, |cluster| is_tip_certified(&cluster.world)).await?;
     (0..4).for_each(|index| {
-        stage.stop(Name::Replica { ledger: CAPTURED, index, twin: false }, FOR_GOOD)
+        cluster.stop(Name::Replica { ledger: CAPTURED, index, twin: false }, FOR_GOOD)
     });
-    world.referee.lock().forked = Some(CAPTURED);
+    world.invariants.lock().forked = Some(CAPTURED);
     world.note("captures", CAPTURED);
 
     let (minting, excerpt) = mint(&world)?;
     // A stream passes on only rising heights.
     let height = AtomicU64::new(minting.height.0);
     let next = || Header { height: Height(height.fetch_add(1, Relaxed)), ..minting.clone() };
-    let has_met_the_cap = |stage: &Stage| {
-        show(&stage.world, &next(), vec![excerpt.clone()], 100);
-        on_honest_ledger(&stage.world, |books| {
+    let has_met_the_cap = |cluster: &Cluster| {
+        show(&cluster.world, &next(), vec![excerpt.clone()], 100);
+        on_honest_ledger(&cluster.world, |books| {
             (books.limit_summaries()[0].assets[0].suspense > 0)
                 .then_some(())
                 .context("nothing is in suspense")
         })
     };
-    stage.reach(LIMIT, has_met_the_cap).await?;
+    cluster.reach(LIMIT, has_met_the_cap).await?;
 
-    stage.spawn(|world| client::propose(world, Name::Client(1)));
-    let usurpers = committee(100..140).digest();
+    cluster.spawn(|world| client::propose(world, Name::Client(1)));
+    let forged_committee = committee(100..140).digest();
     for _ in 0..FALSE_HEADERS {
         show(
             &world,
-            &falsify(&world.dice, &next(), usurpers),
+            &falsify(&world.rng, &next(), forged_committee),
             Vec::new(),
-            world.dice.one_of([50, 100]),
+            world.rng.one_of([50, 100]),
         );
-        let number = world.dice.within(0..40) as u16;
-        stage.stop(Name::Validator { number, twin: false }, world.dice.ms(0..200));
-        stage.wait(world.dice.ms(0..100)).await?;
+        let number = world.rng.within(0..40) as u16;
+        cluster.stop(Name::Validator { number, twin: false }, world.rng.ms(0..200));
+        cluster.wait(world.rng.ms(0..100)).await?;
     }
-    let is_frozen = |stage: &Stage| {
+    let is_frozen = |cluster: &Cluster| {
         let mut header = next();
         header.outbound[HONEST.index()].root = Digest::of(&header.height.to_bytes());
-        show(&stage.world, &header, Vec::new(), 100);
-        on_honest_ledger(&stage.world, |books| {
+        show(&cluster.world, &header, Vec::new(), 100);
+        on_honest_ledger(&cluster.world, |books| {
             books.light_clients()[CAPTURED.index()]
                 .is_frozen()
                 .then_some(())
                 .context("the lane has not frozen")
         })
     };
-    stage.reach(LIMIT, is_frozen).await?;
-    stage.reach(LIMIT, |stage| is_certified(&stage.world, HONEST, Epoch(1))).await?;
+    cluster.reach(LIMIT, is_frozen).await?;
+    cluster.reach(LIMIT, |cluster| is_certified(&cluster.world, HONEST, Epoch(1))).await?;
     on_honest_ledger(&world, check_loss)?;
     check_votes(&world)?;
-    Ok(stage)
+    Ok(cluster)
 }
 
 /// A header whose lane, empty until now, holds transfers and refunds of every magnitude.
@@ -111,7 +113,7 @@ fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
     }
     let run = run.finish();
     let tree = MemoryTree::from_iter(run.leaf_hashes());
-    let mut header = world.referee.lock().chains[CAPTURED.index()].header().clone();
+    let mut header = world.invariants.lock().chains[CAPTURED.index()].header().clone();
     (header.height, header.is_checkpoint) = (Height(header.height.0 + 100), true);
     header.outbound[HONEST.index()] = tree.head();
     Ok((
@@ -120,35 +122,37 @@ fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
     ))
 }
 
-/// `base` with another block, perhaps at a height that was used before, and perhaps false in one more way.
-fn falsify(dice: &Dice, base: &Header, usurpers: Digest) -> Header {
+/// Returns `base` with another block, perhaps at a height that was used before, and perhaps with
+/// one more false field.
+fn falsify(rng: &SimRng, base: &Header, forged_committee: Digest) -> Header {
     let mut header = base.clone();
-    header.height.0 -= dice.within(0..3);
-    header.block = Digest::of(&dice.within(0..u64::MAX).to_bytes());
-    match dice.within(0..9) {
-        0 => header.next = Some(usurpers),
-        1 => (header.epoch, header.committee) = (Epoch(1), usurpers),
+    header.height.0 -= rng.within(0..3);
+    header.block = Digest::of(&rng.within(0..u64::MAX).to_bytes());
+    match rng.within(0..9) {
+        0 => header.next = Some(forged_committee),
+        1 => (header.epoch, header.committee) = (Epoch(1), forged_committee),
         2 => header.next = Some(SUCCESSORS.digest()),
-        3 => header.era = Era(dice.within(1..u64::MAX)),
+        3 => header.era = Era(rng.within(1..u64::MAX)),
         4 => header.outbound.resize(MAX_LEDGERS, TreeHead::empty()),
         5 => {
             header.outbound[HONEST.index()] =
-                TreeHead { size: dice.within(0..256), root: header.block }
+                TreeHead { size: rng.within(0..256), root: header.block }
         }
-        6 => header.time_ms = dice.within(0..2 * base.time_ms + 2),
-        7 => header.applied[HONEST.index()] = dice.within(0..3),
+        6 => header.time_ms = rng.within(0..2 * base.time_ms + 2),
+        7 => header.applied[HONEST.index()] = rng.within(0..3),
         _ => {}
     }
     header
 }
 
-/// Finalizes `header` with the stolen keys, and shows it to about so many in a hundred of the validators and relayers.
+/// Signs `header` with the stolen keys, and shows it to about `percent` of the validators and
+/// relayers.
 fn show(world: &World, header: &Header, excerpts: Vec<BatchWithProof>, percent: u64) {
-    world.judge(|referee| referee.on_final(header));
+    world.check_invariants(|invariants| invariants.on_final(header));
     let is_shown =
-        |to: Name| (to.is_validator() || to.is_relayer()) && world.dice.percent(percent as _);
+        |to: Name| (to.is_validator() || to.is_relayer()) && world.rng.percent(percent as _);
     let from = Name::Replica { ledger: CAPTURED, index: 0, twin: false };
-    world.post(from, is_shown, Letter::Checkpoint(finalize(header), excerpts));
+    world.post(from, is_shown, Packet::Checkpoint(finalize(header), excerpts));
 }
 
 fn on_honest_ledger(world: &World, check: impl Fn(&LedgerState) -> Result<()>) -> Result<()> {
@@ -158,16 +162,16 @@ fn on_honest_ledger(world: &World, check: impl Fn(&LedgerState) -> Result<()>) -
 
 /// The attacker serves no consistency proofs, so it starts from lanes that a quorum has signed.
 fn is_tip_certified(world: &World) -> Result<()> {
-    let referee = world.referee.lock();
-    let tip = referee.chains[CAPTURED.index()].header();
-    let found = referee.votes.cast.iter().any(|(it, votes)| {
+    let invariants = world.invariants.lock();
+    let tip = invariants.chains[CAPTURED.index()].header();
+    let found = invariants.votes.cast.iter().any(|(it, votes)| {
         (it.source, &it.outbound) == (CAPTURED, &tip.outbound) && votes.len() >= QUORUM
     });
     found.then_some(()).context("the newest checkpoint has no certificate")
 }
 
 fn is_certified(world: &World, source: LedgerId, epoch: Epoch) -> Result<()> {
-    let cast = &world.referee.lock().votes.cast;
+    let cast = &world.invariants.lock().votes.cast;
     let found = cast
         .iter()
         .any(|(it, votes)| (it.source, it.epoch) == (source, epoch) && votes.len() >= QUORUM);
@@ -189,7 +193,7 @@ fn check_loss(books: &LedgerState) -> Result<()> {
 }
 
 fn check_votes(world: &World) -> Result<()> {
-    let cast = &world.referee.lock().votes.cast;
+    let cast = &world.invariants.lock().votes.cast;
     let signed = || cast.iter().filter(|(it, _)| it.source == CAPTURED);
     for (checkpoint, seats) in signed() {
         let is_sound = checkpoint.outbound.len() == LEDGERS.len()

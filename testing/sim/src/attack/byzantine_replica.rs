@@ -1,5 +1,6 @@
-//! A replica that, as leader, slips the forger's deliveries and badly signed transactions into its blocks,
-//! past every door and pool. Nothing but execution then stands between them and the books.
+//! A Byzantine replica. As leader, it puts forged deliveries and badly signed transactions straight
+//! into its blocks, bypassing admission control and the mempool. Only block validation and
+//! execution can then stop them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,14 +19,14 @@ use tidewater_protocol::{Decode as _, Digest, Encode, LedgerId};
 
 use crate::world::{NETWORK, World};
 
-pub struct Traitor {
+pub struct ByzantineReplica {
     ledger: LedgerId,
     scheme: Scheme,
-    /// What the peers are shown in place of each block that the replica itself made.
+    /// The altered block that peers are shown in place of each block that the replica built.
     swapped: Mutex<BTreeMap<Digest, Arc<Block>>>,
 }
 
-impl Traitor {
+impl ByzantineReplica {
     pub fn new(ledger: LedgerId, index: u16) -> Self {
         let seats = SigningScheme::new(&NETWORK.genesis, ledger, &replica_key(ledger, index));
         let scheme = seats.expect("the test network's keys are sound").scheme().clone();
@@ -38,9 +39,10 @@ impl Traitor {
         let altered = match frame {
             Frame::Block(block) => {
                 let stuffed = swapped.entry(block.digest()).or_insert_with(|| {
-                    let contraband =
-                        std::mem::take(&mut world.contraband.lock()[self.ledger.index()]);
-                    let items = contraband.into_iter().map(Item::from).chain(block.items.clone());
+                    let invalid_submissions =
+                        std::mem::take(&mut world.invalid_submissions.lock()[self.ledger.index()]);
+                    let items =
+                        invalid_submissions.into_iter().map(Item::from).chain(block.items.clone());
                     let forged = block.items.iter().find_map(badly_signed).inspect(|_| {
                         world.note("attacks: a badly signed transaction in a block", block.height);
                     });

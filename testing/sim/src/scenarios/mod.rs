@@ -1,0 +1,90 @@
+//! The scenarios that a seed chooses from.
+
+mod captured_ledger;
+mod far_handover;
+mod fork;
+mod random_faults;
+
+use anyhow::Result;
+use commonware_runtime::deterministic::Context;
+
+use crate::Counters;
+use crate::cluster::Cluster;
+use crate::net::Name;
+use crate::rng::SimRng;
+use crate::world::{JOINING, LEDGERS};
+
+/// A kind of run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scenario {
+    /// Random faults within the fault model, and then only 27 validators and one relayer.
+    RandomFaults,
+    /// Random faults during a governance recovery of one ledger.
+    Recovery,
+    /// A source forks, and some validators sign both branches.
+    Fork {
+        /// How many validators sign both branches: 13 or 14.
+        twins: usize,
+    },
+    /// A guilty quorum forges a handover to its own keys, at a height that the source never
+    /// reaches.
+    FarHandover,
+    /// An attacker holds every replica key of one ledger.
+    Capture,
+}
+
+impl Scenario {
+    /// The seeds of [`Scenario::Recovery`]. The ranges are disjoint, so that a seed that once failed
+    /// keeps its scenario.
+    pub const RECOVERY_SEEDS: std::ops::Range<u64> = 1_000_000..2_000_000;
+
+    /// The seeds of [`Scenario::FarHandover`].
+    pub const FAR_HANDOVER_SEEDS: std::ops::Range<u64> = 1_000_000_000..1_000_100_000;
+
+    /// The seeds of [`Scenario::Capture`].
+    pub const CAPTURE_SEEDS: std::ops::Range<u64> = 2_000_000_000..2_000_100_000;
+
+    /// Other seeds that end in 8 or 9 fork a source.
+    /// Those of [`Self::RECOVERY_SEEDS`] recover one.
+    pub fn of(seed: u64) -> Self {
+        match seed % 10 {
+            _ if Self::RECOVERY_SEEDS.contains(&seed) => Self::Recovery,
+            _ if Self::FAR_HANDOVER_SEEDS.contains(&seed) => Self::FarHandover,
+            _ if Self::CAPTURE_SEEDS.contains(&seed) => Self::Capture,
+            8 => Self::Fork { twins: 13 },
+            9 => Self::Fork { twins: 14 },
+            _ => Self::RandomFaults,
+        }
+    }
+
+    pub(crate) async fn play(self, context: Context, seed: u64) -> Result<Counters> {
+        let rng = SimRng::new(seed);
+        let cluster = match self {
+            Self::RandomFaults => random_faults::play(context, rng, false).await?,
+            Self::Recovery => random_faults::play(context, rng, true).await?,
+            Self::Fork { twins } => fork::play(context, rng, twins).await?,
+            Self::Capture => captured_ledger::play(context, rng).await?,
+            Self::FarHandover => far_handover::play(context, rng).await?,
+        };
+        let (mut counters, invariants) =
+            (cluster.world.counters.lock().clone(), cluster.world.invariants.lock());
+        for chain in &invariants.chains {
+            counters.add("blocks audited", chain.header().height.0);
+            counters.add("messages applied", chain.applied);
+            counters.add("deliveries that a block held in vain", chain.skipped);
+        }
+        counters.add("votes in doubt after a lost disk", invariants.consensus_votes.excused);
+        counters.add("simulated milliseconds", cluster.world.now().as_millis() as u64);
+        Ok(counters)
+    }
+}
+
+/// Adds four replicas of each ledger, the founders, two relayers, and the newcomers if they are wanted.
+fn assemble(cluster: &mut Cluster, with_newcomers: bool) {
+    for ledger in LEDGERS {
+        (0..4).for_each(|index| cluster.add(Name::Replica { ledger, index, twin: false }));
+    }
+    let validators = 0..if with_newcomers { JOINING.end } else { JOINING.start };
+    validators.for_each(|number| cluster.add(Name::Validator { number, twin: false }));
+    (0..2).for_each(|number| cluster.add(Name::Relayer(number)));
+}
