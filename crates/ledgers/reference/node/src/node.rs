@@ -110,9 +110,10 @@ impl Node {
 
     /// The engine has left `view`.
     pub fn on_view_end(&self, view: View, end: ViewEnd) {
+        let round_trip = self.peers.round_trip();
         let (now, now_ms) = (self.workers.now(), self.time_ms());
         let mut pacemaker = self.pacemaker.lock();
-        if pacemaker.on_view_end(view, end, now, now_ms) {
+        if pacemaker.on_view_end(view, end, round_trip, now, now_ms) {
             let (ledger, me) = (self.ledger, self.peers.me());
             tracing::trace!(%ledger, me, now_ms, view, ?end, timeout = ?pacemaker.timeout(), "a view has ended");
             drop(pacemaker);

@@ -22,7 +22,7 @@ pub struct Timing {
     pub skip_period_ms: u64,
     /// Blocks shrink until their size adds no more than this to a view.
     pub block_time: Duration,
-    /// A ledger counts as overloaded after so long without a block, and for so long after a full one.
+    /// A ledger counts as overloaded after so long without a block, or half as long in congested views.
     pub overload_window: Duration,
     /// How often the engine repeats a vote to give a view up.
     pub vote_retry: Duration,

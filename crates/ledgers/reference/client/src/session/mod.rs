@@ -24,7 +24,7 @@ use tokio::{sync::mpsc, task::JoinSet};
 
 pub use self::event::{Event, Events};
 use self::{
-    dispatch::{LEAST_GIVING_UP_CREDIT, PendingTransaction},
+    dispatch::{INITIAL_WINDOW, PendingTransaction},
     driver::Driver,
     receipts::Receipts,
 };
@@ -103,7 +103,7 @@ impl Session {
         let mut drivers = JoinSet::new();
         let open = |replicas: &Arc<Replicas>| {
             let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
-            let covered_weight = AtomicU64::new(LEAST_GIVING_UP_CREDIT as u64);
+            let covered_weight = AtomicU64::new(INITIAL_WINDOW as u64);
             let counts = Arc::new(Counts { covered_weight, ..Counts::default() });
             let driver = Driver::new(
                 replicas.clone(),

@@ -66,8 +66,8 @@ impl<'a> Settle<'a> {
             let (reason, retry_after) =
                 (decline.reason(), Duration::from_millis(decline.retry_after_ms));
             let is_unknown = reason == Declined::UnknownAccount;
-            let reason = if is_unknown { Declined::TryLater } else { reason };
             let refusal = Decline { replica, reason, retry_after };
+            let reason = if is_unknown { Declined::TryLater } else { reason };
             let was_deferred = self.dispatch.deferred(&id).is_some();
             if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
                 self.turn_away(pending, reason, &decline.detail);

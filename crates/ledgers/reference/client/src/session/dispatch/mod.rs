@@ -3,9 +3,11 @@
 //! A transaction goes to every replica that can be reached. Whoever leads next has it, so the client
 //! never has to know who that is, or who censors. An invalid transaction needs f + 1 refusals.
 //!
-//! No more is in flight than the [`Credit`] allows. The rest waits here, or is refused at once.
+//! No more is in flight than the [`Credit`] allows. The rest waits here. A transaction that gives up
+//! must also fit in the [`CongestionWindow`], or it is refused at once.
 //! Repeats for want of an answer are bounded by a [`RetryBudget`]. See journal/submitting.md.
 
+mod congestion_window;
 mod retry_budget;
 
 use std::{
@@ -21,6 +23,8 @@ use tidewater_ledger_state::Transaction;
 use tidewater_net::Credit;
 use tidewater_protocol::{Decode, Digest, faults};
 
+use congestion_window::CongestionWindow;
+pub use congestion_window::INITIAL_WINDOW;
 use retry_budget::RetryBudget;
 
 /// What a transaction counts for against the credit, besides its bytes.
@@ -30,8 +34,6 @@ const LEAST_CREDIT: usize = 4 << 20;
 /// Transactions that give up are refused beyond one part in so many of the credit, since their
 /// senders prefer a quick answer.
 const GIVING_UP_PART: usize = 2;
-/// The least credit for those: about 1,000 small transactions.
-pub const LEAST_GIVING_UP_CREDIT: usize = 512 << 10;
 
 /// A session's timings on one ledger.
 #[derive(Clone, Copy, Debug)]
@@ -178,9 +180,7 @@ pub struct Dispatch {
     /// Those whose nonce is said to be used, though no block has shown by what.
     doubtful: VecDeque<Digest>,
     credit: Credit,
-    /// What became final in two windows. It bounds the transactions that give up on a ledger which
-    /// carries so little that the least credit would wait for seconds.
-    slow_credit: Credit,
+    congestion_window: CongestionWindow,
     /// The longest that a transaction has lately taken to become final, or that the ledger has been
     /// silent. Each tick shortens it.
     slowest: Duration,
@@ -210,7 +210,7 @@ impl Dispatch {
             deferred_until: BinaryHeap::new(),
             doubtful: VecDeque::new(),
             credit: Credit::new(LEAST_CREDIT),
-            slow_credit: Credit::new(LEAST_GIVING_UP_CREDIT),
+            congestion_window: CongestionWindow::new(),
             slowest: Duration::ZERO,
             block_at: None,
             search_at: now,
@@ -232,8 +232,7 @@ impl Dispatch {
     /// The total weight of all submissions so far that the credit covers. It is cumulative, like a
     /// window in TCP, so a submitter on another thread can hold its own total against it.
     pub fn covered_weight(&self) -> u64 {
-        self.dequeued_weight - self.in_flight_weight as u64
-            + (self.credit.limit() / GIVING_UP_PART).min(self.slow_credit.limit()) as u64
+        self.dequeued_weight - self.in_flight_weight as u64 + self.congestion_window.limit() as u64
     }
 
     /// Sends a transaction once more, to one replica. A copy of the newest submission
@@ -314,10 +313,11 @@ impl Dispatch {
     /// A block holds this transaction. Returns it, if it is ours.
     pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<PendingTransaction> {
         let pending = self.remove(id)?;
-        self.slowest = self.slowest.max(now - pending.waits_since.unwrap_or(now));
+        let latency = now - pending.waits_since.unwrap_or(now);
+        self.slowest = self.slowest.max(latency);
         self.retries.on_answer(now);
         self.credit.earn(pending.weight(), now - self.started);
-        self.slow_credit.earn(pending.weight(), now - self.started);
+        self.congestion_window.on_final(pending.weight(), latency > 2 * self.timing.window);
         Some(pending)
     }
 
@@ -345,25 +345,34 @@ impl Dispatch {
     pub fn on_decline(
         &mut self,
         id: &Digest,
-        decline: Decline,
+        mut decline: Decline,
         now: Instant,
     ) -> Option<PendingTransaction> {
+        let lacks_room = decline.reason == Declined::TryLater;
+        // A Byzantine replica and a stale one may both miss a new account.
+        if decline.reason == Declined::UnknownAccount {
+            decline.reason = Declined::TryLater;
+        }
         let (faults, timing) = (faults(self.outbox.len()), self.timing);
         let pending = self.in_flight.get_mut(id)?;
         if pending.declines.iter().any(|it| it.replica == decline.replica) {
             return None;
         }
         pending.declines.push(decline);
-        let must_wait = pending.declined(Declined::TryLater) > faults;
+        let refusals = pending.declined(Declined::TryLater);
+        let must_wait = refusals > faults;
+        // The least of f + 1 is no more than an honest replica advised.
+        let waits = pending.declines.iter().filter(|it| it.reason == Declined::TryLater);
+        let retry_after = waits.map(|it| it.retry_after).min().unwrap_or_default();
+        if lacks_room && refusals == faults + 1 && retry_after.is_zero() {
+            self.congestion_window.on_refusal(pending.weight());
+        }
         if pending.declined_as_invalid() > faults {
             self.retries.on_answer(now);
             return self.remove(id);
         } else if must_wait && pending.gives_up {
             return self.remove(id);
         }
-        // The least of f + 1 is no more than an honest replica advised.
-        let waits = pending.declines.iter().filter(|it| it.reason == Declined::TryLater);
-        let retry_after = waits.map(|it| it.retry_after).min().unwrap_or_default();
         if must_wait && !retry_after.is_zero() {
             let pending = self.remove(id)?;
             self.deferred.insert(*id, pending);
@@ -385,7 +394,7 @@ impl Dispatch {
     /// Lets time pass, and sends again what is overdue.
     pub fn on_tick(&mut self, now: Instant) {
         self.credit.expire(self.timing.window, now - self.started);
-        self.slow_credit.expire(2 * self.timing.window, now - self.started);
+        self.congestion_window.on_tick(self.credit.limit() / GIVING_UP_PART);
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
         let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());

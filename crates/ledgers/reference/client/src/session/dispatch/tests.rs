@@ -292,3 +292,52 @@ fn on_a_narrow_ledger_what_gives_up_is_taken_for_no_more_than_a_second_ahead() {
         assert!((15..=1500).contains(&queue.len()), "{}", queue.len());
     }
 }
+
+/// So many clients offer all that they may to a ledger whose mempool holds 900 transactions, and which
+/// makes 300 final every 200 ms. After 10 s it makes all final every 50 ms.
+/// Returns, for each second, how many transactions became final and how many were refused.
+fn share_a_narrow_ledger(clients: u64) -> Vec<(usize, usize)> {
+    let start = Instant::now();
+    let mut all = Vec::from_iter((0..clients).map(|_| (four_replicas().0, 0)));
+    let (mut mempool, mut seconds) = (VecDeque::<(usize, Digest)>::new(), vec![(0, 0); 15]);
+    for step in 0..3000 {
+        let (now, second) = (start + (1000 + 5 * step) * MS, &mut seconds[step as usize / 200]);
+        let (capacity, block, steps_a_block) =
+            if step < 2000 { (900, 300, 40) } else { (16_384, 16_384, 10) };
+        let block = if step % steps_a_block == 0 { block.min(mempool.len()) } else { 0 };
+        for (client, id) in mempool.drain(..block) {
+            all[client].0.on_final(&id, now).unwrap();
+            second.0 += 1;
+        }
+        for (client, (dispatch, submitted)) in all.iter_mut().enumerate() {
+            (step % 5 == 0).then(|| dispatch.on_tick(now));
+            let room = dispatch.covered_weight().saturating_sub(512 * *submitted).div_ceil(512);
+            for _ in 0..room.min(100_u64.div_ceil(clients)) {
+                dispatch.submit(filler(*submitted).giving_up());
+                *submitted += 1;
+            }
+            for id in dispatch.flush(now)[0].iter().map(|bytes| Digest::of(bytes)) {
+                if mempool.len() < capacity {
+                    mempool.push_back((client, id));
+                    continue;
+                }
+                second.1 += 1;
+                for replica in 0..4 {
+                    dispatch.on_decline(&id, decline(replica, Declined::TryLater), now);
+                }
+            }
+        }
+    }
+    seconds
+}
+
+#[test]
+fn clients_that_give_up_send_a_full_mempool_little_that_it_refuses_and_recover_after_it_heals() {
+    for clients in [1, 8] {
+        let seconds = share_a_narrow_ledger(clients);
+        for (finals, refused) in &seconds[3..10] {
+            assert!(*finals == 1500 && *refused <= finals / 10, "{clients} clients: {seconds:?}");
+        }
+        assert!(seconds[14].0 >= 20_000, "{clients} clients: {seconds:?}");
+    }
+}

@@ -29,14 +29,12 @@ pub struct BlockSize {
     proposed: Option<(View, usize, Duration)>,
     /// How long our last small block took.
     latency: Duration,
-    /// When a block last filled a limit that had shrunk.
-    pub full_at: Option<Duration>,
 }
 
 impl BlockSize {
     pub fn new(timing: Timing) -> Self {
-        let (proposed, latency, full_at) = Default::default();
-        Self { timing, limit: block_limits::BLOCK_BYTES, recent: 0, proposed, latency, full_at }
+        let (proposed, latency) = Default::default();
+        Self { timing, limit: block_limits::BLOCK_BYTES, recent: 0, proposed, latency }
     }
 
     /// The size that the ledger is believed to carry in time.
@@ -51,9 +49,6 @@ impl BlockSize {
 
     pub fn on_proposed(&mut self, view: View, bytes: usize, now: Duration) {
         (self.proposed, self.recent) = (Some((view, bytes, now)), bytes.max(self.recent / 4 * 3));
-        if self.limit < block_limits::DELIVERY_BYTES && bytes >= self.limit * 3 / 4 {
-            self.full_at = Some(now);
-        }
     }
 
     pub fn on_view_end(&mut self, view: View, end: ViewEnd, now: Duration) {

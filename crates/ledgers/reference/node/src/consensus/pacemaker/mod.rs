@@ -63,6 +63,12 @@ pub struct Pacemaker {
     block_size: BlockSize,
     /// When a view last ended with a block.
     block_at: Duration,
+    /// When the current view began.
+    entered_at: Duration,
+    /// The round trip to the peers without queueing: it falls at once, and rises slowly.
+    base_round_trip: Duration,
+    /// The recent time in congested views, less that in other views, up to [`Timing::overload_window`].
+    congested_time: Duration,
     /// How many views ended without a block, apart from the skipped ones.
     pub failed_views: u64,
 }
@@ -82,6 +88,9 @@ impl Pacemaker {
             period: 0,
             block_size: BlockSize::new(timing),
             block_at: Duration::ZERO,
+            entered_at: Duration::ZERO,
+            base_round_trip: timing.max_view_timeout,
+            congested_time: Duration::ZERO,
             failed_views: 0,
         }
     }
@@ -129,10 +138,23 @@ impl Pacemaker {
         &self.block_size
     }
 
-    /// Whether the ledger has stopped making blocks, or has more work than its shrunken blocks take.
+    /// Whether the ledger has stopped making blocks, or most of its recent views were congested.
     pub fn is_overloaded(&self, now: Duration) -> bool {
         let window = self.timing.overload_window;
-        now > self.block_at + window || self.block_size.full_at.is_some_and(|at| now < at + window)
+        now > self.block_at + window || self.congested_time > window / 2
+    }
+
+    /// A view is congested if blocks hold work and take much longer than distance explains. That
+    /// remains so when clients hold their surplus back, since they do that only once a queue has formed.
+    fn measure_congestion(&mut self, round_trip: Duration, now: Duration) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.entered_at, now));
+        self.base_round_trip = round_trip.min(self.base_round_trip + elapsed / 32);
+        let uncongested = self.timing.block_time / 4 + 3 * self.base_round_trip;
+        self.congested_time = if self.usual_view_time() > uncongested && !self.parent.is_empty {
+            (self.congested_time + elapsed.min(self.timeout())).min(self.timing.overload_window)
+        } else {
+            self.congested_time.saturating_sub(elapsed)
+        };
     }
 
     /// The latest time at which to propose, in a view that was entered at `entered_ms`.
@@ -161,8 +183,16 @@ impl Pacemaker {
         self.block_size.on_proposed(view, bytes, now);
     }
 
-    /// The engine has left `view`. `now_ms` is the ledger's time. Says whether that is news.
-    pub fn on_view_end(&mut self, view: View, end: ViewEnd, now: Duration, now_ms: u64) -> bool {
+    /// The engine has left `view`. `now_ms` is the ledger's time, and `round_trip` is the last one
+    /// measured to the peers. Returns false if the view had ended already.
+    pub fn on_view_end(
+        &mut self,
+        view: View,
+        end: ViewEnd,
+        round_trip: Duration,
+        now: Duration,
+        now_ms: u64,
+    ) -> bool {
         if view < self.view {
             return false;
         }
@@ -174,6 +204,7 @@ impl Pacemaker {
             self.view_times[usize::from(leader)] = taken;
         }
         self.block_size.on_view_end(view, end, now);
+        self.measure_congestion(round_trip, now);
 
         self.skipped.retain(|it| *it != leader);
         match end {

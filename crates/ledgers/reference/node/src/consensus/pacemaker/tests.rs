@@ -7,18 +7,19 @@ const MS: Duration = Duration::from_millis(1);
 struct Views {
     pacemaker: Pacemaker,
     now: Duration,
+    round_trip: Duration,
 }
 
 impl Views {
     fn new() -> Self {
         let mut pacemaker = Pacemaker::new(Timing::new(40), 4);
         pacemaker.on_start(Duration::ZERO);
-        Self { pacemaker, now: Duration::ZERO }
+        Self { pacemaker, now: Duration::ZERO, round_trip: MS }
     }
 
     /// Plays a view in which a block of the size limit would pass after `needed`, given its leader and size.
     fn play(&mut self, needed: impl Fn(u16, usize) -> Duration) -> (ViewEnd, Duration) {
-        let Self { pacemaker, now } = self;
+        let Self { pacemaker, now, round_trip } = self;
         let (view, leader, bytes, began) =
             (pacemaker.view, pacemaker.leader(), pacemaker.block_size().next(), *now);
         if leader == 0 && !pacemaker.skipped().contains(&0) {
@@ -31,7 +32,7 @@ impl Views {
         if end == ViewEnd::Block {
             pacemaker.parent = Parent { view, time_ms, is_empty: false };
         }
-        pacemaker.on_view_end(view, end, *now, time_ms);
+        pacemaker.on_view_end(view, end, *round_trip, *now, time_ms);
         (end, *now - began)
     }
 
@@ -102,6 +103,37 @@ fn blocks_shrink_to_what_a_narrow_link_carries_and_grow_again_when_it_heals() {
 }
 
 #[test]
+fn a_ledger_whose_clients_hold_the_surplus_back_is_overloaded_until_its_links_heal() {
+    let mut views = Views::new();
+    views.blocks(20, |_, _| 160 * MS);
+    assert_eq!(views.pacemaker.block_size().limit(), crate::mempool::block_limits::BLOCK_BYTES);
+    for view in 0..100 {
+        // Most measurements of the round trip wait behind a block.
+        views.round_trip = if view % 4 == 0 { MS } else { 150 * MS };
+        views.play(|_, _| 160 * MS);
+        assert!(views.pacemaker.is_overloaded(views.now));
+    }
+    let healed = views.now;
+    while views.pacemaker.is_overloaded(views.now) {
+        views.play(|_, _| 5 * MS);
+        assert!(views.now < healed + 2000 * MS);
+    }
+}
+
+#[test]
+fn neither_distance_nor_one_slow_leader_counts_as_overload_but_a_stall_does() {
+    let (mut distant, mut near) = (Views { round_trip: 300 * MS, ..Views::new() }, Views::new());
+    distant.blocks(20, |_, _| 600 * MS);
+    for _ in 0..100 {
+        distant.play(|_, _| 600 * MS);
+        near.play(|leader, _| if leader == 2 { 500 * MS } else { 5 * MS });
+        assert!(!distant.pacemaker.is_overloaded(distant.now));
+        assert!(!near.pacemaker.is_overloaded(near.now));
+    }
+    assert!(near.pacemaker.is_overloaded(near.now + 3001 * MS));
+}
+
+#[test]
 fn distance_alone_does_not_keep_blocks_small() {
     let mut views = Views::new();
     views.blocks(400, |_, _| 400 * MS);
@@ -110,7 +142,7 @@ fn distance_alone_does_not_keep_blocks_small() {
 
 #[test]
 fn a_view_that_two_replicas_have_given_up_is_given_up_at_once_and_one_is_not_enough() {
-    let Views { mut pacemaker, now } = Views::new();
+    let Views { mut pacemaker, now, .. } = Views::new();
     assert!(!pacemaker.on_given_up(2, 1, now) && !pacemaker.on_given_up(2, 1, now));
     assert!(!pacemaker.poll(now));
     assert!(pacemaker.on_given_up(3, 1, now) && pacemaker.poll(now));
