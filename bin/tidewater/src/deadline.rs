@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use crate::online::seconds;
+use crate::connection::seconds;
 
 #[derive(Clone, Copy)]
 pub enum Deadline {

@@ -4,18 +4,18 @@
 //! end-to-end tests can build the same program for themselves.
 
 mod address;
-mod change;
 mod commands;
-mod contents;
+mod committee_change;
+mod connection;
 mod deadline;
-mod fate;
-mod gateway;
-mod lanes;
-mod ledgers;
-mod online;
-mod place;
+mod governance;
+mod http_listener;
+mod lane_tables;
+mod message_outcome;
+mod message_text;
+mod network_dir;
+mod query_target;
 mod sender;
-mod subject;
 mod table;
 
 use std::process::ExitCode;

@@ -22,9 +22,9 @@ use tidewater_protocol::SigningKey;
 use tokio::time::timeout;
 
 use crate::address::Address;
+use crate::connection::{retry, seconds};
 use crate::deadline::Deadline;
-use crate::online::{persist, seconds};
-use crate::place::check_ledger;
+use crate::network_dir::check_ledger;
 
 #[derive(clap::Args)]
 pub struct Sender {
@@ -57,17 +57,17 @@ pub struct Sent {
 }
 
 impl Sender {
-    pub async fn send(&self, site: &NetworkDir, client: &Client, action: Action) -> Result<Sent> {
+    pub async fn send(&self, dir: &NetworkDir, client: &Client, action: Action) -> Result<Sent> {
         let Address { ledger, account } = self.from;
-        check_ledger(site.network(), ledger)?;
+        check_ledger(dir.network(), ledger)?;
         let key = match &self.key {
             Some(file) => keyfile::read_signing_key(file)?,
-            None => faucet_key(site, self.from)
+            None => faucet_key(dir, self.from)
                 .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
-        let _lock = if self.nonce.is_none() { Some(self.lock_account(site).await?) } else { None };
+        let _lock = if self.nonce.is_none() { Some(self.lock_account(dir).await?) } else { None };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
-        let mut wallet = persist(self.timeout, may_pass, wallet).await?;
+        let mut wallet = retry(self.timeout, is_transient, wallet).await?;
         wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
         let mut losses = 0;
         loop {
@@ -96,7 +96,8 @@ impl Sender {
                 }
                 accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
             };
-            let rival = persist(self.timeout, may_pass, async || client.rival(&transaction).await);
+            let rival =
+                retry(self.timeout, is_transient, async || client.rival(&transaction).await);
             let unknown = || format!("nonce {nonce} is used, and what used it cannot be shown");
             let rival = rival.await.with_context(unknown)?.ok_or(used).with_context(unknown)?;
             if self.nonce.is_some() {
@@ -111,20 +112,20 @@ impl Sender {
     async fn deadline_ms(&self, client: &Client) -> Result<Option<u64>> {
         let default = self.nonce.is_none().then_some(Deadline::After(self.timeout));
         let Some(deadline) = self.deadline.or(default) else { return Ok(None) };
-        let tip = persist(self.timeout, may_pass, async || client.tip(self.from.ledger).await);
+        let tip = retry(self.timeout, is_transient, async || client.tip(self.from.ledger).await);
         Ok(Some(deadline.unix_ms(tip.await.context("nothing was sent")?.header().time_ms)))
     }
 
     /// Makes commands for one account on this machine take turns. Two that read the same nonce and
     /// say the same thing would sign one transaction, and both would report it as their own.
-    async fn lock_account(&self, site: &NetworkDir) -> Result<File> {
-        let (Address { ledger, account }, network) = (self.from, site.network().id());
+    async fn lock_account(&self, dir: &NetworkDir) -> Result<File> {
+        let (Address { ledger, account }, network) = (self.from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
         let file = File::open(&path).or_else(|_| File::create(&path));
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         let is_taken = |error: &_| matches!(error, TryLockError::WouldBlock);
-        let locked = persist(self.timeout, is_taken, async || file.try_lock()).await;
+        let locked = retry(self.timeout, is_taken, async || file.try_lock()).await;
         locked.context("another command is still sending from this account: nothing was sent")?;
         Ok(file)
     }
@@ -149,7 +150,7 @@ impl Sender {
             && span.sequences.end == name.sequence.next()
         {
             let head = header.outbound[name.lane.destination.index()];
-            let sent = persist(self.timeout, may_pass, async || client.sent(*name, head).await);
+            let sent = retry(self.timeout, is_transient, async || client.sent(*name, head).await);
             let unknown = || format!("nonce {nonce} sent message {name}, which cannot be read");
             let message = sent.await.with_context(unknown)?.only_message()?;
             let timeless = |body| Body { expires_ms: None, ..body };
@@ -167,13 +168,13 @@ impl Sender {
     }
 }
 
-pub fn may_pass(error: &Error) -> bool {
+pub fn is_transient(error: &Error) -> bool {
     matches!(error, Error::Unanswered(LedgerError::NotYet | LedgerError::Unavailable(_)))
 }
 
 /// The key of a genesis account.
-pub fn faucet_key(site: &NetworkDir, Address { ledger, account }: Address) -> Result<SigningKey> {
-    let funded = site.network().ledger(ledger).map_or(0, |info| info.accounts);
+pub fn faucet_key(dir: &NetworkDir, Address { ledger, account }: Address) -> Result<SigningKey> {
+    let funded = dir.network().ledger(ledger).map_or(0, |info| info.accounts);
     ensure!(account.0 < funded, "the faucet has keys only for accounts below {funded}");
-    Ok(site.faucet()?.key(ledger, account.0))
+    Ok(dir.faucet()?.key(ledger, account.0))
 }

@@ -51,6 +51,6 @@ impl fmt::Display for Table {
 }
 
 /// `0, 2, 5`.
-pub fn listed(items: impl IntoIterator<Item = impl ToString>) -> String {
+pub fn comma_separated(items: impl IntoIterator<Item = impl ToString>) -> String {
     Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
 }

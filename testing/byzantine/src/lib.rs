@@ -1,16 +1,16 @@
 //! Byzantine nodes. Each takes an honest process's place, with its keys and its address.
 //!
-//! They collude through a [`Conspiracy`], agree on one [`forgery`], and count their deeds in a [`Tally`].
+//! They collude through a [`ColludingKeys`], agree on one [`forgery`], and count their deeds in a [`Counters`].
 
 mod behaviour;
 pub mod captured;
-mod conspiracy;
+mod colluding_keys;
+mod counters;
+pub mod forged_handover;
 pub mod forgery;
 pub mod relayer;
 pub mod replica;
-mod tally;
 pub mod user;
-pub mod usurpation;
 pub mod validator;
 
 use std::{io, net::SocketAddr, time::SystemTime};
@@ -18,8 +18,8 @@ use std::{io, net::SocketAddr, time::SystemTime};
 use tidewater_net::{Metrics, listen};
 
 pub use behaviour::Behaviour;
-pub use conspiracy::{Conspiracy, Members};
-pub use tally::Tally;
+pub use colluding_keys::{ColludingKeys, Members};
+pub use counters::Counters;
 
 /// This machine's clock, in microseconds of Unix time.
 fn unix_us() -> u64 {

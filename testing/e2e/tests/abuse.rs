@@ -1,10 +1,10 @@
 //! Hostile users against a small network of real processes.
 
-mod rig;
+mod driver;
 
 #[test]
 fn honest_payments_are_all_delivered_while_users_attack_in_every_way() {
-    let report = rig::play(
+    let report = driver::play(
         "network = { ledgers = 2, validators = 4, relayers = 1 }
         traffic.accounts = 100
         phase = [{ seconds = 12, rate = 100 }]

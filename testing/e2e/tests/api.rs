@@ -1,8 +1,8 @@
 //! One replica's gRPC service, asked directly, in a small network of real processes.
 
-mod rig;
+mod driver;
 
-use rig::{Desk, SMALL, eventually};
+use driver::{SMALL, Workspace, eventually};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
@@ -15,8 +15,8 @@ use tidewater_protocol::{
 };
 use tokio::runtime::Runtime;
 
-fn pay(desk: &Desk) {
-    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+fn pay(workspace: &Workspace) {
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
 }
 
 fn read<T: Decode>(bytes: &Bytes) -> T {
@@ -28,9 +28,9 @@ fn header(finality: &Bytes) -> Header {
 }
 
 /// Pays once, and returns a client of a replica of ledger 0 that has sealed the payment.
-fn connect(desk: &Desk, runtime: &Runtime) -> (Network, Stub) {
-    pay(desk);
-    let network = desk.site().network().clone();
+fn connect(workspace: &Workspace, runtime: &Runtime) -> (Network, Stub) {
+    pay(workspace);
+    let network = workspace.network_dir().network().clone();
     let contact = &network.replica_contacts(LedgerId(0))[0];
     let client = runtime.block_on(async { Stub::new(Dialer::anonymous().channel(contact)) });
     eventually(|| {
@@ -42,16 +42,16 @@ fn connect(desk: &Desk, runtime: &Runtime) -> (Network, Stub) {
 
 #[test]
 fn streams_lead_from_the_past_into_the_present_without_a_gap() {
-    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
-    let _up = desk.up(SMALL);
-    let (_, client) = connect(&desk, &runtime);
+    let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
+    let _up = workspace.up(SMALL);
+    let (_, client) = connect(&workspace, &runtime);
     let mut ledger_api = client.ledger();
     let follow = ledger_api.follow(pb::FollowRequest { from_height: 1, with_blocks: false });
     let mut blocks = runtime.block_on(follow).unwrap().into_inner();
     let mut relay = client.relay();
     let subscribe = relay.checkpoints(pb::CheckpointsRequest { with_excerpts: true });
     let mut checkpoints = runtime.block_on(subscribe).unwrap().into_inner();
-    (0..3).for_each(|_| pay(&desk));
+    (0..3).for_each(|_| pay(&workspace));
 
     let mut parent = None;
     while parent.as_ref().is_none_or(|parent: &Header| parent.outbound[1].size < 4) {
@@ -78,9 +78,9 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
 
 #[test]
 fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could() {
-    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
-    let _up = desk.up(SMALL);
-    let (network, client) = connect(&desk, &runtime);
+    let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
+    let _up = workspace.up(SMALL);
+    let (network, client) = connect(&workspace, &runtime);
     runtime.block_on(async {
         let account =
             client.ledger().account(pb::AccountRequest { account: 1 }).await.unwrap().into_inner();
@@ -165,16 +165,16 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             );
         }
     });
-    pay(&desk);
+    pay(&workspace);
 }
 
 #[test]
 fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
-    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
-    let _up = desk.up(&format!("{SMALL} --recovery-delay 0"));
-    let (network, client) = connect(&desk, &runtime);
+    let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
+    let _up = workspace.up(&format!("{SMALL} --recovery-delay 0"));
+    let (network, client) = connect(&workspace, &runtime);
     let (genesis, ledger) = (network.genesis(), LedgerId(0));
-    let faucet = desk.site().faucet().unwrap();
+    let faucet = workspace.network_dir().faucet().unwrap();
     let mut recovery = Recovery {
         source: ledger,
         era: Era(1),

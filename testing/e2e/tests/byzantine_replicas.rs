@@ -1,6 +1,6 @@
 //! Byzantine ledger replicas, as real processes on small networks.
 
-mod rig;
+mod driver;
 
 /// Replica 0 of both ledgers misbehaves throughout. Meanwhile another of ledger 0 loses its disk.
 /// The others are first paused in turn, so that the attacker is needed for every quorum.
@@ -19,13 +19,13 @@ fn play_beside_a_wiped_replica(behaviour: &str) {
         ]
         expect.evidence = 0"
     );
-    rig::play(&scenario);
+    driver::play(&scenario);
     play_without_pauses(behaviour);
 }
 
 /// The attacker leads every fourth view, before and after the wipe.
 fn play_without_pauses(behaviour: &str) {
-    rig::play(&format!(
+    driver::play(&format!(
         "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
         traffic = {{ accounts = 100, refused = 0.05, invalid = 0.05, polls = 0.2 }}
         phase = [{{ seconds = 10, rate = 100 }}]
@@ -60,7 +60,7 @@ fn a_flood_of_the_largest_frames_stalls_no_ledger_and_no_replica_that_catches_up
 #[test]
 fn leaders_that_omit_work_hold_time_still_or_pad_their_blocks_stop_no_lane_and_keep_no_replica_out()
 {
-    rig::play(
+    driver::play(
         "drain_timeout_s = 30
         network = { ledgers = 3, validators = 4, relayers = 1 }
         traffic = { accounts = 100 }
@@ -75,7 +75,7 @@ fn leaders_that_omit_work_hold_time_still_or_pad_their_blocks_stop_no_lane_and_k
 
 #[test]
 fn a_leader_whose_blocks_seem_to_deliver_the_next_messages_stops_no_lane() {
-    rig::play(
+    driver::play(
         "drain_timeout_s = 15
         network = { ledgers = 2, validators = 4, relayers = 1 }
         traffic = { accounts = 100 }

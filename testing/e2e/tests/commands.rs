@@ -1,73 +1,79 @@
 //! What a user types, against a small network of real processes.
 
-mod rig;
+mod driver;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
+use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
 use serde_json::{Value, json};
 use tidewater_ledger_state::OutcomeProof;
 use tidewater_protocol::{Decode, Encode};
 
 #[test]
 fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let pay = "transfer --from 0/1 --to 1/2 --amount 250 --memo rent --nonce 7";
-    let paid = desk.send(pay);
+    let paid = workspace.send(pay);
     assert_eq!((&paid["message"], &paid["stage"]), (&json!("0/1/0"), &json!("applied")));
-    assert_eq!(desk.send(pay), paid);
-    desk.awaits("balance 1/2", "/balances/0", OPENING + 250);
-    desk.awaits("status 0/1/0", "/acknowledged", true);
+    assert_eq!(workspace.send(pay), paid);
+    workspace.wait_for("balance 1/2", "/balances/0", OPENING_BALANCE + 250);
+    workspace.wait_for("status 0/1/0", "/acknowledged", true);
 
-    let astray = format!("send transfer --from 0/1 --to 1/999 --amount 5 --wait {PATIENTLY}");
-    let (succeeded, refused) = desk.attempt(&astray);
+    let astray = format!("send transfer --from 0/1 --to 1/999 --amount 5 --wait {LONG_TIMEOUT}");
+    let (succeeded, refused) = workspace.attempt(&astray);
     assert!(!succeeded && refused["receipt"]["refund"] == "1/0/0", "{refused}");
-    desk.awaits("status 0/1/1", "/stage", "refunded");
-    desk.awaits("balance 0/1", "/balances/0", OPENING - 250);
-    desk.awaits("lanes", "/lanes/0/applied", 2);
+    workspace.wait_for("status 0/1/1", "/stage", "refunded");
+    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 250);
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
 
-    desk.run("proof 0/1/0 --out rent.proof");
-    desk.run("proof 0/1/0 --aggregate --out aggregate.proof");
+    workspace.run("proof 0/1/0 --out rent.proof");
+    workspace.run("proof 0/1/0 --aggregate --out aggregate.proof");
     drop(up);
     let aggregate =
-        OutcomeProof::from_bytes(fs::read(desk.path("aggregate.proof")).unwrap().into());
+        OutcomeProof::from_bytes(fs::read(workspace.path("aggregate.proof")).unwrap().into());
     assert!(
         matches!(aggregate, Ok(OutcomeProof::Certified(it)) if it.delivery.certificate.is_aggregate())
     );
-    assert_eq!(desk.run("verify aggregate.proof --accept sent")["contents"]["body"]["amount"], 250);
-    let contents = &desk.run("verify rent.proof")["contents"]["body"];
+    assert_eq!(
+        workspace.run("verify aggregate.proof --accept sent")["contents"]["body"]["amount"],
+        250
+    );
+    let contents = &workspace.run("verify rent.proof")["contents"]["body"];
     assert_eq!(
         (&contents["amount"], &contents["data"]),
         (&json!(250), &json!(hex::encode("rent")))
     );
 
-    let mut proof = fs::read(desk.path("rent.proof")).unwrap();
+    let mut proof = fs::read(workspace.path("rent.proof")).unwrap();
     let memo = proof.windows(4).position(|bytes| bytes == b"rent").unwrap();
     proof[memo] = b'b';
-    fs::write(desk.path("bent.proof"), proof).unwrap();
-    desk.refuses("verify bent.proof", "proves nothing");
-    desk.refuses("balance 0/1", "tidewater up");
+    fs::write(workspace.path("bent.proof"), proof).unwrap();
+    workspace.assert_fails("verify bent.proof", "proves nothing");
+    workspace.assert_fails("balance 0/1", "tidewater up");
 }
 
 #[test]
 fn a_new_account_deploys_a_contract_whose_answer_arrives_as_a_notice() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    let key = desk.run("keys new mine.key")["public_key"].as_str().unwrap().to_owned();
-    assert_eq!(desk.run(&format!("keys open {key} --from 1/0 {PATIENTLY}"))["account"], "1/101");
-    desk.awaits("balance 1/101", "/key", key);
-    fs::write(desk.path("netting.wat"), tidewater_ledger_state::netting::SOURCE).unwrap();
-    let deploy = format!("deploy netting.wat --from 1/101 --key mine.key {PATIENTLY}");
-    assert_eq!(desk.run(&deploy)["contract"], "1/102");
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let key = workspace.run("keys new mine.key")["public_key"].as_str().unwrap().to_owned();
+    assert_eq!(
+        workspace.run(&format!("keys open {key} --from 1/0 {LONG_TIMEOUT}"))["account"],
+        "1/101"
+    );
+    workspace.wait_for("balance 1/101", "/key", key);
+    fs::write(workspace.path("netting.wat"), tidewater_ledger_state::netting::SOURCE).unwrap();
+    let deploy = format!("deploy netting.wat --from 1/101 --key mine.key {LONG_TIMEOUT}");
+    assert_eq!(workspace.run(&deploy)["contract"], "1/102");
 
-    desk.send("notice --from 1/101 --key mine.key --to 0/3 --text hello");
+    workspace.send("notice --from 1/101 --key mine.key --to 0/3 --text hello");
     let mut follower =
-        desk.command("notices 0/3 --follow --json").stdout(Stdio::piped()).spawn().unwrap();
-    desk.send("call --from 0/3 --to 1/102 --hex 0100000000000000fa");
-    assert_eq!(desk.send("call --from 0/3 --to 1/102 --hex 02")["receipt"]["reply"], "1/0/1");
+        workspace.command("notices 0/3 --follow --json").stdout(Stdio::piped()).spawn().unwrap();
+    workspace.send("call --from 0/3 --to 1/102 --hex 0100000000000000fa");
+    assert_eq!(workspace.send("call --from 0/3 --to 1/102 --hex 02")["receipt"]["reply"], "1/0/1");
 
     let lines = BufReader::new(follower.stdout.take().unwrap()).lines().take(2);
     let followed: Vec<Value> =
@@ -76,16 +82,16 @@ fn a_new_account_deploys_a_contract_whose_answer_arrives_as_a_notice() {
     follower.wait().unwrap();
     assert_eq!(followed[0]["text"], "hello");
     assert!(followed[1]["data"].as_str().unwrap().ends_with("fa"));
-    desk.awaits("notices 0/3", "/notices", followed);
+    workspace.wait_for("notices 0/3", "/notices", followed);
 }
 
 #[test]
 fn bad_input_gets_a_clear_error_and_costs_nothing() {
-    let desk = Desk::new();
-    desk.refuses("lanes", "tidewater up");
-    let _up = desk.up(SMALL);
-    desk.run("keys new stranger.key");
-    fs::write(desk.path("large"), vec![0; (1 << 20) + 1]).unwrap();
+    let workspace = Workspace::new();
+    workspace.assert_fails("lanes", "tidewater up");
+    let _up = workspace.up(SMALL);
+    workspace.run("keys new stranger.key");
+    fs::write(workspace.path("large"), vec![0; (1 << 20) + 1]).unwrap();
     for (line, words) in [
         ("transfer --to 1/0 --amount 1000000000001", "holds only"),
         ("transfer --to 1/0 --amount 1 --asset 99", "no asset 99"),
@@ -95,35 +101,35 @@ fn bad_input_gets_a_clear_error_and_costs_nothing() {
         ("notice --to 1/0 --file large", "at most"),
         ("call --to 1/100 --hex xyz", "not hexadecimal"),
     ] {
-        desk.refuses(&format!("send {line} --from 0/0 {PATIENTLY}"), words);
+        workspace.assert_fails(&format!("send {line} --from 0/0 {LONG_TIMEOUT}"), words);
     }
-    desk.refuses("deploy large --from 0/0", "cannot be deployed");
-    desk.refuses("status 0/1/0", "no message 0/1/0");
-    desk.refuses("balance 0/999", "no account 999");
-    desk.refuses("verify large", "not a proof");
-    desk.refuses("keys new stranger.key", "exists");
-    desk.refuses("nodes stop validator/4", "does not run here");
-    desk.awaits("balance 0/0", "/balances/0", OPENING);
+    workspace.assert_fails("deploy large --from 0/0", "cannot be deployed");
+    workspace.assert_fails("status 0/1/0", "no message 0/1/0");
+    workspace.assert_fails("balance 0/999", "no account 999");
+    workspace.assert_fails("verify large", "not a proof");
+    workspace.assert_fails("keys new stranger.key", "exists");
+    workspace.assert_fails("nodes stop validator/4", "does not run here");
+    workspace.wait_for("balance 0/0", "/balances/0", OPENING_BALANCE);
 }
 
 #[test]
 fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
     let proves = |message: &str, outcome: &str, accept: &str| {
-        desk.awaits(&format!("proof {message} --out it.proof"), "/outcome", outcome);
-        let (succeeded, verified) = desk.attempt("verify it.proof");
+        workspace.wait_for(&format!("proof {message} --out it.proof"), "/outcome", outcome);
+        let (succeeded, verified) = workspace.attempt("verify it.proof");
         assert_eq!((succeeded, &verified["outcome"]), (outcome == "delivered", &json!(outcome)));
-        desk.run(&format!("verify it.proof --accept {accept}"));
-        OutcomeProof::from_bytes(fs::read(desk.path("it.proof")).unwrap().into()).unwrap()
+        workspace.run(&format!("verify it.proof --accept {accept}"));
+        OutcomeProof::from_bytes(fs::read(workspace.path("it.proof")).unwrap().into()).unwrap()
     };
-    desk.run("nodes stop relayer/0");
+    workspace.run("nodes stop relayer/0");
     for what in ["transfer --amount 5", "transfer --amount 6", "notice --text lost"] {
-        desk.run(&format!("send {what} --from 0/1 --to 1/999 {PATIENTLY}"));
+        workspace.run(&format!("send {what} --from 0/1 --to 1/999 {LONG_TIMEOUT}"));
     }
-    desk.run(&format!("send transfer --amount 7 --from 0/1 --to 1/2 {PATIENTLY}"));
+    workspace.run(&format!("send transfer --amount 7 --from 0/1 --to 1/2 {LONG_TIMEOUT}"));
     proves("0/1/0", "sent, outcome not shown", "sent");
-    desk.run("nodes start relayer/0");
+    workspace.run("nodes start relayer/0");
     let first = proves("0/1/0", "failed and refunded", "refunded");
     let second = proves("0/1/1", "failed and refunded", "delivered,failed");
     proves("0/1/2", "failed, nothing to refund", "failed");
@@ -134,8 +140,8 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
     let verify = |refund| {
         let (certified, receipt) = (certified.clone(), receipt.clone());
         let proof = OutcomeProof::Settled { certified, receipt, refund };
-        fs::write(desk.path("it.proof"), proof.to_bytes()).unwrap();
-        desk.attempt("verify it.proof --accept refunded")
+        fs::write(workspace.path("it.proof"), proof.to_bytes()).unwrap();
+        workspace.attempt("verify it.proof --accept refunded")
     };
     let (succeeded, verified) = verify(None);
     assert!(!succeeded && verified["outcome"] == "failed, refund not shown", "{verified}");
@@ -144,55 +150,61 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
 
 #[test]
 fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 250 {PATIENTLY}");
-    let timely = desk.run(&pay)["transaction"].as_str().unwrap().to_owned();
-    let (succeeded, late) = desk.attempt(&format!("{pay} --deadline @1"));
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 250 {LONG_TIMEOUT}");
+    let timely = workspace.run(&pay)["transaction"].as_str().unwrap().to_owned();
+    let (succeeded, late) = workspace.attempt(&format!("{pay} --deadline @1"));
     let error = late["error"].as_str().unwrap();
     assert!(!succeeded && error.contains("its deadline had passed"), "{late}");
     let late = error.rsplit(' ').next().unwrap();
-    desk.run(&format!("proof {late} --out late"));
-    desk.run(&format!("proof {timely} --out timely"));
-    desk.awaits("balance 0/1", "/balances/0", OPENING - 250);
+    workspace.run(&format!("proof {late} --out late"));
+    workspace.run(&format!("proof {timely} --out timely"));
+    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 250);
     drop(up);
     let verify = |file, outcome, id| format!("verify {file} --accept {outcome} --transaction {id}");
-    assert_eq!(desk.run(&verify("late", "rejected", late))["reason"], "its deadline had passed");
-    assert_eq!(desk.run(&verify("timely", "accepted", &timely))["transaction"], timely);
-    assert!(
-        !desk.attempt("verify late").0 && !desk.attempt(&verify("timely", "rejected", &timely)).0
+    assert_eq!(
+        workspace.run(&verify("late", "rejected", late))["reason"],
+        "its deadline had passed"
     );
-    desk.refuses(&verify("late", "rejected", &timely), "proves nothing about");
+    assert_eq!(workspace.run(&verify("timely", "accepted", &timely))["transaction"], timely);
+    assert!(
+        !workspace.attempt("verify late").0
+            && !workspace.attempt(&verify("timely", "rejected", &timely)).0
+    );
+    workspace.assert_fails(&verify("late", "rejected", &timely), "proves nothing about");
 }
 
 #[test]
 fn a_repeated_command_with_an_expiry_reports_the_payment_that_was_made() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
     let pay = "transfer --from 0/1 --to 1/2 --amount 250 --expires-in 600 --nonce 0";
-    assert_eq!(desk.send(pay), desk.send(pay));
-    desk.refuses(&format!("send {}", pay.replace("250", "251")), "used for something else");
-    assert_eq!(desk.run("balance 0/1")["balances"][0], OPENING - 250);
+    assert_eq!(workspace.send(pay), workspace.send(pay));
+    workspace
+        .assert_fails(&format!("send {}", pay.replace("250", "251")), "used for something else");
+    assert_eq!(workspace.run("balance 0/1")["balances"][0], OPENING_BALANCE - 250);
 }
 
 #[test]
 fn equal_commands_at_once_each_pay_and_their_nonces_leave_no_gap() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    let pay = || desk.send("transfer --from 0/1 --to 1/2 --amount 1")["nonce"].as_u64().unwrap();
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let pay =
+        || workspace.send("transfer --from 0/1 --to 1/2 --amount 1")["nonce"].as_u64().unwrap();
     let mut nonces = std::thread::scope(|scope| {
         [(); 6].map(|()| scope.spawn(pay)).map(|command| command.join().unwrap())
     });
     nonces.sort_unstable();
     assert_eq!(nonces, [0, 1, 2, 3, 4, 5]);
-    desk.awaits("balance 1/2", "/balances/0", OPENING + 6);
+    workspace.wait_for("balance 1/2", "/balances/0", OPENING_BALANCE + 6);
 }
 
 #[test]
 fn a_command_gets_through_beside_a_load_that_keeps_the_same_account_busy() {
-    let desk = Desk::new();
-    let _up = desk.up("--ledgers 2 --validators 4 --relayers 1 --accounts 4 --load 200");
-    eventually(|| desk.run("lanes")["lanes"][0]["sent"].as_u64() > Some(100));
-    let sent = desk.send("notice --from 0/0 --to 1/0 --text hello");
+    let workspace = Workspace::new();
+    let _up = workspace.up("--ledgers 2 --validators 4 --relayers 1 --accounts 4 --load 200");
+    eventually(|| workspace.run("lanes")["lanes"][0]["sent"].as_u64() > Some(100));
+    let sent = workspace.send("notice --from 0/0 --to 1/0 --text hello");
     assert!(sent["nonce"].as_u64() < Some(1_000_000), "the load left a gap: {sent}");
 }

@@ -1,14 +1,14 @@
 //! A replica whose disk is damaged or full, as a real process. Afterwards the ledger must get by on it.
 #![allow(clippy::unwrap_used)]
 
-mod rig;
+mod driver;
 
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rig::{Desk, OPENING, SMALL, Up, eventually, play};
+use driver::{OPENING_BALANCE, SMALL, Up, Workspace, eventually, play};
 use tidewater_deploy::Host;
 use tidewater_net::{NodeName, stored};
 
@@ -18,26 +18,26 @@ fn victim() -> NodeName {
     VICTIM.parse().unwrap()
 }
 
-fn pay(desk: &Desk) {
-    desk.send("transfer --from 0/1 --to 1/1 --amount 1");
+fn pay(workspace: &Workspace) {
+    workspace.send("transfer --from 0/1 --to 1/1 --amount 1");
 }
 
 /// A network that has carried three payments, with the victim stopped.
-fn prepare(desk: &Desk) -> (Up, Host) {
-    let up = desk.up(SMALL);
-    (0..3).for_each(|_| pay(desk));
-    desk.run(&format!("nodes stop {VICTIM}"));
-    (up, desk.host())
+fn prepare(workspace: &Workspace) -> (Up, Host) {
+    let up = workspace.up(SMALL);
+    (0..3).for_each(|_| pay(workspace));
+    workspace.run(&format!("nodes stop {VICTIM}"));
+    (up, workspace.host())
 }
 
 /// Starts the victim and then stops another, so that nothing is final without the victim's vote.
-fn rely_on_the_victim(desk: &Desk) {
-    desk.run(&format!("nodes start {VICTIM}"));
-    pay(desk);
-    desk.run("nodes stop ledger/0/1");
-    pay(desk);
-    desk.awaits("balance 0/1", "/balances/0", OPENING - 5);
-    desk.awaits("balance 1/1", "/balances/0", OPENING + 5);
+fn rely_on_the_victim(workspace: &Workspace) {
+    workspace.run(&format!("nodes start {VICTIM}"));
+    pay(workspace);
+    workspace.run("nodes stop ledger/0/1");
+    pay(workspace);
+    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 5);
+    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 5);
 }
 
 fn files(folder: &Path) -> impl Iterator<Item = PathBuf> {
@@ -55,19 +55,19 @@ fn damage(folder: &Path, first: usize) {
 
 #[test]
 fn a_corrupt_store_is_quarantined_and_taken_from_the_peers() {
-    let desk = Desk::new();
-    let (_up, host) = prepare(&desk);
+    let workspace = Workspace::new();
+    let (_up, host) = prepare(&workspace);
     damage(&host.data(victim()).join("store"), 20);
-    rely_on_the_victim(&desk);
+    rely_on_the_victim(&workspace);
     assert!(fs::read_to_string(host.log(victim())).unwrap().contains("is corrupt"));
 }
 
 #[test]
 fn a_flipped_bit_on_each_of_three_running_replicas_is_found_reported_and_repaired() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    (0..3).for_each(|_| pay(&desk));
-    let (host, victims) = (desk.host(), ["ledger/0/0", "ledger/0/1", "ledger/0/2"]);
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    (0..3).for_each(|_| pay(&workspace));
+    let (host, victims) = (workspace.host(), ["ledger/0/0", "ledger/0/1", "ledger/0/2"]);
     let store = |victim: &str| host.data(victim.parse().unwrap()).join("store");
     for (victim, name) in victims.into_iter().zip(["history-1-1", "blocks-0-1-0", "identity-0"]) {
         let file = fs::File::options().read(true).write(true).open(store(victim).join(name));
@@ -76,16 +76,16 @@ fn a_flipped_bit_on_each_of_three_running_replicas_is_found_reported_and_repaire
         file.write_all_at(&[byte[0] ^ 1], 30).unwrap();
     }
     for victim in victims {
-        eventually(|| desk.metric(victim, "storage_damage_total") == Some(1));
+        eventually(|| workspace.metric(victim, "storage_damage_total") == Some(1));
         let is_live = |file: PathBuf| !file.to_string_lossy().contains("damaged-");
         eventually(|| files(&store(victim)).all(is_live));
         let log = fs::read_to_string(host.log(victim.parse().unwrap())).unwrap();
         assert!(log.contains("is corrupt"), "{log}");
     }
-    desk.run("nodes stop ledger/0/3");
-    pay(&desk);
-    desk.awaits("balance 0/1", "/balances/0", OPENING - 4);
-    desk.awaits("balance 1/1", "/balances/0", OPENING + 4);
+    workspace.run("nodes stop ledger/0/3");
+    pay(&workspace);
+    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 4);
+    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 4);
 }
 
 /// By then the first blocks are pruned, and one sound replica cannot vouch for a snapshot alone.
@@ -109,17 +109,17 @@ fn a_ledger_that_has_pruned_survives_damage_on_three_replicas_as_do_the_other_ro
 fn a_corrupt_journal_of_votes_is_treated_as_a_lost_one() {
     // From the start, so that nothing is left, and from further on, so that it is an older one.
     for first in [20, 20_000] {
-        let desk = Desk::new();
-        let (_up, host) = prepare(&desk);
+        let workspace = Workspace::new();
+        let (_up, host) = prepare(&workspace);
         damage(&host.data(victim()).join("engine"), first);
-        rely_on_the_victim(&desk);
+        rely_on_the_victim(&workspace);
     }
 }
 
 #[test]
 fn a_replica_that_cannot_write_stops_says_why_and_returns_when_there_is_room() {
-    let desk = Desk::new();
-    let (_up, host) = prepare(&desk);
+    let workspace = Workspace::new();
+    let (_up, host) = prepare(&workspace);
     // A limit on the size of files is the full disk that needs no privileges.
     for blocks in [1, 1024] {
         let script =
@@ -134,14 +134,14 @@ fn a_replica_that_cannot_write_stops_says_why_and_returns_when_there_is_room() {
         assert!(ended.status.code() == Some(1) && last.contains("File too large"), "{said}");
         assert!(!said.contains("panicked"), "{said}");
     }
-    rely_on_the_victim(&desk);
+    rely_on_the_victim(&workspace);
 }
 
 #[test]
 fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
-    let desk = Desk::new();
-    drop(desk.up(SMALL));
-    let (host, newer) = (desk.host(), stored::encode(99, &0u8));
+    let workspace = Workspace::new();
+    drop(workspace.up(SMALL));
+    let (host, newer) = (workspace.host(), stored::encode(99, &0u8));
     let network = fs::read_to_string(host.folder().join("network.toml")).unwrap();
     let network = network.replacen("version = 2", "version = 99", 1);
     let config = fs::read_to_string(host.folder().join("validator-1.toml")).unwrap();
@@ -156,7 +156,10 @@ fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
         let (name, role) = (node.parse().unwrap(), tidewater_deploy::role(node.parse().unwrap()));
         let file = host.data(name).join(file);
         fs::write(&file, contents).unwrap();
-        desk.refuses(&format!("{role} --config {}", host.config(name).display()), "has version 99");
+        workspace.assert_fails(
+            &format!("{role} --config {}", host.config(name).display()),
+            "has version 99",
+        );
         assert_eq!(fs::read(file).unwrap(), contents);
     }
 }

@@ -1,6 +1,6 @@
 //! Every kind of fault, against a small network of real processes under load, with the audit as judge.
 
-mod rig;
+mod driver;
 
 use serde_json::Value;
 
@@ -12,7 +12,7 @@ fn survives(faults: &str) -> Value {
          expect.evidence = 0
          fault = [{faults}]"
     );
-    rig::play(&scenario)
+    driver::play(&scenario)
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! The limits on users, through real processes and the shipped client.
 #![allow(clippy::unwrap_used)]
 
-mod rig;
+mod driver;
 
 use std::fs;
 use std::time::{Duration, Instant};
 
+use driver::{LONG_TIMEOUT, SMALL, Workspace, play};
 use futures::{StreamExt, future::join_all, stream};
-use rig::{Desk, PATIENTLY, SMALL, play};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_client::{Client, Wallet};
 use tidewater_ledger_rpc::LedgerStub;
@@ -18,13 +18,13 @@ use tidewater_protocol::LedgerId;
 
 #[test]
 fn a_message_of_a_mebibyte_is_applied_and_proved() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    fs::write(desk.path("statement"), vec![b'x'; 1 << 20]).unwrap();
-    desk.send("notice --from 0/1 --to 1/2 --file statement");
-    assert!(desk.run("notices 1/2").to_string().len() > 1 << 20);
-    desk.run("proof 0/1/0 --out statement.proof");
-    desk.run("verify statement.proof");
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    fs::write(workspace.path("statement"), vec![b'x'; 1 << 20]).unwrap();
+    workspace.send("notice --from 0/1 --to 1/2 --file statement");
+    assert!(workspace.run("notices 1/2").to_string().len() > 1 << 20);
+    workspace.run("proof 0/1/0 --out statement.proof");
+    workspace.run("verify statement.proof");
 }
 
 #[test]
@@ -47,78 +47,81 @@ fn a_load_of_messages_up_to_a_mebibyte_passes_the_audit() {
 
 #[test]
 fn a_contract_beyond_the_quota_is_rejected_until_another_is_removed_or_governors_grant_more() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
     let large = format!(
         r#"(module (memory (export "memory") 0) (func (export "handle") {}))"#,
         "nop ".repeat(20_000)
     );
-    fs::write(desk.path("large.wat"), large).unwrap();
-    let deploy = format!("deploy large.wat --from 0/1 {PATIENTLY}");
-    let first = desk.run(&deploy);
-    desk.refuses(&deploy, "quota");
-    desk.run(&format!("undeploy {} --from 0/1 {PATIENTLY}", first["contract"].as_str().unwrap()));
-    desk.run(&deploy);
-    desk.refuses(&deploy, "quota");
+    fs::write(workspace.path("large.wat"), large).unwrap();
+    let deploy = format!("deploy large.wat --from 0/1 {LONG_TIMEOUT}");
+    let first = workspace.run(&deploy);
+    workspace.assert_fails(&deploy, "quota");
+    workspace.run(&format!(
+        "undeploy {} --from 0/1 {LONG_TIMEOUT}",
+        first["contract"].as_str().unwrap()
+    ));
+    workspace.run(&deploy);
+    workspace.assert_fails(&deploy, "quota");
     let grant =
         |quota: u64| format!("limits share 0/1 --weight 2 --quota {quota} {}", governors(0));
-    desk.refuses(&grant(1 << 40), "more than the ledger can hold");
-    desk.run(&grant(16 << 20));
-    desk.run(&deploy);
+    workspace.assert_fails(&grant(1 << 40), "more than the ledger can hold");
+    workspace.run(&grant(16 << 20));
+    workspace.run(&deploy);
 }
 
 /// The options that sign an order as a quorum of a ledger's governors.
 fn governors(ledger: u16) -> String {
     let key = |index| format!("--key .tidewater/faucet/governor-{ledger}-{index}.key");
-    format!("{} {} {PATIENTLY}", key(0), key(1))
+    format!("{} {} {LONG_TIMEOUT}", key(0), key(1))
 }
 
 /// The only claim about time is a lower bound, which a slow machine cannot break.
 #[test]
 fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    fs::write(desk.path("loop.wasm"), costly_modules::plain_loop().code).unwrap();
-    desk.run(&format!("deploy loop.wasm --from 1/1 {PATIENTLY}"));
-    desk.run(&format!(
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    fs::write(workspace.path("loop.wasm"), costly_modules::plain_loop().code).unwrap();
+    workspace.run(&format!("deploy loop.wasm --from 1/1 {LONG_TIMEOUT}"));
+    workspace.run(&format!(
         "limits budget 0/1 --bytes-per-s 5000000 --fuel-per-s 16000000 {}",
         governors(1)
     ));
-    assert_eq!(desk.run("limits show 1")["lanes"][0]["fuel_per_s"], 16_000_000);
+    assert_eq!(workspace.run("limits show 1")["lanes"][0]["fuel_per_s"], 16_000_000);
     // This follows the announcement on its lane.
-    desk.send("transfer --from 1/1 --to 0/2 --amount 1");
-    let (site, ledger) = (desk.site(), LedgerId(0));
-    let key = site.faucet().unwrap().key(ledger, 7);
+    workspace.send("transfer --from 1/1 --to 0/2 --amount 1");
+    let (dir, ledger) = (workspace.network_dir(), LedgerId(0));
+    let key = dir.faucet().unwrap().key(ledger, 7);
     let mut wallet =
-        Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
+        Wallet { network: dir.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
     let call =
         SendRequest { destination: LedgerId(1), to: AccountId(101), expires_ms: None, payload };
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (_inside, start) = (runtime.enter(), Instant::now());
-    let client = Client::new(site.network(), &Dialer::anonymous());
+    let client = Client::new(dir.network(), &Dialer::anonymous());
     let sendings = Vec::from_iter((0..10).map(|_| {
         let transaction = wallet.sign(Action::Send(vec![call.clone(); 16])).unwrap();
         let client = client.clone();
         runtime.spawn(async move { client.send(transaction).await.map(drop) })
     }));
-    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
     sendings.into_iter().for_each(|sending| runtime.block_on(sending).unwrap().unwrap());
     // The budget that was announced lets out one such transaction a second, after the first two.
     assert!(start.elapsed() > Duration::from_millis(7500), "{:?}", start.elapsed());
     // This is behind all the calls.
-    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
 }
 
 #[test]
 fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    let (site, ledger) = (desk.site(), LedgerId(0));
-    let key = site.faucet().unwrap().key(ledger, 7);
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let (dir, ledger) = (workspace.network_dir(), LedgerId(0));
+    let key = dir.faucet().unwrap().key(ledger, 7);
     let mut wallet =
-        Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
+        Wallet { network: dir.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Notice { text: Default::default() };
     let notice =
         SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
@@ -134,7 +137,7 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
         pb::Transactions { transactions: transactions.collect() }
     };
     let (honest, junk) = (batch(100, 99), batch(256, 0));
-    let replica = &site.network().replica_contacts(ledger)[0];
+    let replica = &dir.network().replica_contacts(ledger)[0];
     let connect = |dialer: Dialer| Stub::new(dialer.channel(replica));
     let declines = async |client: Stub, batch: pb::Transactions| {
         let answers = client.ledger().submit_transactions(stream::iter([batch])).await.ok()?;
@@ -159,13 +162,14 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
 
 #[test]
 fn a_caller_who_grants_more_fuel_than_it_needs_is_told_what_would_do() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
     let call = "call --from 0/1 --to 1/100 --hex 0100000000000000fa";
-    let told = desk.command(&format!("send {call} --wait {PATIENTLY}")).output().unwrap().stdout;
+    let told =
+        workspace.command(&format!("send {call} --wait {LONG_TIMEOUT}")).output().unwrap().stdout;
     let told = String::from_utf8(told).unwrap();
     let enough = told.split_once("`--fuel ").and_then(|(_, rest)| rest.split_once('`'));
     let enough: u64 = enough.expect(&told).0.parse().unwrap();
-    let again = desk.send(&format!("{call} --fuel {enough}"));
+    let again = workspace.send(&format!("{call} --fuel {enough}"));
     assert!((enough / 2..enough).contains(&again["receipt"]["fuel_burned"].as_u64().unwrap()));
 }

@@ -2,11 +2,11 @@
 #![cfg(target_os = "linux")]
 #![allow(clippy::unwrap_used)]
 
-mod rig;
+mod driver;
 
 use std::fs;
 
-use rig::{Desk, SMALL, is_alive};
+use driver::{SMALL, Workspace, is_alive};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 const LIMITED: [&str; 2] = ["ledger/1/0", "ledger/1/1"];
@@ -27,25 +27,25 @@ fn limit_memory(pid: u64) {
 
 #[test]
 fn replicas_that_run_out_of_memory_say_so_and_stop_and_the_ledger_does_not_split() {
-    let desk = Desk::new();
-    let mut command = desk.command(&format!("up --json {SMALL}"));
+    let workspace = Workspace::new();
+    let mut command = workspace.command(&format!("up --json {SMALL}"));
     // The allocator would otherwise reserve a gigabyte before any limit is set.
     command.env("MIMALLOC_DISALLOW_ARENA_ALLOC", "1");
-    let up = Desk::start(command);
-    fs::write(desk.path("hungry.wat"), HUNGRY).unwrap();
-    let deployed = desk.run("deploy hungry.wat --from 1/1 --timeout 180");
+    let up = Workspace::start(command);
+    fs::write(workspace.path("hungry.wat"), HUNGRY).unwrap();
+    let deployed = workspace.run("deploy hungry.wat --from 1/1 --timeout 180");
     let contract = deployed["contract"].as_str().unwrap();
     let call = format!("call --from 0/1 --to {contract} --hex 00 --fuel 1000000");
-    desk.send(&call);
+    workspace.send(&call);
 
     let pids = LIMITED.map(|name| up.ready["pids"][name].as_u64().unwrap());
     pids.into_iter().for_each(limit_memory);
     // Two of four cannot finish a block, so the call ends only once `up` has restarted them.
-    desk.send(&call);
+    workspace.send(&call);
     for (name, pid) in LIMITED.into_iter().zip(pids) {
-        rig::eventually(|| !is_alive(pid));
-        let log = fs::read_to_string(desk.host().log(name.parse().unwrap())).unwrap();
+        driver::eventually(|| !is_alive(pid));
+        let log = fs::read_to_string(workspace.host().log(name.parse().unwrap())).unwrap();
         assert!(log.contains("memory allocation") && !log.contains("another header"), "{log}");
     }
-    desk.send(&call);
+    workspace.send(&call);
 }

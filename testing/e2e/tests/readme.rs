@@ -1,8 +1,8 @@
 //! The README's tour, typed as it stands there, against the committee of 40 that it speaks of.
 
-mod rig;
+mod driver;
 
-use rig::{Desk, PATIENTLY, eventually};
+use driver::{LONG_TIMEOUT, Workspace, eventually};
 
 /// Each `$ tidewater` line, with the lines shown under it.
 fn tour() -> Vec<(&'static str, Vec<&'static str>)> {
@@ -23,13 +23,14 @@ fn gist(line: &str) -> &str {
 
 #[test]
 fn the_tour_prints_what_the_readme_shows() {
-    let desk = Desk::new();
-    let _up = desk.up("--ledgers 2 --accounts 10");
+    let workspace = Workspace::new();
+    let _up = workspace.up("--ledgers 2 --accounts 10");
     assert!(tour().len() >= 10);
     for (command, shown) in tour() {
-        let patience = if command.starts_with("send") { PATIENTLY } else { "" };
+        let patience = if command.starts_with("send") { LONG_TIMEOUT } else { "" };
         let prints_as_shown = || {
-            let output = desk.command(&format!("{command} {patience}")).output().expect("it runs");
+            let output =
+                workspace.command(&format!("{command} {patience}")).output().expect("it runs");
             let printed = String::from_utf8_lossy(&output.stdout);
             output.status.success() && shown.iter().all(|line| printed.contains(gist(line)))
         };

@@ -1,10 +1,10 @@
 //! Honest and Byzantine relayers, as real processes on small networks.
 
-mod rig;
+mod driver;
 
 use std::fs;
 
-use rig::{Desk, PATIENTLY, play};
+use driver::{LONG_TIMEOUT, Workspace, play};
 use tidewater_net::NodeName;
 
 #[test]
@@ -50,33 +50,33 @@ fn a_forgery_that_was_accepted_while_no_relayer_watched_is_found_afterwards() {
 /// A power loss can leave any file that was not synced empty.
 #[test]
 fn a_relayer_that_holds_no_evidence_has_no_file_for_a_power_loss_to_damage() {
-    let desk = Desk::new();
-    let _up = desk.up("--ledgers 2 --validators 4 --relayers 1 --accounts 200");
-    desk.send("transfer --from 0/0 --to 1/0 --amount 1");
-    desk.awaits("status 0/1/0", "/acknowledged", true);
-    desk.run("nodes stop relayer/0");
-    let files = fs::read_dir(desk.host().data(NodeName::Relayer(0))).expect("its folder");
+    let workspace = Workspace::new();
+    let _up = workspace.up("--ledgers 2 --validators 4 --relayers 1 --accounts 200");
+    workspace.send("transfer --from 0/0 --to 1/0 --amount 1");
+    workspace.wait_for("status 0/1/0", "/acknowledged", true);
+    workspace.run("nodes stop relayer/0");
+    let files = fs::read_dir(workspace.host().data(NodeName::Relayer(0))).expect("its folder");
     assert_eq!(Vec::from_iter(files.flatten().map(|it| it.file_name())), [""; 0]);
 }
 
 #[test]
 fn relayers_that_divide_the_sources_each_carry_only_their_own() {
-    let desk = Desk::new();
-    let _up = desk.up("--ledgers 2 --validators 4 --relayers 2 --accounts 200");
-    desk.run("nodes stop relayer/0..1");
+    let workspace = Workspace::new();
+    let _up = workspace.up("--ledgers 2 --validators 4 --relayers 2 --accounts 200");
+    workspace.run("nodes stop relayer/0..1");
     for source in 0..2 {
-        let file = desk.host().config(NodeName::Relayer(source));
+        let file = workspace.host().config(NodeName::Relayer(source));
         let text = fs::read_to_string(&file).expect("a configuration");
         fs::write(&file, format!("{text}sources = [{source}]\n")).expect("it is writable");
     }
-    desk.run("nodes start relayer/0");
-    desk.run(&format!("send transfer --from 1/0 --to 0/0 --amount 1 {PATIENTLY}"));
+    workspace.run("nodes start relayer/0");
+    workspace.run(&format!("send transfer --from 1/0 --to 0/0 --amount 1 {LONG_TIMEOUT}"));
     for _ in 0..3 {
-        desk.send("transfer --from 0/0 --to 1/0 --amount 1");
+        workspace.send("transfer --from 0/0 --to 1/0 --amount 1");
     }
-    desk.awaits("status 1/0/0", "/stage", "certified");
+    workspace.wait_for("status 1/0/0", "/stage", "certified");
 
-    desk.run("nodes start relayer/1");
-    desk.awaits("status 1/0/0", "/acknowledged", true);
-    desk.awaits("status 0/1/2", "/acknowledged", true);
+    workspace.run("nodes start relayer/1");
+    workspace.wait_for("status 1/0/0", "/acknowledged", true);
+    workspace.wait_for("status 0/1/2", "/acknowledged", true);
 }

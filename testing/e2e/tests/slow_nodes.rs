@@ -1,10 +1,10 @@
 //! Throttled nodes, as real processes on a small network. The claims about time are lower bounds, which a slow machine cannot break.
 
-mod rig;
+mod driver;
 
 /// Plays a short load while `throttle` applies to two needed validators of four, and returns the median wait.
 fn median_ms(throttle: &str) -> f64 {
-    let report = rig::play(&format!(
+    let report = driver::play(&format!(
         "network = {{ ledgers = 2, validators = 4, relayers = 1 }}
         traffic.accounts = 100
         phase = [{{ seconds = 4, rate = 50 }}]

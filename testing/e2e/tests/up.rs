@@ -1,11 +1,11 @@
 //! The life of a local network, and of one that is spread over hosts.
 
-mod rig;
+mod driver;
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 
-use rig::{Desk, OPENING, PATIENTLY, SMALL, eventually, is_alive, signal};
+use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually, is_alive, signal};
 use rustix::process::Signal;
 use tidewater_deploy::{Shape, Topology};
 use tidewater_protocol::VerifyingKey;
@@ -15,22 +15,22 @@ const PAY: &str = "send transfer --from 0/0 --to 1/0 --amount 1";
 
 #[test]
 fn a_killed_network_leaves_no_process_and_resumes_with_the_message_that_was_stuck() {
-    let desk = Desk::new();
-    let mut up = desk.up(SMALL);
-    desk.run(&format!("{PAY} --wait {PATIENTLY}"));
-    desk.run("nodes stop validator/0..1");
-    assert_eq!(desk.run(&format!("{PAY} {PATIENTLY}"))["message"], "0/1/1");
-    desk.awaits("status 0/1/1", "/stage", "final");
-    desk.refuses("up", "running already");
+    let workspace = Workspace::new();
+    let mut up = workspace.up(SMALL);
+    workspace.run(&format!("{PAY} --wait {LONG_TIMEOUT}"));
+    workspace.run("nodes stop validator/0..1");
+    assert_eq!(workspace.run(&format!("{PAY} {LONG_TIMEOUT}"))["message"], "0/1/1");
+    workspace.wait_for("status 0/1/1", "/stage", "final");
+    workspace.assert_fails("up", "running already");
 
     signal(up.pids()[0], Signal::STOP);
     up.process.kill().unwrap();
     eventually(|| !up.pids().into_iter().any(is_alive));
 
-    desk.refuses("up --validators 5", "--fresh");
-    let mut again = desk.up(SMALL);
+    workspace.assert_fails("up --validators 5", "--fresh");
+    let mut again = workspace.up(SMALL);
     assert_eq!(again.ready["network"], up.ready["network"]);
-    desk.awaits("balance 1/0", "/balances/0", OPENING + 2);
+    workspace.wait_for("balance 1/0", "/balances/0", OPENING_BALANCE + 2);
 
     signal(again.process.id().into(), Signal::INT);
     assert!(again.process.wait().unwrap().success());
@@ -39,13 +39,13 @@ fn a_killed_network_leaves_no_process_and_resumes_with_the_message_that_was_stuc
 
 #[test]
 fn racing_relayers_and_restarts_leave_no_warning_in_any_log() {
-    let desk = Desk::new();
-    let up = desk.up("--ledgers 2 --validators 4 --relayers 4 --accounts 200 --load 50");
-    desk.awaits("status 1/0/20", "/acknowledged", true);
+    let workspace = Workspace::new();
+    let up = workspace.up("--ledgers 2 --validators 4 --relayers 4 --accounts 200 --load 50");
+    workspace.wait_for("status 1/0/20", "/acknowledged", true);
     for nodes in ["relayer/0..1", "validator/0..1", "ledger/1/0"] {
-        desk.run(&format!("nodes stop {nodes}"));
-        desk.run(&format!("nodes start {nodes}"));
-        desk.run(&format!("{PAY} --wait {PATIENTLY}"));
+        workspace.run(&format!("nodes stop {nodes}"));
+        workspace.run(&format!("nodes start {nodes}"));
+        workspace.run(&format!("{PAY} --wait {LONG_TIMEOUT}"));
     }
     for file in fs::read_dir(up.ready["logs"].as_str().unwrap()).unwrap() {
         let log = fs::read_to_string(file.unwrap().path()).unwrap();
@@ -55,31 +55,32 @@ fn racing_relayers_and_restarts_leave_no_warning_in_any_log() {
 
 #[test]
 fn under_load_a_node_that_dies_is_started_again_and_a_port_in_use_is_named() {
-    let desk = Desk::new();
-    let up = desk.up(&format!("{SMALL} --load 50"));
-    desk.awaits("status 1/0/20", "/acknowledged", true);
+    let workspace = Workspace::new();
+    let up = workspace.up(&format!("{SMALL} --load 50"));
+    workspace.wait_for("status 1/0/20", "/acknowledged", true);
 
     let victim = up.ready["pids"]["ledger/0/0"].as_u64().unwrap();
     signal(victim, Signal::KILL);
-    let first_node = || desk.run("nodes")["nodes"][0].take();
+    let first_node = || workspace.run("nodes")["nodes"][0].take();
     eventually(|| first_node()["pid"].as_u64().is_some_and(|pid| pid != victim));
 
     let (address, network) = (first_node()["listen"].take(), up.ready["network"].clone());
     drop(up);
     let _squatter = TcpListener::bind(address.as_str().unwrap()).unwrap();
-    desk.refuses("up", &format!("ledger/0/0 cannot listen on {}", address.as_str().unwrap()));
-    assert_ne!(desk.up(&format!("{SMALL} --fresh")).ready["network"], network);
+    workspace
+        .assert_fails("up", &format!("ledger/0/0 cannot listen on {}", address.as_str().unwrap()));
+    assert_ne!(workspace.up(&format!("{SMALL} --fresh")).ready["network"], network);
 }
 
 #[test]
 fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     let ports = free_run_of_ports();
-    let desk = Desk::new();
-    desk.run("keys host theirs ledger/1/0..3 validator/2..3");
+    let workspace = Workspace::new();
+    workspace.run("keys host theirs ledger/1/0..3 validator/2..3");
     let [owner, governors @ ..] = ["owner", "a", "b"]
-        .map(|name| desk.run(&format!("keys new {name}.key"))["public_key"].take());
+        .map(|name| workspace.run(&format!("keys new {name}.key"))["public_key"].take());
     let owner: VerifyingKey = owner.as_str().unwrap().parse().unwrap();
-    fs::write(desk.path("accounts.keys"), owner.0).unwrap();
+    fs::write(workspace.path("accounts.keys"), owner.0).unwrap();
     let topology = format!(
         "accounts = 20
          [[host]]
@@ -101,25 +102,33 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
         governors[0],
         governors[1],
     );
-    fs::write(desk.path("topology.toml"), topology).unwrap();
-    desk.run("init topology.toml --dir net");
-    assert!(!desk.path("net/hosts/theirs/keys").exists());
-    assert!(!desk.path("net/faucet/governor-1-0.key").exists());
-    for file in fs::read_dir(desk.path("net/hosts/theirs")).unwrap().flatten() {
-        fs::rename(file.path(), desk.path("theirs").join(file.file_name())).unwrap();
+    fs::write(workspace.path("topology.toml"), topology).unwrap();
+    workspace.run("init topology.toml --dir net");
+    assert!(!workspace.path("net/hosts/theirs/keys").exists());
+    assert!(!workspace.path("net/faucet/governor-1-0.key").exists());
+    for file in fs::read_dir(workspace.path("net/hosts/theirs")).unwrap().flatten() {
+        fs::rename(file.path(), workspace.path("theirs").join(file.file_name())).unwrap();
     }
 
-    desk.refuses("up --dir net", "--host");
-    let _hosts = [desk.up("--host ours --dir net"), desk.up("--host theirs --dir theirs")];
+    workspace.assert_fails("up --dir net", "--host");
+    let _hosts =
+        [workspace.up("--host ours --dir net"), workspace.up("--host theirs --dir theirs")];
     for ledger in [0, 1] {
-        desk.awaits(&format!("balance {ledger}/0 --dir net"), "/balances/0", OPENING);
+        workspace.wait_for(
+            &format!("balance {ledger}/0 --dir net"),
+            "/balances/0",
+            OPENING_BALANCE,
+        );
     }
-    assert_eq!(desk.run(&format!("{PAY} --wait --dir net {PATIENTLY}"))["stage"], "applied");
+    assert_eq!(
+        workspace.run(&format!("{PAY} --wait --dir net {LONG_TIMEOUT}"))["stage"],
+        "applied"
+    );
 
     let pay_back =
-        format!("send transfer --from 1/0 --to 0/0 --amount 1 --wait --dir net {PATIENTLY}");
-    assert!(!desk.attempt(&pay_back).0, "the faucet owns nothing on their ledger");
-    assert_eq!(desk.run(&format!("{pay_back} --key owner.key"))["stage"], "applied");
+        format!("send transfer --from 1/0 --to 0/0 --amount 1 --wait --dir net {LONG_TIMEOUT}");
+    assert!(!workspace.attempt(&pay_back).0, "the faucet owns nothing on their ledger");
+    assert_eq!(workspace.run(&format!("{pay_back} --key owner.key"))["stage"], "applied");
 }
 
 /// The first of two ports for each node, all in a row, and reserved.
@@ -136,36 +145,39 @@ fn free_run_of_ports() -> u16 {
 
 #[test]
 fn a_node_refuses_the_data_of_another_network() {
-    let (first, second) = (Desk::new(), Desk::new());
+    let (first, second) = (Workspace::new(), Workspace::new());
     let ups = [first.up(SMALL), second.up(SMALL)];
-    first.run(&format!("{PAY} --wait {PATIENTLY}"));
+    first.run(&format!("{PAY} --wait {LONG_TIMEOUT}"));
     drop(ups);
 
     let host = ".tidewater/hosts/local";
     fs::remove_dir_all(second.path(host).join("data")).unwrap();
     fs::rename(first.path(host).join("data"), second.path(host).join("data")).unwrap();
-    second
-        .refuses(&format!("replica --config {host}/ledger-0-0.toml"), "holds ledger 0 of network");
-    second.refuses(&format!("validator --config {host}/validator-0.toml"), "another network");
-    second.refuses("up", "died");
+    second.assert_fails(
+        &format!("replica --config {host}/ledger-0-0.toml"),
+        "holds ledger 0 of network",
+    );
+    second.assert_fails(&format!("validator --config {host}/validator-0.toml"), "another network");
+    second.assert_fails("up", "died");
 }
 
 #[test]
 fn a_node_refuses_the_description_of_another_network_even_before_it_has_any_data() {
-    let desk = Desk::new();
+    let workspace = Workspace::new();
 
     for folder in ["ours", "theirs"] {
         let topology = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).unwrap();
-        tidewater_deploy::init(&topology, &desk.path(folder)).unwrap();
+        tidewater_deploy::init(&topology, &workspace.path(folder)).unwrap();
     }
     let host = "ours/hosts/local";
-    fs::copy(desk.path("theirs/network.toml"), desk.path(host).join("network.toml")).unwrap();
+    fs::copy(workspace.path("theirs/network.toml"), workspace.path(host).join("network.toml"))
+        .unwrap();
     for command in [
         format!("replica --config {host}/ledger-0-0.toml"),
         format!("validator --config {host}/validator-0.toml"),
         format!("relayer --config {host}/relayer-0.toml"),
         format!("up --host local --dir {host}"),
     ] {
-        desk.refuses(&command, "describes another network");
+        workspace.assert_fails(&command, "describes another network");
     }
 }

@@ -1,7 +1,7 @@
 //! Validators as real processes, with a ledger that floods them and with a bad write-ahead log.
 #![allow(clippy::unwrap_used)]
 
-mod rig;
+mod driver;
 
 use std::fs;
 use std::io::{Read, Write};
@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rig::{Desk, SMALL, eventually, play, signal};
+use driver::{SMALL, Workspace, eventually, play, signal};
 use rustix::process::Signal;
 use tidewater_protocol::Digest;
 
@@ -51,8 +51,8 @@ fn oversized_headers_stop_no_other_lane_though_the_validators_have_no_history_to
     );
 }
 
-fn pay(desk: &Desk) {
-    desk.send("transfer --from 0/1 --to 1/1 --amount 1");
+fn pay(workspace: &Workspace) {
+    workspace.send("transfer --from 0/1 --to 1/1 --amount 1");
 }
 
 fn metrics(address: SocketAddr) -> String {
@@ -64,33 +64,33 @@ fn metrics(address: SocketAddr) -> String {
 
 #[test]
 fn a_needed_validator_reports_a_zeroed_or_random_log_and_rejoins_but_stops_at_a_newer_one() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    let (host, victim) = (desk.host(), VICTIM.parse().unwrap());
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let (host, victim) = (workspace.host(), VICTIM.parse().unwrap());
     let path = host.data(victim).join("journal");
-    desk.run("nodes stop validator/1");
-    pay(&desk);
+    workspace.run("nodes stop validator/1");
+    pay(&workspace);
 
     let length = fs::read(&path).unwrap().len();
     let random = (0..length / 32).flat_map(|n| Digest::of(&n.to_be_bytes()).0).collect();
     let mut zeroed_after_one_kib = fs::read(&path).unwrap();
     zeroed_after_one_kib[1024..].fill(0);
     for (count, damaged) in (1..).zip([vec![0; length], random, zeroed_after_one_kib]) {
-        desk.run(&format!("nodes stop {VICTIM}"));
+        workspace.run(&format!("nodes stop {VICTIM}"));
         fs::write(&path, damaged).unwrap();
-        desk.run(&format!("nodes start {VICTIM}"));
-        pay(&desk);
+        workspace.run(&format!("nodes start {VICTIM}"));
+        pay(&workspace);
         let log = fs::read_to_string(host.log(victim)).unwrap();
         assert_eq!(log.matches("the write-ahead log is damaged").count(), count, "{log}");
         let metric = format!("tidewater_validator_damaged_logs {count}");
         assert!(metrics(host.metrics(victim).unwrap()).contains(&metric));
     }
 
-    desk.run(&format!("nodes stop {VICTIM}"));
+    workspace.run(&format!("nodes stop {VICTIM}"));
     let (mut newer, header) = (fs::read(&path).unwrap(), b"tidewater validator log\n\0\0\0\x63");
     newer[..60].copy_from_slice(&[&header[..], &Digest::of(header).0].concat());
     fs::write(&path, &newer).unwrap();
-    let ended = desk.command("validator --config").arg(host.config(victim)).output().unwrap();
+    let ended = workspace.command("validator --config").arg(host.config(victim)).output().unwrap();
     let said = String::from_utf8_lossy(&ended.stderr);
     assert!(!ended.status.success() && said.contains("version 99"), "{said}");
     assert!(fs::read(&path).unwrap() == newer);
@@ -99,9 +99,9 @@ fn a_needed_validator_reports_a_zeroed_or_random_log_and_rejoins_but_stops_at_a_
 /// Validator 0 is down. Validators 1 and 2 run in turn, each for 0.4 s in every 1.6 s, while traffic goes on.
 #[test]
 fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    desk.run(&format!("nodes stop {VICTIM}"));
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    workspace.run(&format!("nodes stop {VICTIM}"));
     let pids = ["validator/1", "validator/2"].map(|name| up.ready["pids"][name].as_u64().unwrap());
     let is_over = AtomicBool::new(false);
     let attempts = std::thread::scope(|scope| {
@@ -118,13 +118,14 @@ fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
         });
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
-                desk.attempt("send transfer --from 0/2 --to 1/2 --amount 1");
+                workspace.attempt("send transfer --from 0/2 --to 1/2 --amount 1");
             }
         });
         sleep(Duration::from_secs(3));
         let attempts = [(); 3].map(|()| {
-            let (_, sent) = desk.attempt("send transfer --from 0/1 --to 1/1 --amount 1");
-            desk.attempt(&format!("proof {} --aggregate", sent["message"].as_str().unwrap_or("?")))
+            let (_, sent) = workspace.attempt("send transfer --from 0/1 --to 1/1 --amount 1");
+            workspace
+                .attempt(&format!("proof {} --aggregate", sent["message"].as_str().unwrap_or("?")))
         });
         is_over.store(true, Relaxed);
         attempts
@@ -134,14 +135,15 @@ fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
 
 #[test]
 fn a_validator_does_not_start_without_the_record_of_its_keys_votes() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    desk.run(&format!("nodes stop {VICTIM}"));
-    let record =
-        |number| desk.host().folder().join(format!("keys/validator-{number}.vote.key.rotation"));
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    workspace.run(&format!("nodes stop {VICTIM}"));
+    let record = |number| {
+        workspace.host().folder().join(format!("keys/validator-{number}.vote.key.rotation"))
+    };
     let complaint = || {
-        let mut command = desk.command("validator --config");
-        command.arg(desk.host().config(VICTIM.parse().unwrap())).stderr(Stdio::piped());
+        let mut command = workspace.command("validator --config");
+        command.arg(workspace.host().config(VICTIM.parse().unwrap())).stderr(Stdio::piped());
         let (mut process, began) = (command.spawn().unwrap(), Instant::now());
         eventually(|| {
             process.try_wait().unwrap().is_some() || began.elapsed() > Duration::from_secs(20)

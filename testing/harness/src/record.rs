@@ -12,8 +12,8 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    figures::{Journey, Reading, Timings},
     scenario::{Scenario, Traffic},
+    stats::{MessageTimes, Reading, Timings},
 };
 
 const MAGIC: &[u8] = b"tidewater/record/2\n";
@@ -178,13 +178,13 @@ impl Record {
     }
 
     /// The journey of each message that has a receipt. `timings` go by ledger, and may be empty.
-    pub fn journeys(&self, timings: &[Timings]) -> impl Iterator<Item = Journey> {
+    pub fn journeys(&self, timings: &[Timings]) -> impl Iterator<Item = MessageTimes> {
         let told = self.accepted().filter(|(_, message)| message.receipt_height != 0);
         told.map(|(sending, message)| {
             let final_us = || timings.get(sending.source.index())?.final_us(sending.height.into());
             let destination = timings.get(message.destination.index());
             let applied_us = destination.and_then(|it| it.stored_us(message.receipt_height.into()));
-            Journey {
+            MessageTimes {
                 lane: (sending.source.0, message.destination.0),
                 due_us: sending.due_us,
                 relay_us: final_us().zip(applied_us),

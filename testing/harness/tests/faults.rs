@@ -27,10 +27,10 @@ impl Run {
         let scenario = text.parse::<Scenario>().expect("a scenario");
         let folder = tempfile::tempdir().expect("a folder");
         let topology = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).expect("ports");
-        let site = init(&topology, folder.path()).expect("a site");
+        let dir = init(&topology, folder.path()).expect("a site");
         let binaries = Binaries { tidewater: NODE.into(), harness: NODE.into() };
-        let player = Player::prepare(&site, &binaries, &scenario, Seed(0)).expect("a player");
-        Self { player, host: site.local().expect("a host"), _folder: folder }
+        let player = Player::prepare(&dir, &binaries, &scenario, Seed(0)).expect("a player");
+        Self { player, host: dir.local().expect("a host"), _folder: folder }
     }
 
     fn play(&self) -> Report {
@@ -63,7 +63,7 @@ fn a_killed_attacker_returns_as_one_and_a_reformed_one_returns_honest() {
     run.play();
     eventually(|| run.last_start(Validator(0)) == "attack silent");
     eventually(|| run.last_start(Validator(1)) == "validator");
-    eventually(|| run.player.report().tallies[&Validator(0)].contains_key("withheld"));
+    eventually(|| run.player.report().counters[&Validator(0)].contains_key("withheld"));
     assert!(!run.player.is_honest(Validator(1)) && run.player.is_honest(Validator(2)));
 }
 

@@ -6,8 +6,8 @@ use indicatif::HumanCount;
 use serde_json::json;
 
 use crate::address::Address;
-use crate::online::with_client;
-use crate::place::{Place, check_ledger};
+use crate::connection::with_client;
+use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::table::Table;
 use tidewater_cli::Output;
 
@@ -17,12 +17,12 @@ pub struct Args {
     account: Address,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
-pub fn run(Args { account, place }: Args, out: Output) -> anyhow::Result<ExitCode> {
-    with_client(&place, async |site, client| {
-        check_ledger(site.network(), account.ledger)?;
+pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitCode> {
+    with_client(&dir_arg, async |dir, client| {
+        check_ledger(dir.network(), account.ledger)?;
         let found = client.account(account.ledger, account.account).await?;
         let mut table = Table::new(["asset".into(), format!("held by {account}")]);
         for (asset, &balance) in found.balances.iter().enumerate() {

@@ -8,8 +8,8 @@ use serde_json::json;
 use tidewater_ledger_state::{Action, Verdict, assemble};
 
 use crate::address::Address;
-use crate::online::with_client;
-use crate::place::Place;
+use crate::connection::with_client;
+use crate::network_dir::NetworkDirArg;
 use crate::sender::Sender;
 use tidewater_cli::Output;
 
@@ -22,22 +22,22 @@ pub struct Args {
     sender: Sender,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let file = args.file.display();
     let source = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let code = assemble(&source).with_context(|| format!("{file} cannot be deployed"))?;
-    with_client(&args.place, async |site, client| {
-        let sent = args.sender.send(site, client, Action::Deploy { code }).await?;
+    with_client(&args.dir_arg, async |dir, client| {
+        let sent = args.sender.send(dir, client, Action::Deploy { code }).await?;
         let Verdict::Deployed(account) = sent.accepted.verdict else {
             bail!("the ledger deployed no contract");
         };
         let contract = Address { ledger: args.sender.from.ledger, account };
         let caller = u16::from(contract.ledger.0 == 0);
         let call = args
-            .place
+            .dir_arg
             .suggest(&format!("send call --from {caller}/0 --to {contract} --hex INPUT --wait"));
         let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
         out.result(

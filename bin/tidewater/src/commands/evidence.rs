@@ -10,26 +10,26 @@ use tidewater_gateway::{EvidenceSummary, Observer};
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Offence, OfflineEvidence};
 
-use crate::ledgers::Ledgers;
-use crate::online::with_observer;
-use crate::place::Place;
-use crate::table::{Table, listed};
+use crate::connection::with_observer;
+use crate::governance::GovernanceClient;
+use crate::network_dir::NetworkDirArg;
+use crate::table::{Table, comma_separated};
 use tidewater_cli::Output;
 
 /// More names than this would not fit on a line of the list.
-const NAMED: usize = 3;
+const MAX_NAMES_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    task: Task,
+    subcommand: Subcommand,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(clap::Subcommand)]
-enum Task {
+enum Subcommand {
     /// List the evidence that the ledgers have recorded
     List,
     /// Write one piece to a file
@@ -51,42 +51,47 @@ enum Task {
     },
 }
 
-pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    match task {
-        Task::List => with_observer(&place, async |_, observer| list(observer, &place, out).await),
-        Task::Export { id, out: file } => with_observer(&place, async |_, observer| {
-            export(observer, &id, file, &place, out).await
+pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    match subcommand {
+        Subcommand::List => {
+            with_observer(&dir_arg, async |_, observer| list(observer, &dir_arg, out).await)
+        }
+        Subcommand::Export { id, out: file } => with_observer(&dir_arg, async |_, observer| {
+            export(observer, &id, file, &dir_arg, out).await
         }),
-        Task::Verify { files, network } => verify(&files, &place.network(network.as_deref())?, out),
+        Subcommand::Verify { files, network } => {
+            verify(&files, &dir_arg.network(network.as_deref())?, out)
+        }
     }?;
     Ok(ExitCode::SUCCESS)
 }
 
-async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
-    let ledgers = Ledgers::of(&place.site()?);
-    let rosters =
-        ledgers.genesis.ledger_ids().map(async |ledger| ledgers.roster(ledger).await.ok());
-    let (record, rosters) = join(observer.evidence(), join_all(rosters)).await;
+async fn list(observer: &Observer, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
+    let ledgers = GovernanceClient::of(&dir_arg.open()?);
+    let histories =
+        ledgers.genesis.ledger_ids().map(async |ledger| ledgers.history(ledger).await.ok());
+    let (record, histories) = join(observer.evidence(), join_all(histories)).await;
     let record = record?;
     let heading = ["id", "ledger", "epoch", "height", "offence", "guilty", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
-    for charge in &record.summaries {
-        let is_overtaken = rosters[charge.source.index()].iter().any(|it| charge.is_overtaken(it));
-        let effect = match charge {
+    for summary in &record.summaries {
+        let is_overtaken =
+            histories[summary.source.index()].iter().any(|it| summary.is_overtaken(it));
+        let effect = match summary {
             EvidenceSummary { freezes: true, .. } if is_overtaken => "recovered",
             EvidenceSummary { freezes: true, .. } => "freezes",
             _ => "recorded",
         };
-        let EvidenceSummary { id, source, epoch, height, offence, held_by, .. } = charge;
-        let place =
+        let EvidenceSummary { id, source, epoch, height, offence, held_by, .. } = summary;
+        let cells =
             [format!("{id:.16}"), source.to_string(), epoch.to_string(), height.to_string()];
-        table.row(place.into_iter().chain([
+        table.row(cells.into_iter().chain([
             offence.to_string(),
-            guilty(charge),
+            guilty(summary),
             effect.into(),
-            listed(held_by),
+            comma_separated(held_by),
         ]));
-        let mut row = serde_json::to_value(charge)?;
+        let mut row = serde_json::to_value(summary)?;
         row["effect"] = json!(effect);
         rows.push(row);
     }
@@ -94,16 +99,16 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
         None if !record.unchecked.is_empty() => "No evidence on record has been checked.".into(),
         None => "There is no evidence on record.".to_owned(),
         Some(EvidenceSummary { id, .. }) => {
-            let export = place.suggest(&format!("evidence export {id:.16}"));
+            let export = dir_arg.suggest(&format!("evidence export {id:.16}"));
             format!("{table}\nTo have a piece that anyone can check:\n  {export}")
         }
     };
     if !record.silent.is_empty() {
-        text += &format!("\nNo full answer from ledger {}.", listed(&record.silent));
+        text += &format!("\nNo full answer from ledger {}.", comma_separated(&record.silent));
     }
     let unchecked = Vec::from_iter(record.unchecked.keys());
     if !unchecked.is_empty() {
-        let ids = listed(unchecked.iter().map(|id| format!("{id:.16}")));
+        let ids = comma_separated(unchecked.iter().map(|id| format!("{id:.16}")));
         text += &format!(
             "\nNot checked in time: {ids}. `evidence export` checks a piece however long that takes."
         );
@@ -111,11 +116,11 @@ async fn list(observer: &Observer, place: &Place, out: Output) -> Result<()> {
     out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
 }
 
-fn guilty(charge: &EvidenceSummary) -> String {
-    match &charge.validators {
-        _ if charge.offence == Offence::Dispute => "nobody".into(),
-        many if many.len() > NAMED => format!("{} validators", many.len()),
-        few => listed(few.iter().chain(&charge.replicas).map(|guilty| &guilty.name)),
+fn guilty(summary: &EvidenceSummary) -> String {
+    match &summary.validators {
+        _ if summary.offence == Offence::Dispute => "nobody".into(),
+        many if many.len() > MAX_NAMES_SHOWN => format!("{} validators", many.len()),
+        few => comma_separated(few.iter().chain(&summary.replicas).map(|guilty| &guilty.name)),
     }
 }
 
@@ -123,25 +128,25 @@ async fn export(
     observer: &Observer,
     id: &str,
     file: Option<PathBuf>,
-    place: &Place,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let record = observer.evidence().await?;
-    let ids = record.summaries.iter().map(|charge| &charge.id).chain(record.unchecked.keys());
+    let ids = record.summaries.iter().map(|summary| &summary.id).chain(record.unchecked.keys());
     let id = match Vec::from_iter(ids.filter(|it| it.to_string().starts_with(id)))[..] {
         [&id] => id,
         [] => bail!("no evidence on record begins with {id}: see `tidewater evidence list`"),
         _ => bail!("several pieces begin with {id}: give more of the id"),
     };
-    let charge = match record.unchecked.get(&id) {
+    let summary = match record.unchecked.get(&id) {
         Some(&holder) => observer.check_evidence(holder, id).await?,
-        None => record.summaries.iter().find(|charge| charge.id == id).cloned(),
+        None => record.summaries.iter().find(|summary| summary.id == id).cloned(),
     };
-    let bytes = &charge.with_context(|| format!("{id:.16} proves nothing"))?.evidence;
+    let bytes = &summary.with_context(|| format!("{id:.16} proves nothing"))?.evidence;
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
     let file = path.display();
     std::fs::write(&path, bytes).with_context(|| format!("cannot write {file}"))?;
-    let (verify, bytes) = (place.suggest(&format!("evidence verify {file}")), bytes.len());
+    let (verify, bytes) = (dir_arg.suggest(&format!("evidence verify {file}")), bytes.len());
     let text = format!(
         "Wrote {file}, {bytes} bytes. Anyone who has network.toml can check it offline:\n  {verify}"
     );
@@ -158,23 +163,23 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
             .with_context(|| format!("{file} proves nothing"))
     };
     let summaries = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
-    let text = Vec::from_iter(summaries.iter().map(in_words)).join("\n");
+    let text = Vec::from_iter(summaries.iter().map(describe)).join("\n");
     out.result(&json!({ "valid": true, "evidence": summaries }), text)
 }
 
-fn in_words(charge: &EvidenceSummary) -> String {
-    let EvidenceSummary { id, source, epoch, height, kind, clash, .. } = charge;
+fn describe(summary: &EvidenceSummary) -> String {
+    let EvidenceSummary { id, source, epoch, height, kind, clash, .. } = summary;
     let mut text = format!(
         "Evidence {id:.16} is valid: {kind} contradict each other.\n\
          They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"
     );
-    if charge.offence != Offence::Dispute {
+    if summary.offence != Offence::Dispute {
         let mut table = Table::new(["guilty", "key"]).left_aligned();
-        let guilty = charge.validators.iter().chain(&charge.replicas);
+        let guilty = summary.validators.iter().chain(&summary.replicas);
         guilty.for_each(|it| table.row([&it.name, &it.key]));
         text += &format!("\n{table}\n");
     }
-    let reason = match charge.offence {
+    let reason = match summary.offence {
         Offence::Equivocation => return text + "It freezes nothing.\n",
         Offence::Dispute => {
             "Either the ledger or the validators lied, so this dispute names nobody"

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::gateway::Gateway;
-use crate::place::Place;
+use crate::http_listener::HttpArg;
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 use tidewater_cli::block_on_threads;
 
@@ -15,20 +15,20 @@ const THREADS: usize = 2;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    gateway: Gateway,
+    gateway: HttpArg,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
-pub fn run(Args { gateway, place }: Args, out: Output) -> Result<ExitCode> {
-    let site = place.site()?;
-    let network = site.network().clone();
+pub fn run(Args { gateway, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    let dir = dir_arg.open()?;
+    let network = dir.network().clone();
     block_on_threads(THREADS, async {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
         out.result(&json!({ "network": network.id(), "http": url }), text)?;
-        tidewater_gateway::serve(listener, network, site.dialer().clone(), None).await?;
+        tidewater_gateway::serve(listener, network, dir.dialer().clone(), None).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

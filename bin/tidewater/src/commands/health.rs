@@ -8,9 +8,9 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
 
-use crate::online::{IS_IT_UP, with_observer};
-use crate::place::Place;
-use crate::table::listed;
+use crate::connection::{NETWORK_DOWN_HINT, with_observer};
+use crate::network_dir::NetworkDirArg;
+use crate::table::comma_separated;
 use tidewater_cli::Output;
 
 /// Messages are promised to be applied within this long.
@@ -19,38 +19,39 @@ const LATE_MS: u64 = 10_000;
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
-pub fn run(Args { place }: Args, out: Output) -> Result<ExitCode> {
-    with_observer(&place, async |_, observer| {
+pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    with_observer(&dir_arg, async |_, observer| {
         let health = observer.health().await;
         ensure!(
             health.ledgers.iter().any(|it| it.height.is_some()) || !health.conditions.is_empty(),
-            "no ledger answers. {IS_IT_UP}"
+            "no ledger answers. {NETWORK_DOWN_HINT}"
         );
-        let (notes, troubles) =
-            (committee(&health), [troubles(&health), overloads(&health)].concat());
-        let is_well = health.margin >= 0 && troubles.is_empty();
-        let verdict = is_well.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
-        let spares = health.ledgers.iter().filter_map(spare);
+        let (notes, problems) =
+            (committee(&health), [problems(&health), overloads(&health)].concat());
+        let is_healthy = health.margin >= 0 && problems.is_empty();
+        let verdict =
+            is_healthy.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
+        let replica_margins = health.ledgers.iter().filter_map(replica_margin);
         let lines = Vec::from_iter(
             notes
                 .into_iter()
                 .chain(recoveries(&health))
-                .chain(troubles)
+                .chain(problems)
                 .chain(conditions(&health))
                 .chain(verdict)
-                .chain(spares),
+                .chain(replica_margins),
         );
         out.result(&*health, lines.join("\n"))?;
-        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }
 
 fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> {
     let (voting, all) = (validators.iter().filter(|it| it.voting).count(), validators.len());
-    let outlook = match margin {
+    let margin_text = match margin {
         1.. => format!("the network can lose {margin} more"),
         0 => "the network can lose no more".to_owned(),
         _ => format!("every lane stands still until {} more can", -margin),
@@ -60,8 +61,9 @@ fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> 
         .iter()
         .filter(|it| !it.voting)
         .filter_map(|it| Some(format!("{} ({} s)", it.name, it.lag_ms? / 1000)));
-    let count = format!("{voting} of {all} validators are voting, and {quorum} must: {outlook}.");
-    let lists = [line("Silent", listed(silent)), line("Behind", listed(behind))];
+    let count =
+        format!("{voting} of {all} validators are voting, and {quorum} must: {margin_text}.");
+    let lists = [line("Silent", comma_separated(silent)), line("Behind", comma_separated(behind))];
     [count].into_iter().chain(lists.into_iter().flatten()).collect()
 }
 
@@ -74,17 +76,17 @@ fn recoveries(health: &Health) -> impl Iterator<Item = String> {
     })
 }
 
-fn spare(LedgerHealth { ledger, not_ready, margin, .. }: &LedgerHealth) -> Option<String> {
-    let outlook = match margin {
+fn replica_margin(LedgerHealth { ledger, not_ready, margin, .. }: &LedgerHealth) -> Option<String> {
+    let margin_text = match margin {
         1.. => format!("can lose {margin} more"),
         0 => "has no spare replica".to_owned(),
         _ => "has too few replicas".to_owned(),
     };
     let names = not_ready.iter().map(|replica| format!("ledger/{ledger}/{replica}"));
-    line(&format!("Ledger {ledger} {outlook}. Not ready"), listed(names))
+    line(&format!("Ledger {ledger} {margin_text}. Not ready"), comma_separated(names))
 }
 
-fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
+fn problems(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
     let paused = lanes.iter().filter_map(|it| {
         Some(format!("{}/{} ({})", it.source, it.destination, it.paused.as_ref()?.reason))
@@ -100,10 +102,10 @@ fn troubles(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
         Some(format!("{}/{} ({waited})", it.source, it.destination))
     });
     let lines = [
-        line("Ledgers that are unreachable or make no blocks", listed(down)),
-        line("Lanes whose destination has yet to adopt a recovery", listed(unadopted)),
-        line("Paused lanes", listed(paused)),
-        line("Late lanes", listed(late)),
+        line("Ledgers that are unreachable or make no blocks", comma_separated(down)),
+        line("Lanes whose destination has yet to adopt a recovery", comma_separated(unadopted)),
+        line("Paused lanes", comma_separated(paused)),
+        line("Late lanes", comma_separated(late)),
     ];
     frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()
 }
@@ -135,14 +137,14 @@ fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
         let cause = lane.freeze.as_ref().map_or("evidence", |freeze| &freeze.cause);
         by_cause.entry(cause).or_default().push(format!("{}/{}", lane.source, lane.destination));
     }
-    let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", listed(lanes));
+    let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", comma_separated(lanes));
     by_cause.into_iter().map(line).collect()
 }
 
 /// These are single replicas' words, so they explain a failure but never cause one.
 fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     let names = |holds: fn(&ReplicaCondition) -> bool| {
-        listed(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))
+        comma_separated(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))
     };
     let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let own = conditions.iter().filter(|it| it.ledger == *ledger);
@@ -166,7 +168,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
             "Waiting for a quorum of validators to confirm their data",
             names(|it| it.awaits_validators),
         ),
-        line("Wrong clocks, for which the validators' time is used", listed(clocks)),
+        line("Wrong clocks, for which the validators' time is used", comma_separated(clocks)),
         line("Rebuilding a damaged store", names(|it| it.repairing)),
     ];
     restored.chain(lines.into_iter().flatten()).collect()

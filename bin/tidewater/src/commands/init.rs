@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_deploy::Topology;
 
-use crate::place::Place;
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
 const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
@@ -24,7 +24,7 @@ pub struct Args {
     example: bool,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
@@ -33,9 +33,9 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     };
     let topology = Topology::read(path)?;
-    let site = tidewater_deploy::init(&topology, &args.place.dir)?;
+    let network_dir = tidewater_deploy::init(&topology, &args.dir_arg.dir)?;
 
-    let (id, dir) = (site.network().id(), args.place.dir.display());
+    let (id, dir) = (network_dir.network().id(), args.dir_arg.dir.display());
     let mut text = format!("Made network {id:.16} in {dir}.\n\n");
     let mut hosts = Vec::new();
     for plan in &topology.hosts {
@@ -43,7 +43,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         let keys = if secrets { "and their secret keys" } else { "whose operator adds keys/" };
         writeln!(text, "  {:<32} {count} nodes, {keys}", format!("{dir}/hosts/{name}"))?;
         let (folder, nodes) =
-            (site.host(name)?.folder().to_owned(), Vec::from_iter(plan.nodes.keys()));
+            (network_dir.host(name)?.folder().to_owned(), Vec::from_iter(plan.nodes.keys()));
         hosts.push(json!({ "name": name, "folder": folder, "nodes": nodes, "secrets": secrets }));
     }
     writeln!(
@@ -56,7 +56,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         "  {:<32} secret: the funded accounts and the governors",
         format!("{dir}/faucet")
     )?;
-    let parameters = site.network().description().parameters;
+    let parameters = network_dir.network().description().parameters;
     let cap = parameters.limits.cap;
     writeln!(
         text,
@@ -68,6 +68,6 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     }
     text += "\nCopy each host's folder to that host alone, keeping its modes (`rsync -a`), and run there:\n";
     text += "  tidewater up --host NAME --dir FOLDER";
-    out.result(&json!({ "network": id, "dir": site.folder(), "hosts": hosts }), text)?;
+    out.result(&json!({ "network": id, "dir": network_dir.folder(), "hosts": hosts }), text)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -13,22 +13,22 @@ use tidewater_net::keyfile;
 use tidewater_protocol::{SigningKey, VerifyingKey};
 
 use crate::address::Address;
-use crate::online::with_client;
-use crate::place::{Place, check_ledger};
+use crate::connection::with_client;
+use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::sender::{Sender, faucet_key};
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    task: Task,
+    subcommand: Subcommand,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(clap::Subcommand)]
-enum Task {
+enum Subcommand {
     /// Make a key for an account or a governor
     New {
         /// The file to make
@@ -64,17 +64,17 @@ enum Task {
     },
 }
 
-pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    match task {
-        Task::New { file } => save(&tidewater_ledger_client::new_key(), &file, out),
-        Task::Show { file } => show(&file, out),
-        Task::Open { owner, sender } => open(owner, &sender, &place, out),
-        Task::Export { account, file } => {
-            let site = place.site()?;
-            check_ledger(site.network(), account.ledger)?;
-            save(&faucet_key(&site, account)?, &file, out)
+pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    match subcommand {
+        Subcommand::New { file } => save(&tidewater_ledger_client::new_key(), &file, out),
+        Subcommand::Show { file } => show(&file, out),
+        Subcommand::Open { owner, sender } => open(owner, &sender, &dir_arg, out),
+        Subcommand::Export { account, file } => {
+            let dir = dir_arg.open()?;
+            check_ledger(dir.network(), account.ledger)?;
+            save(&faucet_key(&dir, account)?, &file, out)
         }
-        Task::Host { folder, nodes } => host(&folder, nodes, out),
+        Subcommand::Host { folder, nodes } => host(&folder, nodes, out),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -94,9 +94,9 @@ fn show(file: &Path, out: Output) -> Result<()> {
     out.result(&json!({ "file": file, "public_key": public }), &public)
 }
 
-fn open(key: VerifyingKey, sender: &Sender, place: &Place, out: Output) -> Result<()> {
-    with_client(place, async |site, client| {
-        let sent = sender.send(site, client, Action::Open { key }).await?;
+fn open(key: VerifyingKey, sender: &Sender, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
+    with_client(dir_arg, async |dir, client| {
+        let sent = sender.send(dir, client, Action::Open { key }).await?;
         let Verdict::Opened(account) = sent.accepted.verdict else {
             bail!("the ledger opened no account");
         };

@@ -4,21 +4,21 @@ use std::process::ExitCode;
 
 use anyhow::ensure;
 
-use crate::lanes::{answering, list, summary};
-use crate::online::{IS_IT_UP, with_observer};
-use crate::place::Place;
+use crate::connection::{NETWORK_DOWN_HINT, with_observer};
+use crate::lane_tables::{answering, list, summary};
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
-    with_observer(&args.place, async |_, observer| {
+    with_observer(&args.dir_arg, async |_, observer| {
         let lanes = observer.lanes().await;
-        ensure!(answering(&lanes) > 0, "no ledger answers. {IS_IT_UP}");
+        ensure!(answering(&lanes) > 0, "no ledger answers. {NETWORK_DOWN_HINT}");
         out.result(&lanes, format!("{}\n{}", list(&lanes), summary(&lanes)))?;
         Ok(ExitCode::SUCCESS)
     })

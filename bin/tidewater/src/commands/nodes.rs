@@ -8,36 +8,36 @@ use serde::Serialize;
 use tidewater_deploy::{Host, Names};
 use tidewater_net::NodeName;
 
-use crate::place::Place;
+use crate::network_dir::NetworkDirArg;
 use crate::table::Table;
 use tidewater_cli::Output;
 
-const PATIENCE: Duration = Duration::from_secs(30);
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    switch: Option<Switch>,
+    subcommand: Option<Subcommand>,
 
     /// Which host, if the folder holds several
     #[arg(long, value_name = "NAME", global = true)]
     host: Option<String>,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(clap::Subcommand)]
-enum Switch {
+enum Subcommand {
     /// Kill nodes, as a crash would, and leave them down
-    Stop(Which),
+    Stop(NodeNames),
     /// Run stopped nodes again, from their disks
-    Start(Which),
+    Start(NodeNames),
 }
 
 #[derive(clap::Args)]
-struct Which {
+struct NodeNames {
     /// Like validator/0..12, ledger/2/1, ledger/0..5/3 or relayer/0; a..b includes both ends
     #[arg(required = true)]
     names: Vec<Names>,
@@ -54,11 +54,11 @@ struct Row {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let site = args.place.site()?;
-    let host = args.host.map_or_else(|| site.own_host(), |name| site.host(&name))?;
-    let shown = match args.switch {
-        Some(Switch::Stop(which)) => switch(&host, which, true)?,
-        Some(Switch::Start(which)) => switch(&host, which, false)?,
+    let dir = args.dir_arg.open()?;
+    let host = args.host.map_or_else(|| dir.own_host(), |name| dir.host(&name))?;
+    let shown = match args.subcommand {
+        Some(Subcommand::Stop(which)) => set_stopped(&host, which, true)?,
+        Some(Subcommand::Start(which)) => set_stopped(&host, which, false)?,
         None => host.nodes(),
     };
 
@@ -89,22 +89,22 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 const NOT_UP: &str = "`tidewater up` is not running this network here: start it first";
 
 /// Returns once `up` has done it.
-fn switch(host: &Host, which: Which, stop: bool) -> Result<Vec<NodeName>> {
+fn set_stopped(host: &Host, which: NodeNames, stop: bool) -> Result<Vec<NodeName>> {
     let (names, known): (Vec<_>, _) =
         (which.names.into_iter().flat_map(|it| it.0).collect(), host.nodes());
-    if let Some(stranger) = names.iter().find(|name| !known.contains(name)) {
-        bail!("{stranger} does not run here: `tidewater nodes` lists those that do");
+    if let Some(unknown) = names.iter().find(|name| !known.contains(name)) {
+        bail!("{unknown} does not run here: `tidewater nodes` lists those that do");
     }
-    ensure!(host.is_occupied(), NOT_UP);
+    ensure!(host.is_running(), NOT_UP);
     names.iter().try_for_each(|&name| host.set_stopped(name, stop))?;
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         let pids = host.pids().context(NOT_UP)?;
         let Some(&late) = names.iter().find(|name| pids.contains_key(name) == stop) else {
             return Ok(names);
         };
         ensure!(Instant::now() < deadline, "{late} did not obey: see {}", host.log(late).display());
-        std::thread::sleep(LOOK_EVERY);
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 

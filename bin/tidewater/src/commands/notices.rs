@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 use tidewater_ledger_client::Notice;
 
 use crate::address::Address;
-use crate::contents::{quoted, text};
-use crate::online::with_client;
-use crate::place::{Place, check_ledger};
+use crate::connection::with_client;
+use crate::message_text::{quoted, text};
+use crate::network_dir::{NetworkDirArg, check_ledger};
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
@@ -22,13 +22,13 @@ pub struct Args {
     follow: bool,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     let Address { ledger, account } = args.account;
-    with_client(&args.place, async |site, client| {
-        check_ledger(site.network(), ledger)?;
+    with_client(&args.dir_arg, async |dir, client| {
+        check_ledger(dir.network(), ledger)?;
         client.account(ledger, account).await?;
         if args.follow {
             let mut notices = client.follow_notices(ledger, account, None)?;

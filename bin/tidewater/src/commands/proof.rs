@@ -12,16 +12,16 @@ use tidewater_ledger_client::{Error, TransactionId};
 use tidewater_protocol::{Encode, MessageId};
 
 use super::verify::transaction_outcome;
-use crate::online::with_client;
-use crate::place::{Place, check_message};
-use crate::subject::Subject;
+use crate::connection::with_client;
+use crate::network_dir::{NetworkDirArg, check_message};
+use crate::query_target::QueryTarget;
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
-    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
-    subject: Subject,
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = QueryTarget::parse)]
+    target: QueryTarget,
 
     /// The file to write [default: SOURCE-DESTINATION-SEQUENCE.proof, or the start of the id]
     #[arg(long, short, value_name = "FILE")]
@@ -32,20 +32,20 @@ pub struct Args {
     aggregate: bool,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    match args.subject {
-        Subject::Message(message) => of_message(message, args, out),
-        Subject::Transaction(id) => of_transaction(id, args, out),
+    match args.target {
+        QueryTarget::Message(message) => of_message(message, args, out),
+        QueryTarget::Transaction(id) => of_transaction(id, args, out),
     }
 }
 
 fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
     ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
     let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
-    with_client(&args.place, async |_, client| {
+    with_client(&args.dir_arg, async |_, client| {
         let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
             Error::Unanswered(LedgerError::NotYet) => anyhow!(
                 "transaction {id:.16} is not final yet. Send it again: after its deadline, that has it rejected"
@@ -54,16 +54,16 @@ fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode
         })?;
         let (_, outcome, _) = transaction_outcome(&receipt).context("a stray receipt")?;
         let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id.to_string() }));
-        write(&path, &proof, outcome, result, &args.place, out)
+        write(&path, &proof, outcome, result, &args.dir_arg, out)
     })
 }
 
 fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
     let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
-    with_client(&args.place, async |site, client| {
-        check_message(site.network(), message)?;
+    with_client(&args.dir_arg, async |dir, client| {
+        check_message(dir.network(), message)?;
         let proof = if args.aggregate {
-            Observer::new(site.network(), site.dialer()).prove_with_aggregate(message).await
+            Observer::new(dir.network(), dir.dialer()).prove_with_aggregate(message).await
         } else {
             client.prove(message).await
         };
@@ -71,8 +71,15 @@ fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
             Error::Unanswered(LedgerError::NotYet) => anyhow!("there is no message {message} yet"),
             error => error.into(),
         })?;
-        let (outcome, proof) = (proof.verify(site.network().genesis())?.outcome, proof.to_bytes());
-        write(&path, &proof, &outcome.to_string(), json!({ "message": message }), &args.place, out)
+        let (outcome, proof) = (proof.verify(dir.network().genesis())?.outcome, proof.to_bytes());
+        write(
+            &path,
+            &proof,
+            &outcome.to_string(),
+            json!({ "message": message }),
+            &args.dir_arg,
+            out,
+        )
     })
 }
 
@@ -82,14 +89,14 @@ fn write(
     proof: &[u8],
     outcome: &str,
     mut result: Value,
-    place: &Place,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<ExitCode> {
     let (file, bytes) = (path.display(), proof.len());
     std::fs::write(path, proof).with_context(|| format!("cannot write {file}"))?;
     let about =
         result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
-    let verify = place.suggest(&format!("verify {file}{}", about.unwrap_or_default()));
+    let verify = dir_arg.suggest(&format!("verify {file}{}", about.unwrap_or_default()));
     let text = format!(
         "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
     );

@@ -14,9 +14,9 @@ use tidewater_ledger_state::{Action, Asset, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::Bytes;
 
 use crate::address::Address;
-use crate::fate::Fate;
-use crate::online::{seconds, with_client};
-use crate::place::{Place, check_ledger};
+use crate::connection::{seconds, with_client};
+use crate::message_outcome::MessageOutcome;
+use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::sender::Sender;
 use tidewater_cli::Output;
 
@@ -26,7 +26,7 @@ pub struct Args {
     kind: Kind,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(clap::Subcommand)]
@@ -43,14 +43,14 @@ enum Kind {
         #[arg(long, default_value = "", hide_default_value = true, display_order = 4)]
         memo: String,
         #[command(flatten)]
-        envelope: Envelope,
+        send: SendArgs,
     },
     /// Leave a notice, which its recipient reads with `tidewater notices`
     Notice {
         #[command(flatten)]
         data: Data,
         #[command(flatten)]
-        envelope: Envelope,
+        send: SendArgs,
     },
     /// Run a contract
     #[command(after_help = CALL_HELP)]
@@ -61,7 +61,7 @@ enum Kind {
         #[arg(long, default_value_t = 100_000, display_order = 5)]
         fuel: u32,
         #[command(flatten)]
-        envelope: Envelope,
+        send: SendArgs,
     },
 }
 
@@ -70,7 +70,7 @@ first number after its funded accounts. `--hex 0100000000000000fa` declares a de
 `--hex 02` asks for the total, which comes back as a notice.";
 
 #[derive(clap::Args)]
-struct Envelope {
+struct SendArgs {
     #[command(flatten)]
     sender: Sender,
 
@@ -122,14 +122,12 @@ fn deliverable(data: Vec<u8>) -> Result<Bytes> {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let (payload, Envelope { sender, to, wait, expires_in }) = match args.kind {
-        Kind::Transfer { amount, asset, memo, envelope } => {
-            (Payload::Transfer { asset, amount, memo: deliverable(memo.into())? }, envelope)
+    let (payload, SendArgs { sender, to, wait, expires_in }) = match args.kind {
+        Kind::Transfer { amount, asset, memo, send } => {
+            (Payload::Transfer { asset, amount, memo: deliverable(memo.into())? }, send)
         }
-        Kind::Notice { data, envelope } => (Payload::Notice { text: data.bytes()? }, envelope),
-        Kind::Call { data, fuel, envelope } => {
-            (Payload::Call { fuel, input: data.bytes()? }, envelope)
-        }
+        Kind::Notice { data, send } => (Payload::Notice { text: data.bytes()? }, send),
+        Kind::Call { data, fuel, send } => (Payload::Call { fuel, input: data.bytes()? }, send),
     };
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
     let expires_ms =
@@ -142,18 +140,18 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "messages go between ledgers: choose a recipient outside ledger {source}"
     );
 
-    with_client(&args.place, async |site, client| {
-        check_ledger(site.network(), to.ledger)?;
+    with_client(&args.dir_arg, async |dir, client| {
+        check_ledger(dir.network(), to.ledger)?;
         let began = Instant::now();
-        let sent = sender.send(site, client, Action::Send(vec![order])).await?;
+        let sent = sender.send(dir, client, Action::Send(vec![order])).await?;
         let (height, message) = (sent.accepted.height, sent.accepted.messages.first());
         let bytes = message.context("the ledger sent no message")?;
         let message = bytes.id;
-        let next = |command| args.place.suggest(&format!("{command} {message}"));
+        let next = |command| args.dir_arg.suggest(&format!("{command} {message}"));
         let mut text =
             format!("Message {message} is final on ledger {source}, at height {height}.\n");
 
-        let mut fate = None;
+        let mut outcome = None;
         if wait {
             let late = |_| {
                 let (timeout, status) = (sender.timeout, next("status"));
@@ -163,24 +161,25 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             };
             let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
             let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
-            let fate = fate.insert(Fate::of(message, &receipt.context("a stray receipt")?));
+            let outcome =
+                outcome.insert(MessageOutcome::of(message, &receipt.context("a stray receipt")?));
             let took = began.elapsed().as_millis();
-            let advice = fate.advice_on_fuel(granted).map(|it| it + "\n").unwrap_or_default();
+            let advice = outcome.fuel_hint(granted).map(|it| it + "\n").unwrap_or_default();
             text += &format!(
-                "{fate}\n{advice}The receipt was checked after {took} ms. For a proof: {}",
+                "{outcome}\n{advice}The receipt was checked after {took} ms. For a proof: {}",
                 next("proof")
             );
         } else {
             text += &format!("Follow it with: {}", next("status"));
         }
-        let stage = fate.as_ref().map_or(Stage::Final, Fate::stage);
+        let stage = outcome.as_ref().map_or(Stage::Final, MessageOutcome::stage);
         let result = json!({
             "message": message,
             "stage": stage,
             "transaction": sent.id.to_string(),
             "nonce": sent.nonce,
             "height": height,
-            "receipt": fate,
+            "receipt": outcome,
         });
         out.result(&result, text)?;
         Ok(if stage == Stage::Refused { ExitCode::FAILURE } else { ExitCode::SUCCESS })

@@ -7,34 +7,34 @@ use tidewater_connector::LedgerError;
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
 use tidewater_ledger_client::Error;
 
-use crate::contents::described;
-use crate::fate::Fate;
-use crate::online::with_observer;
-use crate::place::{Place, check_message};
-use crate::subject::Subject;
-use crate::table::{Table, listed};
+use crate::connection::with_observer;
+use crate::message_outcome::MessageOutcome;
+use crate::message_text::describe_message;
+use crate::network_dir::{NetworkDirArg, check_message};
+use crate::query_target::QueryTarget;
+use crate::table::{Table, comma_separated};
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
-    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = Subject::parse)]
-    subject: Subject,
+    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = QueryTarget::parse)]
+    target: QueryTarget,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
-pub fn run(Args { subject, place }: Args, out: Output) -> Result<ExitCode> {
-    with_observer(&place, async |network, observer| match subject {
-        Subject::Message(message) => {
+pub fn run(Args { target, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    with_observer(&dir_arg, async |network, observer| match target {
+        QueryTarget::Message(message) => {
             check_message(network, message)?;
             let status = observer.status(message).await.map_err(not_yet(format!(
                 "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
             )))?;
             out.result(&status, of_message(&status))
         }
-        Subject::Transaction(id) => {
+        QueryTarget::Transaction(id) => {
             let status = observer.transaction_status(id).await;
             let status = status.map_err(not_yet(format!(
                 "transaction {id:.16} is not final yet, and is not seen waiting"
@@ -62,8 +62,10 @@ fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &
         Stage::Pruned => Some("Too old to know: the record of its outcome is gone.".into()),
         _ => None,
     });
-    lines.extend(receipt.iter().map(|receipt| Fate::of(*message, receipt).to_string()));
-    lines.extend(body.iter().map(|body| format!("It is {}", described(*message, Some(body)))));
+    lines.extend(receipt.iter().map(|receipt| MessageOutcome::of(*message, receipt).to_string()));
+    lines.extend(
+        body.iter().map(|body| format!("It is {}", describe_message(*message, Some(body)))),
+    );
     page(lines, *stage, waiting.as_ref(), timeline)
 }
 
@@ -82,16 +84,16 @@ fn of_transaction(status: &TransactionStatus) -> String {
         lines.push(match (&receipt.reason, receipt.created) {
             (Some(reason), _) => format!("It was rejected: {reason}."),
             (_, Some(number)) => format!("It made {ledger}/{number}."),
-            _ => format!("It sent {}.", listed(receipt.spans.iter().map(names))),
+            _ => format!("It sent {}.", comma_separated(receipt.spans.iter().map(names))),
         });
     }
     page(lines, *stage, waiting.as_ref(), timeline)
 }
 
-fn headline(subject: &str, stage: Stage) -> String {
+fn headline(target: &str, stage: Stage) -> String {
     match stage {
-        Stage::Unknown => format!("The stage of {subject} is unknown."),
-        _ => format!("{}{} is {}.", subject[..1].to_uppercase(), &subject[1..], word(stage)),
+        Stage::Unknown => format!("The stage of {target} is unknown."),
+        _ => format!("{}{} is {}.", target[..1].to_uppercase(), &target[1..], word(stage)),
     }
 }
 

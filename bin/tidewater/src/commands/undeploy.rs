@@ -7,8 +7,8 @@ use serde_json::json;
 use tidewater_ledger_state::Action;
 
 use crate::address::Address;
-use crate::online::with_client;
-use crate::place::Place;
+use crate::connection::with_client;
+use crate::network_dir::NetworkDirArg;
 use crate::sender::Sender;
 use tidewater_cli::Output;
 
@@ -21,13 +21,13 @@ pub struct Args {
     sender: Sender,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
-pub fn run(Args { contract, sender, place }: Args, out: Output) -> Result<ExitCode> {
+pub fn run(Args { contract, sender, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     ensure!(contract.ledger == sender.from.ledger, "{contract} is not on the ledger of --from");
-    with_client(&place, async |site, client| {
-        let sent = sender.send(site, client, Action::Remove { contract: contract.account }).await?;
+    with_client(&dir_arg, async |dir, client| {
+        let sent = sender.send(dir, client, Action::Remove { contract: contract.account }).await?;
         let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
         out.result(&result, format!("Contract {contract} and its storage are removed."))?;
         Ok(ExitCode::SUCCESS)

@@ -17,8 +17,8 @@ use tidewater_ledger_state::{
 };
 use tidewater_protocol::{Bytes, Decode, Era};
 
-use crate::contents::described;
-use crate::place::Place;
+use crate::message_text::describe_message;
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
@@ -39,7 +39,7 @@ pub struct Args {
     network: Option<PathBuf>,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -74,7 +74,7 @@ impl Accept {
 const OTHER_OUTCOME: u8 = 3;
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let network = args.place.network(args.network.as_deref())?;
+    let network = args.dir_arg.network(args.network.as_deref())?;
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let bytes = Bytes::from(bytes);
@@ -105,7 +105,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "Message {}: {outcome}{}.\nIt is {}\nSent by ledger {} at or before height {}. {attestation}, on network {:.16}.",
         message.id,
         reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
-        described(message.id, contents.body.as_ref()),
+        describe_message(message.id, contents.body.as_ref()),
         checkpoint.source,
         checkpoint.height,
         checkpoint.network,

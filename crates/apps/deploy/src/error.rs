@@ -18,7 +18,7 @@ pub enum Error {
     File { path: PathBuf, cause: Box<dyn std::error::Error + Send + Sync> },
 
     #[error("{0}")]
-    Impossible(String),
+    Invalid(String),
 
     #[error(transparent)]
     Network(#[from] NetworkError),
@@ -30,7 +30,7 @@ pub enum Error {
     NoNetwork(PathBuf),
 
     #[error("{} holds a network already: choose another folder, or remove this one if its keys and data may be lost", .0.display())]
-    Occupied(PathBuf),
+    AlreadyExists(PathBuf),
 
     #[error("{} holds no folder for the host `{name}`: copy hosts/{name} there from where `tidewater init` ran", folder.display())]
     NoHost { folder: PathBuf, name: String },

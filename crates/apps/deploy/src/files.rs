@@ -25,6 +25,6 @@ pub fn private_folder(path: &Path) -> Result<()> {
 }
 
 /// Gives a file that never changes a second name, at no cost where the file system allows.
-pub fn share(original: &Path, copy: &Path) -> Result<()> {
+pub fn link_or_copy(original: &Path, copy: &Path) -> Result<()> {
     fs::hard_link(original, copy).or_else(|_| fs::copy(original, copy).map(drop)).at(copy)
 }

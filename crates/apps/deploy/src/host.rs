@@ -16,15 +16,15 @@ use serde::Deserialize;
 use tidewater_net::ValidatorEntry;
 use tidewater_net::{NodeName, Proxy};
 
-use crate::config::{self, ReplicaSettings};
 use crate::error::{At, Error, Result};
+use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::supervisor::Launch;
 use crate::topology::Placement;
 use crate::{files, ports};
 
 /// How long the processes of a supervisor that was just killed may take to let go of their ports.
-const LINGER: Duration = Duration::from_secs(3);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A host's folder.
 #[derive(Clone, Debug)]
@@ -33,7 +33,7 @@ pub struct Host {
 }
 
 /// The right to run a host's nodes, held until it is dropped.
-pub struct Occupancy {
+pub struct HostLock {
     _lock: File,
 }
 
@@ -52,16 +52,16 @@ pub fn role(name: NodeName) -> &'static str {
     }
 }
 
-pub fn stem(name: NodeName) -> String {
+pub fn file_stem(name: NodeName) -> String {
     name.to_string().replace('/', "-")
 }
 
 pub fn data_folder(name: NodeName) -> String {
-    format!("data/{}", stem(name))
+    format!("data/{}", file_stem(name))
 }
 
 pub fn timings_file(name: NodeName) -> String {
-    format!("logs/{}.timings", stem(name))
+    format!("logs/{}.timings", file_stem(name))
 }
 
 impl Host {
@@ -87,7 +87,7 @@ impl Host {
 
     /// A node's configuration.
     pub fn config(&self, name: NodeName) -> PathBuf {
-        self.folder.join(stem(name) + ".toml")
+        self.folder.join(file_stem(name) + ".toml")
     }
 
     /// All that a node stores.
@@ -97,7 +97,7 @@ impl Host {
 
     /// A node's log, when a supervisor runs it.
     pub fn log(&self, name: NodeName) -> PathBuf {
-        self.folder.join(format!("logs/{}.log", stem(name)))
+        self.folder.join(format!("logs/{}.log", file_stem(name)))
     }
 
     /// A replica's record of when its blocks were final and stored, if the topology asked for one.
@@ -136,27 +136,30 @@ impl Host {
     }
 
     /// Makes the keys and configuration of a validator that is not in genesis.
-    pub fn add_validator_at(&self, number: u16, place: &Placement) -> Result<ValidatorEntry> {
+    pub fn add_validator_at(&self, number: u16, placement: &Placement) -> Result<ValidatorEntry> {
         let name = NodeName::Validator(number);
         let keys = PublicKeys::make(&self.folder, [name])?;
-        files::write(&self.config(name), config::text(name, place, ReplicaSettings::default()))?;
-        keys.member(name, &place.address)
+        files::write(
+            &self.config(name),
+            node_config::text(name, placement, ReplicaSettings::default()),
+        )?;
+        keys.member(name, &placement.address)
     }
 
     /// Whether somebody runs this host now.
-    pub fn is_occupied(&self) -> bool {
+    pub fn is_running(&self) -> bool {
         File::open(&self.folder).is_ok_and(|folder| folder.try_lock_shared().is_err())
     }
 
     /// Makes sure that nobody else runs this host, and that its nodes will find their ports free.
-    pub fn occupy(&self) -> Result<Occupancy> {
+    pub fn lock(&self) -> Result<HostLock> {
         let lock = File::open(&self.folder).at(&self.folder)?;
         // Whoever only asks whether the host is occupied holds the lock for an instant too.
         if lock.try_lock().is_err() {
-            std::thread::sleep(LINGER / 10);
+            std::thread::sleep(PORT_RELEASE_TIMEOUT / 10);
             lock.try_lock().map_err(|_| Error::Running(self.folder.clone()))?;
         }
-        let deadline = Instant::now() + LINGER;
+        let deadline = Instant::now() + PORT_RELEASE_TIMEOUT;
         for name in self.nodes() {
             let config = self.config(name);
             let Addresses { listen, metrics } = files::read_toml(&config)?;
@@ -165,10 +168,10 @@ impl Host {
                     if Instant::now() > deadline {
                         return Err(Error::Port { name, address, config, cause });
                     }
-                    std::thread::sleep(LINGER / 100);
+                    std::thread::sleep(PORT_RELEASE_TIMEOUT / 100);
                 }
             }
         }
-        Ok(Occupancy { _lock: lock })
+        Ok(HostLock { _lock: lock })
     }
 }

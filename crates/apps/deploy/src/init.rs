@@ -12,23 +12,23 @@ use tidewater_net::{
 };
 use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
 
-use crate::config::{self, ReplicaSettings};
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
 use crate::files;
 use crate::host::Host;
-use crate::node_keys::PublicKeys;
-use crate::site::{
-    FAUCET_FOLDER, HOST_LABEL, HOSTS_FOLDER, NETWORK_FILE, NetworkDir, governor_key,
+use crate::network_dir::{
+    FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE, NetworkDir, governor_key,
 };
+use crate::node_config::{self, ReplicaSettings};
+use crate::node_keys::PublicKeys;
 use crate::topology::{HostPlan, Topology};
 
 /// What `network.toml` is called until the rest is there.
-const DRAFT_FILE: &str = "network.toml.unfinished";
+const UNFINISHED_FILE: &str = "network.toml.unfinished";
 
 /// Makes the network that `topology` describes, in `folder`.
 pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
-    let _alone = clear(folder)?;
+    let _lock = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
 
     let mut replicas: BTreeMap<NodeName, ReplicaEntry> = BTreeMap::new();
@@ -42,13 +42,13 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
                 host.nodes.keys().copied(),
             )?,
         };
-        for (&name, place) in &host.nodes {
+        for (&name, placement) in &host.nodes {
             match name {
                 NodeName::Replica(..) => {
-                    drop(replicas.insert(name, keys.replica(name, &place.address)?))
+                    drop(replicas.insert(name, keys.replica(name, &placement.address)?))
                 }
                 NodeName::Validator(_) => {
-                    drop(validators.insert(name, keys.member(name, &place.address)?))
+                    drop(validators.insert(name, keys.member(name, &placement.address)?))
                 }
                 NodeName::Relayer(_) => relayers.push(keys.identity(name)?),
             }
@@ -57,7 +57,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
 
     let ledger = |id| {
         let own = replicas.range(NodeName::Replica(id, 0)..=NodeName::Replica(id, u16::MAX));
-        found_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
+        create_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
     let network = Network::new(Description {
         relayers,
@@ -67,22 +67,22 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         validators: validators.into_values().collect(),
     })?;
     let possessed = network.genesis().committee.check_possession();
-    possessed.map_err(|refusal| Error::Impossible(format!("a key is unsound: {refusal}")))?;
+    possessed.map_err(|refusal| Error::Invalid(format!("a key is unsound: {refusal}")))?;
 
     for host in &topology.hosts {
-        furnish(host, topology, &network, folder)?;
+        write_host_files(host, topology, &network, folder)?;
     }
-    network.save(folder.join(DRAFT_FILE))?;
-    fs::rename(folder.join(DRAFT_FILE), folder.join(NETWORK_FILE)).at(folder)?;
+    network.save(folder.join(UNFINISHED_FILE))?;
+    fs::rename(folder.join(UNFINISHED_FILE), folder.join(NETWORK_FILE)).at(folder)?;
     File::open(folder).and_then(|folder| folder.sync_all()).at(folder)?;
     NetworkDir::open(folder)
 }
 
 /// Takes a network back to an unfinished attempt, in one step, and clears that.
-pub fn unmake(folder: &Path, network: &Network) -> Result<()> {
+pub fn erase(folder: &Path, network: &Network) -> Result<()> {
     let description = folder.join(NETWORK_FILE);
-    fs::rename(&description, folder.join(DRAFT_FILE)).at(&description)?;
-    let _alone = clear(folder)?;
+    fs::rename(&description, folder.join(UNFINISHED_FILE)).at(&description)?;
+    let _lock = clear(folder)?;
     let mut keys = network.ledgers().map(|ledger| Network::keys_path(&description, ledger));
     keys.try_for_each(|file| fs::remove_file(&file).at(&file))
 }
@@ -93,10 +93,10 @@ fn clear(folder: &Path) -> Result<File> {
     let lock = File::open(folder).at(folder)?;
     lock.try_lock().map_err(|_| Error::Running(folder.into()))?;
 
-    let draft = folder.join(DRAFT_FILE);
+    let draft = folder.join(UNFINISHED_FILE);
     let made = [FAUCET_FOLDER, HOSTS_FOLDER].map(|part| folder.join(part));
     if NetworkDir::exists(folder) || !draft.exists() && made.iter().any(|part| part.exists()) {
-        return Err(Error::Occupied(folder.into()));
+        return Err(Error::AlreadyExists(folder.into()));
     }
     for part in made.iter().filter(|part| part.exists()) {
         fs::remove_dir_all(part).at(part)?;
@@ -106,7 +106,7 @@ fn clear(folder: &Path) -> Result<File> {
 }
 
 /// Writes a ledger's accounts and governors, from its operator's keys or else from the faucet's.
-fn found_ledger(
+fn create_ledger(
     topology: &Topology,
     id: LedgerId,
     replicas: Vec<ReplicaEntry>,
@@ -120,18 +120,18 @@ fn found_ledger(
         None => faucet.public_keys(id, share),
     };
     let (accounts, []) = keys.as_chunks::<{ size_of::<VerifyingKey>() }>() else {
-        return Err(Error::Impossible(format!("ledger {id}'s account keys are not 32 bytes each")));
+        return Err(Error::Invalid(format!("ledger {id}'s account keys are not 32 bytes each")));
     };
     files::write(&Network::keys_path(&folder.join(NETWORK_FILE), id), &keys)?;
 
-    let appoint = |index| {
+    let create_governor = |index| {
         let key = faucet.governor(id, index);
         keyfile::write_signing_key(&governor_key(folder, id, index), &key)?;
         Ok(key.verifying_key())
     };
     let governors = match plan.governors {
         Some(governors) => governors,
-        None => (0..Faucet::GOVERNORS).map(appoint).collect::<Result<_>>()?,
+        None => (0..Faucet::GOVERNORS).map(create_governor).collect::<Result<_>>()?,
     };
     let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
     Ok(LedgerEntry {
@@ -145,11 +145,16 @@ fn found_ledger(
 }
 
 /// Fills a host's folder with all but the secrets.
-fn furnish(plan: &HostPlan, topology: &Topology, network: &Network, site: &Path) -> Result<()> {
-    let host = Host::at(site.join(HOSTS_FOLDER).join(&plan.name));
+fn write_host_files(
+    plan: &HostPlan,
+    topology: &Topology,
+    network: &Network,
+    dir: &Path,
+) -> Result<()> {
+    let host = Host::at(dir.join(HOSTS_FOLDER).join(&plan.name));
     let folder = host.folder();
     fs::create_dir_all(folder.join("logs")).at(folder)?;
-    files::write(&folder.join(HOST_LABEL), format!("{}\n", plan.name))?;
+    files::write(&folder.join(HOST_NAME_FILE), format!("{}\n", plan.name))?;
     network.save(folder.join(NETWORK_FILE))?;
     files::write(&Network::pin_path(&folder.join(NETWORK_FILE)), format!("{}\n", network.id()))?;
 
@@ -158,13 +163,13 @@ fn furnish(plan: &HostPlan, topology: &Topology, network: &Network, site: &Path)
         proof_retention_s: topology.proof_retention_s,
         timings: topology.timings,
     };
-    for (&name, place) in &plan.nodes {
-        files::write(&host.config(name), config::text(name, place, settings))?;
+    for (&name, placement) in &plan.nodes {
+        files::write(&host.config(name), node_config::text(name, placement, settings))?;
         if let NodeName::Replica(ledger, _) = name {
             let [original, copy] =
-                [site, folder].map(|at| Network::keys_path(&at.join(NETWORK_FILE), ledger));
+                [dir, folder].map(|at| Network::keys_path(&at.join(NETWORK_FILE), ledger));
             if !copy.exists() {
-                files::share(&original, &copy)?;
+                files::link_or_copy(&original, &copy)?;
             }
         }
     }

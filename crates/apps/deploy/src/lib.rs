@@ -2,28 +2,28 @@
 //!
 //! A [`Topology`] says which nodes run on which hosts. [`init()`] turns it into a [`NetworkDir`]: the public
 //! description, a [`Faucet`], and a [`Host`] folder for each machine with only that machine's secrets.
-//! A [`Supervisor`] runs processes, and a [`Keeper`] keeps one host's running.
+//! A [`Supervisor`] runs processes, and a [`HostRunner`] keeps one host's running.
 //! Nothing here reaches another machine.
 
-mod config;
 mod error;
 mod faucet;
 mod files;
 mod host;
+mod host_runner;
 mod init;
-mod keeper;
+mod network_dir;
+mod node_config;
 mod node_keys;
 mod ports;
-mod site;
 mod supervisor;
 mod topology;
 
 pub use error::{Error, Result};
 pub use faucet::Faucet;
-pub use host::{Host, Occupancy, role};
+pub use host::{Host, HostLock, role};
+pub use host_runner::HostRunner;
 pub use init::init;
-pub use keeper::Keeper;
+pub use network_dir::NetworkDir;
 pub use node_keys::PublicKeys;
-pub use site::NetworkDir;
-pub use supervisor::{Death, Launch, Supervisor};
+pub use supervisor::{Exit, Launch, Supervisor};
 pub use topology::{HostPlan, LedgerPlan, Names, Placement, Shape, Topology};

@@ -11,15 +11,15 @@ use tidewater_protocol::{
 
 use crate::error::{At, Error, Result};
 use crate::files;
-use crate::host::stem;
+use crate::host::file_stem;
 
 /// All that an operator hands in for a host's nodes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PublicKeys(BTreeMap<NodeName, Public>);
+pub struct PublicKeys(BTreeMap<NodeName, NodePublicKeys>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Public {
+struct NodePublicKeys {
     identity: VerifyingKey,
     key: Option<PublicKey>,
     batch_key: Option<VerifyingKey>,
@@ -28,12 +28,12 @@ struct Public {
 
 /// Where a node's identity key is, from its host's folder.
 pub fn identity_file(name: NodeName) -> String {
-    format!("keys/{}.identity.key", stem(name))
+    format!("keys/{}.identity.key", file_stem(name))
 }
 
 /// Where a validator's vote key is, from its host's folder.
 pub fn vote_file(name: NodeName) -> String {
-    format!("keys/{}.vote.key", stem(name))
+    format!("keys/{}.vote.key", file_stem(name))
 }
 
 impl PublicKeys {
@@ -50,7 +50,7 @@ impl PublicKeys {
             if let Some(vote) = &vote {
                 keyfile::write_vote_key(&host.join(vote_file(name)), vote)?;
             }
-            let public = Public {
+            let public = NodePublicKeys {
                 identity: identity.verifying_key(),
                 key: vote.as_ref().map(VoteKey::public_key),
                 batch_key: vote.as_ref().map(|vote| vote.batch_key().verifying_key()),
@@ -68,7 +68,7 @@ impl PublicKeys {
 
     /// A validator as a committee lists it.
     pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorEntry> {
-        let Public { identity, key, batch_key, possession } = self.of(name)?.clone();
+        let NodePublicKeys { identity, key, batch_key, possession } = self.of(name)?.clone();
         let ((key, batch_key), possession) =
             key.zip(batch_key).zip(possession).ok_or_else(|| missing(name))?;
         Ok(ValidatorEntry {
@@ -86,13 +86,13 @@ impl PublicKeys {
         Ok(self.of(name)?.identity)
     }
 
-    fn of(&self, name: NodeName) -> Result<&Public> {
+    fn of(&self, name: NodeName) -> Result<&NodePublicKeys> {
         self.0.get(&name).ok_or_else(|| missing(name))
     }
 }
 
 fn missing(name: NodeName) -> Error {
-    Error::Impossible(format!(
+    Error::Invalid(format!(
         "the public keys handed in for {name}'s host lack its own: its operator makes them with `tidewater keys host`"
     ))
 }

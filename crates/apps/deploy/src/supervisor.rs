@@ -19,7 +19,7 @@ use tidewater_net::NodeName;
 use crate::error::{At, Error, Result};
 
 /// The kernel hangs up on an orphaned group that has a paused member, and the warden must outlast that.
-const WARDEN: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
+const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
 
 /// How much of a dead process's log is searched for its last words.
 const TAIL_BYTES: u64 = 2048;
@@ -38,7 +38,7 @@ pub struct Launch {
 
 /// A process that ended though nobody asked it to.
 #[derive(Clone, Debug)]
-pub struct Death {
+pub struct Exit {
     /// Whose process it was.
     pub name: NodeName,
     /// How it ended.
@@ -47,7 +47,7 @@ pub struct Death {
     pub log_tail: String,
 }
 
-impl std::fmt::Display for Death {
+impl std::fmt::Display for Exit {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{} died ({}). Its log ends:\n{}", self.name, self.status, self.log_tail)
     }
@@ -55,7 +55,7 @@ impl std::fmt::Display for Death {
 
 /// The processes of one host. Dropping it kills them all.
 pub struct Supervisor {
-    warden: Child,
+    watchdog: Child,
     table: Mutex<Table>,
 }
 
@@ -64,21 +64,21 @@ pub struct Supervisor {
 struct Table {
     launches: BTreeMap<NodeName, Launch>,
     running: BTreeMap<NodeName, Child>,
-    deaths: Vec<Death>,
+    exits: Vec<Exit>,
 }
 
 impl Supervisor {
     /// A supervisor of nothing yet.
     pub fn new() -> Result<Self> {
-        let warden = Command::new("/bin/sh")
-            .args(["-c", WARDEN])
+        let watchdog = Command::new("/bin/sh")
+            .args(["-c", WATCHDOG_SCRIPT])
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .process_group(0)
             .spawn()
             .at("/bin/sh")?;
-        Ok(Self { warden, table: Mutex::default() })
+        Ok(Self { watchdog, table: Mutex::default() })
     }
 
     /// Starts a node's process, in place of the one that it has.
@@ -93,13 +93,13 @@ impl Supervisor {
             .stdin(Stdio::null())
             .stdout(log.try_clone().at(&launch.log)?)
             .stderr(log)
-            .process_group(Pid::from_child(&self.warden).as_raw_nonzero().get())
+            .process_group(Pid::from_child(&self.watchdog).as_raw_nonzero().get())
             .spawn()
             .at(&launch.program)?;
         let mut table = self.table.lock();
         table.launches.insert(name, launch);
-        if let Some(mut rival) = table.running.insert(name, child) {
-            end(&mut rival);
+        if let Some(mut previous) = table.running.insert(name, child) {
+            kill_and_wait(&mut previous);
         }
         Ok(())
     }
@@ -114,7 +114,7 @@ impl Supervisor {
     pub fn kill(&self, name: NodeName) {
         let child = self.reaped().running.remove(&name);
         if let Some(mut child) = child {
-            end(&mut child);
+            kill_and_wait(&mut child);
         }
     }
 
@@ -141,13 +141,13 @@ impl Supervisor {
     }
 
     /// Every process that has ended unasked and was not taken, oldest first.
-    pub fn unbidden(&self) -> Vec<Death> {
-        self.reaped().deaths.clone()
+    pub fn unexpected_exits(&self) -> Vec<Exit> {
+        self.reaped().exits.clone()
     }
 
-    /// Like [`Self::unbidden`], but reports each death once.
-    pub fn take_unbidden(&self) -> Vec<Death> {
-        std::mem::take(&mut self.reaped().deaths)
+    /// Like [`Self::unexpected_exits`], but reports each death once.
+    pub fn take_unexpected_exits(&self) -> Vec<Exit> {
+        std::mem::take(&mut self.reaped().exits)
     }
 
     /// Kills every process. A role has no gentler way to stop, and needs none.
@@ -156,7 +156,7 @@ impl Supervisor {
         for child in running.values_mut() {
             let _ = child.kill();
         }
-        running.values_mut().for_each(end);
+        running.values_mut().for_each(kill_and_wait);
     }
 
     fn signal(&self, name: NodeName, signal: Signal) {
@@ -168,11 +168,11 @@ impl Supervisor {
 
     fn reaped(&self) -> parking_lot::MutexGuard<'_, Table> {
         let mut table = self.table.lock();
-        let Table { launches, running, deaths } = &mut *table;
+        let Table { launches, running, exits } = &mut *table;
         running.retain(|&name, child| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             let log_tail = launches.get(&name).and_then(|launch| tail(&launch.log).ok());
-            deaths.push(Death { name, status, log_tail: log_tail.unwrap_or_default() });
+            exits.push(Exit { name, status, log_tail: log_tail.unwrap_or_default() });
             false
         });
         table
@@ -183,11 +183,11 @@ impl Drop for Supervisor {
     fn drop(&mut self) {
         self.stop();
         // Waiting closes the pipe first, which is the warden's cue.
-        let _ = self.warden.wait();
+        let _ = self.watchdog.wait();
     }
 }
 
-fn end(child: &mut Child) {
+fn kill_and_wait(child: &mut Child) {
     let _ = child.kill();
     let _ = child.wait();
 }

@@ -34,24 +34,24 @@ fn topology(folder: &Path, text: &str) -> Result<Topology, Error> {
 #[test]
 fn the_faucet_holds_the_key_of_every_genesis_account() {
     let folder = tempfile::tempdir().unwrap();
-    let site = local(folder.path()).unwrap();
+    let dir = local(folder.path()).unwrap();
     let faucet = NetworkDir::open(folder.path()).unwrap().faucet().unwrap();
-    for ledger in site.network().ledgers() {
-        let keys = site.network().read_keys(&site.network_path(), ledger).unwrap();
+    for ledger in dir.network().ledgers() {
+        let keys = dir.network().read_keys(&dir.network_path(), ledger).unwrap();
         let derived = (0..5).flat_map(|account| faucet.key(ledger, account).verifying_key().0);
         assert_eq!(keys, derived.collect::<Vec<_>>());
     }
-    assert_eq!(site.local().unwrap().nodes(), SMALL.nodes());
+    assert_eq!(dir.local().unwrap().nodes(), SMALL.nodes());
 }
 
 #[test]
 fn a_host_gets_its_own_secrets_and_no_others_and_its_folder_can_be_moved() {
     let folder = tempfile::tempdir().unwrap();
-    let site = init(&topology(folder.path(), TWO_HOSTS).unwrap(), folder.path()).unwrap();
-    assert_eq!(site.network().replicas(LedgerId(1))[1].address, "[2001:db8::2]:7102");
+    let dir = init(&topology(folder.path(), TWO_HOSTS).unwrap(), folder.path()).unwrap();
+    assert_eq!(dir.network().replicas(LedgerId(1))[1].address, "[2001:db8::2]:7102");
 
     let elsewhere = folder.path().join("elsewhere");
-    fs::rename(site.host("a").unwrap().folder(), &elsewhere).unwrap();
+    fs::rename(dir.host("a").unwrap().folder(), &elsewhere).unwrap();
     let moved = NetworkDir::open(&elsewhere).unwrap();
     assert!(moved.host("a").is_ok() && moved.host("b").is_err() && moved.faucet().is_err());
     moved.network().read_keys(&moved.network_path(), LedgerId(0)).unwrap();
@@ -76,30 +76,30 @@ fn an_operator_who_hands_in_public_keys_shares_no_secret() {
     keys.save(&ours.path().join("b.toml")).unwrap();
 
     let text = format!("{TWO_HOSTS}public_keys = 'b.toml'");
-    let site = init(&topology(ours.path(), &text).unwrap(), ours.path()).unwrap();
-    assert!(!site.host("b").unwrap().folder().join("keys").exists());
+    let dir = init(&topology(ours.path(), &text).unwrap(), ours.path()).unwrap();
+    assert!(!dir.host("b").unwrap().folder().join("keys").exists());
     let handed_in = keys.member(NodeName::Validator(3), "").unwrap();
-    assert_eq!(site.network().genesis().committee.members()[3].key, handed_in.member.key);
+    assert_eq!(dir.network().genesis().committee.members()[3].key, handed_in.member.key);
 }
 
 #[test]
 fn a_finished_network_is_never_overwritten_and_an_unfinished_one_is() {
     let folder = tempfile::tempdir().unwrap();
-    let site = local(folder.path()).unwrap();
-    assert!(matches!(local(folder.path()), Err(Error::Occupied(_))));
-    fs::rename(site.network_path(), folder.path().join("network.toml.unfinished")).unwrap();
-    assert_ne!(local(folder.path()).unwrap().network().id(), site.network().id());
+    let dir = local(folder.path()).unwrap();
+    assert!(matches!(local(folder.path()), Err(Error::AlreadyExists(_))));
+    fs::rename(dir.network_path(), folder.path().join("network.toml.unfinished")).unwrap();
+    assert_ne!(local(folder.path()).unwrap().network().id(), dir.network().id());
 }
 
 #[test]
 fn a_host_runs_once_and_only_on_free_ports() {
     let folder = tempfile::tempdir().unwrap();
     let host = local(folder.path()).unwrap().local().unwrap();
-    let occupancy = host.occupy().unwrap();
-    assert!(matches!(host.occupy(), Err(Error::Running(_))));
-    drop(occupancy);
-    let _squatter = TcpListener::bind(host.listen(NodeName::Validator(2)).unwrap()).unwrap();
-    assert!(matches!(host.occupy(), Err(Error::Port { name: NodeName::Validator(2), .. })));
+    let lock = host.lock().unwrap();
+    assert!(matches!(host.lock(), Err(Error::Running(_))));
+    drop(lock);
+    let _listener = TcpListener::bind(host.listen(NodeName::Validator(2)).unwrap()).unwrap();
+    assert!(matches!(host.lock(), Err(Error::Port { name: NodeName::Validator(2), .. })));
 }
 
 #[test]

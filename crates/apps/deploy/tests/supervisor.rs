@@ -40,9 +40,9 @@ fn a_death_is_reported_with_its_last_words_unless_it_was_asked_for() {
     supervisor.start(NODE, shell("echo disk full >&2; exit 3", folder.path())).unwrap();
     eventually(|| supervisor.pids().is_empty());
 
-    let [death] = &supervisor.take_unbidden()[..] else { panic!("not exactly one death") };
-    assert_eq!((death.name, death.status.code(), &*death.log_tail), (NODE, Some(3), "disk full"));
-    assert!(supervisor.unbidden().is_empty());
+    let [exit] = &supervisor.take_unexpected_exits()[..] else { panic!("not exactly one death") };
+    assert_eq!((exit.name, exit.status.code(), &*exit.log_tail), (NODE, Some(3), "disk full"));
+    assert!(supervisor.unexpected_exits().is_empty());
 }
 
 #[test]

@@ -17,7 +17,7 @@ use tidewater_validator::{Finding, follow};
 use tokio::time::sleep;
 
 use super::{Branch, Branches};
-use crate::{Behaviour, Tally};
+use crate::{Behaviour, Counters};
 
 const PAUSE: Duration = Duration::from_millis(50);
 const BLOAT_PAUSE: Duration = Duration::from_millis(1);
@@ -37,18 +37,18 @@ impl Attacker {
         Self { network, branches, destinations, certificate: Mutex::default() }
     }
 
-    pub async fn behave(&self, behaviour: Behaviour, tally: &Tally) -> Result<()> {
+    pub async fn behave(&self, behaviour: Behaviour, counters: &Counters) -> Result<()> {
         for round in 0.. {
             match behaviour {
                 Behaviour::Mint => self.mint(round),
-                Behaviour::Usurp => self.usurp(tally).await?,
+                Behaviour::Usurp => self.usurp(counters).await?,
                 Behaviour::Bloat => self.bloat(round),
                 Behaviour::Fork => self.fork(),
-                Behaviour::Frame if self.frame(tally).await.is_some() => {}
+                Behaviour::Frame if self.frame(counters).await.is_some() => {}
                 Behaviour::Frame => continue,
                 other => bail!("a captured ledger cannot behave as `{other}`"),
             }
-            tally.sent(1);
+            counters.sent(1);
             sleep(if behaviour == Behaviour::Bloat { BLOAT_PAUSE } else { PAUSE }).await;
         }
         Ok(())
@@ -71,7 +71,7 @@ impl Attacker {
     }
 
     /// Announces a handover to a committee of its own, and offers it to the other ledgers, signed by that committee.
-    async fn usurp(&self, tally: &Tally) -> Result<()> {
+    async fn usurp(&self, counters: &Counters) -> Result<()> {
         let founders = self.network.genesis().committee.len();
         let keys = Vec::from_iter((0..founders).map(|index| VoteKey::from_seed([index as u8; 32])));
         let identity = SigningKey::from_seed([0; 32]).verifying_key();
@@ -89,7 +89,7 @@ impl Attacker {
         let votes = Vec::from_iter(keys.iter().map(|key| key.sign(&checkpoint.digest())));
         let certificate =
             Certificate::aggregate(checkpoint, &next, (0..).map(ValidatorIndex).zip(&votes))?;
-        self.submit(Submission::Handover(Handover::certified(certificate, next)), tally).await;
+        self.submit(Submission::Handover(Handover::certified(certificate, next)), counters).await;
         Ok(())
     }
 
@@ -123,7 +123,7 @@ impl Attacker {
     }
 
     /// Signs a second header for a certified height, and presents the pair as evidence against the validators.
-    async fn frame(&self, tally: &Tally) -> Option<()> {
+    async fn frame(&self, counters: &Counters) -> Option<()> {
         self.branch().lock().cut();
         sleep(PAUSE).await;
         let certificate = self.certificate.lock().clone()?;
@@ -140,7 +140,7 @@ impl Attacker {
         let (first, second) = (certificate.into(), finality.into());
         let committee = Some(self.network.genesis().committee.clone());
         let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
-        self.submit(Submission::Evidence(evidence), tally).await;
+        self.submit(Submission::Evidence(evidence), counters).await;
         Some(())
     }
 
@@ -158,12 +158,12 @@ impl Attacker {
         }
     }
 
-    async fn submit(&self, submission: Submission, tally: &Tally) {
+    async fn submit(&self, submission: Submission, counters: &Counters) {
         let own = self.branch().lock().tip.ledger;
         let others = self.destinations.iter().filter(|it| it.ledger() != own);
         let verdicts = join_all(others.map(|it| it.submit(submission.clone()))).await;
-        tally.refused(
-            verdicts.iter().filter(|it| matches!(it, SubmitResult::Refused(_))).count() as u64
+        counters.refused(
+            verdicts.iter().filter(|it| matches!(it, SubmitResult::Refused(_))).count() as u64,
         );
     }
 }

@@ -22,7 +22,7 @@ use tidewater_ledger_node::{Config, IoHooks, Replica, run_with};
 use tidewater_net::{Network, keyfile, tonic::service::Routes};
 
 use self::{behaviours::Attacker, branch::Branch, service::Service};
-use super::Tally;
+use super::Counters;
 use crate::Behaviour;
 
 /// The honest processes that this one replaces may hold their ports and folders for a moment longer.
@@ -81,10 +81,12 @@ pub async fn run(file: &Path) -> Result<()> {
         tokio::spawn(async move { attacker.keep_certificates().await });
     }
     let last = steps.len().saturating_sub(1);
-    for (step, (behaviour, tally)) in steps.into_iter().enumerate() {
-        let (lasts, tally) =
-            (if step == last { Duration::MAX } else { each }, Tally::start(&tally));
-        tokio::time::timeout(lasts, attacker.behave(behaviour, &tally)).await.unwrap_or(Ok(()))?;
+    for (step, (behaviour, counters)) in steps.into_iter().enumerate() {
+        let (lasts, counters) =
+            (if step == last { Duration::MAX } else { each }, Counters::start(&counters));
+        tokio::time::timeout(lasts, attacker.behave(behaviour, &counters))
+            .await
+            .unwrap_or(Ok(()))?;
     }
     Ok(())
 }

@@ -15,32 +15,32 @@ use tidewater_protocol::{
 };
 use tokio::{sync::watch, task::yield_now, time::timeout};
 
-use super::{Smuggler, forge::unsigned};
+use super::{ByzantineRelayer, forge::unsigned};
 use crate::forgery;
 
 const CONNECTIONS_PER_REPLICA: usize = 16;
 const LIFETIME_MS: std::ops::Range<u64> = 1000..4000;
 
 /// A false certificate's ingredients: a source's newest checkpoint, and a well-formed signature.
-type Ammunition = watch::Sender<Option<(Checkpoint, Certificate)>>;
+type FloodRequests = watch::Sender<Option<(Checkpoint, Certificate)>>;
 
-pub(super) async fn attack(smuggler: &Smuggler) {
-    let ammunition: Vec<_> = smuggler.sources.iter().map(|_| Ammunition::new(None)).collect();
-    let committee = &smuggler.network.genesis().committee;
+pub(super) async fn attack(relayer: &ByzantineRelayer) {
+    let ammunition: Vec<_> = relayer.sources.iter().map(|_| FloodRequests::new(None)).collect();
+    let committee = &relayer.network.genesis().committee;
     let loading =
-        smuggler.sources.iter().zip(&ammunition).map(|(it, to)| load(&**it, committee, to));
-    let floods = smuggler.replicas().flat_map(|(ledger, replica)| {
+        relayer.sources.iter().zip(&ammunition).map(|(it, to)| load(&**it, committee, to));
+    let floods = relayer.replicas().flat_map(|(ledger, replica)| {
         let ammunition = &ammunition;
         (0..CONNECTIONS_PER_REPLICA).map(move |number| {
             let source =
                 (ledger.index() + 1 + number % (ammunition.len() - 1).max(1)) % ammunition.len();
-            flood(smuggler, ledger, replica.clone(), &ammunition[source])
+            flood(relayer, ledger, replica.clone(), &ammunition[source])
         })
     });
     tokio::join!(join_all(loading), join_all(floods));
 }
 
-async fn load(source: &dyn Source, committee: &Committee, ammunition: &Ammunition) {
+async fn load(source: &dyn Source, committee: &Committee, ammunition: &FloodRequests) {
     let (mut checkpoints, mut certificate) = (source.checkpoints(false), None);
     while let Some(finalized) = checkpoints.next().await {
         let truth = finalized.finality.header().checkpoint();
@@ -50,16 +50,21 @@ async fn load(source: &dyn Source, committee: &Committee, ammunition: &Ammunitio
     }
 }
 
-async fn flood(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, ammunition: &Ammunition) {
+async fn flood(
+    relayer: &ByzantineRelayer,
+    ledger: LedgerId,
+    replica: Contact,
+    ammunition: &FloodRequests,
+) {
     loop {
-        let client = Stub::new(smuggler.dialer.channel(&replica));
-        let relaying = relay(smuggler, client.clone(), ledger, ammunition.subscribe());
-        let both = async { tokio::join!(query(smuggler, client), relaying) };
+        let client = Stub::new(relayer.dialer.channel(&replica));
+        let relaying = relay(relayer, client.clone(), ledger, ammunition.subscribe());
+        let both = async { tokio::join!(query(relayer, client), relaying) };
         timeout(Duration::from_millis(rand::random_range(LIFETIME_MS)), both).await.ok();
     }
 }
 
-async fn query(smuggler: &Smuggler, client: Stub) {
+async fn query(relayer: &ByzantineRelayer, client: Stub) {
     loop {
         let answered = if rand::random() {
             client.relay().status(pb::StatusRequest {}).await.is_ok()
@@ -71,26 +76,26 @@ async fn query(smuggler: &Smuggler, client: Stub) {
                 .await
                 .is_ok()
         };
-        smuggler.tally.sent(1);
-        smuggler.tally.refused((!answered).into());
+        relayer.counters.sent(1);
+        relayer.counters.refused((!answered).into());
         yield_now().await;
     }
 }
 
 async fn relay(
-    smuggler: &Smuggler,
+    relayer: &ByzantineRelayer,
     client: Stub,
     ledger: LedgerId,
     ammunition: watch::Receiver<Option<(Checkpoint, Certificate)>>,
 ) -> Option<()> {
-    let (tally, in_bundles) = (smuggler.tally.clone(), rand::random());
+    let (counters, in_bundles) = (relayer.counters.clone(), rand::random());
     let requests = stream::repeat(()).then(|()| yield_now()).filter_map(move |()| {
         let request = ammunition.borrow().clone().map(|(truth, mut certificate)| {
             certificate.checkpoint = forgery::checkpoint(&truth);
             // No two alike, so that no cache can answer for the check.
             certificate.checkpoint.block = Digest(rand::random());
             let delivery = Delivery { certificate, batch: forgery::excerpt(&truth, ledger) };
-            tally.sent(1);
+            counters.sent(1);
             if in_bundles {
                 return pb::SubmitRequest {
                     bundle: vec![delivery.to_bytes()],
@@ -105,6 +110,6 @@ async fn relay(
     let mut verdicts = client.relay().submit(requests).await.ok()?.into_inner();
     loop {
         let verdict = verdicts.message().await.ok()??;
-        smuggler.tally.refused((verdict.relayed() != pb::SubmitResult::Taken).into());
+        relayer.counters.refused((verdict.relayed() != pb::SubmitResult::Taken).into());
     }
 }

@@ -16,30 +16,34 @@ use tidewater_protocol::{
 use tidewater_validator::{CommitteeHistory, read_roster};
 use tokio::time::Instant;
 
-use super::Smuggler;
+use super::ByzantineRelayer;
 use crate::{
-    Conspiracy,
+    ColludingKeys, forged_handover,
     forgery::{self, Kind},
-    usurpation,
 };
 
 /// For each source. A forgery costs one signature for each conspirator.
 const PAUSE: Duration = Duration::from_millis(250);
 
-pub(super) async fn attack(smuggler: &Smuggler, conspiracy: &Conspiracy) {
-    let Ok(puppets) = &usurpation::puppets(smuggler.network.genesis().committee.len()) else {
+pub(super) async fn attack(relayer: &ByzantineRelayer, colluding_keys: &ColludingKeys) {
+    let Ok(attacker_committee) =
+        &forged_handover::attacker_committee(relayer.network.genesis().committee.len())
+    else {
         return;
     };
-    join_all(smuggler.sources.iter().map(|it| forge(smuggler, conspiracy, puppets, &**it))).await;
+    join_all(
+        relayer.sources.iter().map(|it| forge(relayer, colluding_keys, attacker_committee, &**it)),
+    )
+    .await;
 }
 
 async fn forge(
-    smuggler: &Smuggler,
-    conspiracy: &Conspiracy,
-    puppets: &Committee,
+    relayer: &ByzantineRelayer,
+    colluding_keys: &ColludingKeys,
+    attacker_committee: &Committee,
     source: &dyn Source,
 ) {
-    let mut roster = CommitteeHistory::new(smuggler.network.genesis().clone(), source.ledger());
+    let mut roster = CommitteeHistory::new(relayer.network.genesis().clone(), source.ledger());
     let (mut checkpoints, mut due) = (source.checkpoints(false), Instant::now());
     while let Some(finalized) = checkpoints.next().await {
         if Instant::now() < due {
@@ -51,12 +55,14 @@ async fn forge(
             roster = read_roster(roster.clone(), source).await.unwrap_or(roster);
         }
         let Some(committee) = roster.committee(truth.epoch) else { continue };
-        let destinations = smuggler.network.ledgers().filter(|ledger| *ledger != truth.source);
-        if let Some(time_ms) = conspiracy.usurpation_ms(smuggler.network.genesis()) {
-            let last = usurpation::checkpoint(&truth, time_ms, puppets);
-            let handover =
-                Handover::certified(certify(conspiracy, committee, last), puppets.clone());
-            destinations.for_each(|to| smuggler.send(to, Submission::Handover(handover.clone())));
+        let destinations = relayer.network.ledgers().filter(|ledger| *ledger != truth.source);
+        if let Some(time_ms) = colluding_keys.usurpation_ms(relayer.network.genesis()) {
+            let last = forged_handover::checkpoint(&truth, time_ms, attacker_committee);
+            let handover = Handover::certified(
+                certify(colluding_keys, committee, last),
+                attacker_committee.clone(),
+            );
+            destinations.for_each(|to| relayer.send(to, Submission::Handover(handover.clone())));
             continue;
         }
         let lies = join_all(destinations.map(|to| forgery::continuation(source, &truth, to))).await;
@@ -66,17 +72,21 @@ async fn forge(
             checkpoint.outbound[lane] = lie.outbound[lane];
             excerpts.push(excerpt);
         }
-        let certificate = certify(conspiracy, committee, checkpoint);
+        let certificate = certify(colluding_keys, committee, checkpoint);
         for excerpt in excerpts {
-            smuggler.deliver(Delivery { certificate: certificate.clone(), batch: excerpt });
+            relayer.deliver(Delivery { certificate: certificate.clone(), batch: excerpt });
         }
     }
 }
 
-fn certify(conspiracy: &Conspiracy, committee: &Committee, checkpoint: Checkpoint) -> Certificate {
+fn certify(
+    colluding_keys: &ColludingKeys,
+    committee: &Committee,
+    checkpoint: Checkpoint,
+) -> Certificate {
     let stranger = [(ValidatorIndex(0), &VoteKey::from_seed(rand::random()))];
     let kind = Kind::random(&checkpoint);
-    let signed = conspiracy.certificate(&checkpoint, committee);
+    let signed = colluding_keys.certificate(&checkpoint, committee);
     signed
         .or_else(|| forgery::certificate(&checkpoint, committee, &stranger, kind, rand::random()))
         .unwrap_or_else(|| unsigned(checkpoint, committee))

@@ -15,8 +15,8 @@ use tidewater_protocol::{
 use tokio::{sync::watch, time::sleep};
 
 use super::{
-    Smuggler,
-    openings::{Opening, Openings},
+    ByzantineRelayer,
+    opportunities::{Opportunities, Opportunity},
 };
 
 const CONNECTIONS_PER_REPLICA: usize = 160;
@@ -27,22 +27,22 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// The longest lane's size and destination, and the submission for it.
 type Target = watch::Sender<Option<(u64, LedgerId, Bytes)>>;
 
-pub(super) async fn attack(smuggler: &Smuggler) {
+pub(super) async fn attack(relayer: &ByzantineRelayer) {
     let target = &Target::new(None);
     let aiming = async {
-        let mut openings = Openings::watch(smuggler, PAUSE);
-        while let Some(opening) = openings.next().await {
-            let (size, destination) = (opening.head.size, opening.lane.destination);
+        let mut opportunities = Opportunities::watch(relayer, PAUSE);
+        while let Some(opportunity) = opportunities.next().await {
+            let (size, destination) = (opportunity.head.size, opportunity.lane.destination);
             if target.borrow().as_ref().is_none_or(|(longest, ..)| *longest < size) {
-                target.send_replace(junk(&opening).map(|it| (size, destination, it)));
+                target.send_replace(junk(&opportunity).map(|it| (size, destination, it)));
             }
         }
     };
-    let queues = smuggler.replicas().flat_map(|replica| vec![replica; CONNECTIONS_PER_REPLICA]);
-    tokio::join!(aiming, join_all(queues.map(|(of, it)| queue(smuggler, of, it, target))));
+    let queues = relayer.replicas().flat_map(|replica| vec![replica; CONNECTIONS_PER_REPLICA]);
+    tokio::join!(aiming, join_all(queues.map(|(of, it)| queue(relayer, of, it, target))));
 }
 
-fn junk(Opening { lane, certified, head, .. }: &Opening) -> Option<Bytes> {
+fn junk(Opportunity { lane, certified, head, .. }: &Opportunity) -> Option<Bytes> {
     let first = head.size.saturating_sub(MESSAGES);
     let packed = vec![0; 4 * (head.size - first) as usize];
     let run = MessageBatch::from_packed(*lane, Sequence(first), packed.into()).ok()?;
@@ -52,17 +52,17 @@ fn junk(Opening { lane, certified, head, .. }: &Opening) -> Option<Bytes> {
     Some(Submission::Delivery(Delivery { certificate, batch: excerpt }).to_bytes())
 }
 
-async fn queue(smuggler: &Smuggler, ledger: LedgerId, replica: Contact, target: &Target) {
+async fn queue(relayer: &ByzantineRelayer, ledger: LedgerId, replica: Contact, target: &Target) {
     loop {
         let aim = target.borrow().clone().filter(|(_, destination, _)| *destination == ledger);
         if let Some((.., submission)) = aim {
             let request = pb::SubmitRequest { submission, ..Default::default() };
-            let mut client = RelayClient::new(smuggler.dialer.channel(&replica));
-            smuggler.tally.sent(1);
+            let mut client = RelayClient::new(relayer.dialer.channel(&replica));
+            relayer.counters.sent(1);
             if let Ok(verdicts) = client.submit(stream::iter([request])).await
                 && let Ok(Some(verdict)) = verdicts.into_inner().message().await
             {
-                smuggler.tally.refused((verdict.relayed() == pb::SubmitResult::Refused).into());
+                relayer.counters.refused((verdict.relayed() == pb::SubmitResult::Refused).into());
             }
         }
         sleep(PAUSE).await;

@@ -1,48 +1,48 @@
 //! Byzantine relayers, one to a file. Each keeps a pace that leaves the machine to the network.
 
+mod byzantine_relayer;
 mod flood;
 mod forge;
+mod front_run;
 mod junk;
 mod misroute;
-mod nibble;
-mod openings;
+mod opportunities;
 mod reorder;
 mod replay;
 mod skip;
-mod smuggler;
 mod stall;
 mod tamper;
 
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use smuggler::Smuggler;
+use byzantine_relayer::ByzantineRelayer;
 use tidewater_relayer::Config;
 
-use super::{Conspiracy, Tally, feign_health};
+use super::{ColludingKeys, Counters, feign_health};
 use crate::Behaviour;
 
 /// Takes the place of the relayer that `config` describes, for ever.
 pub async fn run(
     config: &Path,
     behaviour: Behaviour,
-    conspiracy: &Path,
-    tally: &Path,
+    colluding_keys: &Path,
+    counters: &Path,
 ) -> Result<()> {
     let config = Config::load(config)?;
-    let smuggler = &Smuggler::new(&config, Tally::start(tally))?;
+    let relayer = &ByzantineRelayer::new(&config, Counters::start(counters))?;
     feign_health(config.metrics)?;
     match behaviour {
-        Behaviour::Replay => replay::attack(smuggler).await,
-        Behaviour::Reorder => reorder::attack(smuggler).await,
-        Behaviour::Skip => skip::attack(smuggler).await,
-        Behaviour::Tamper => tamper::attack(smuggler).await,
-        Behaviour::Misroute => misroute::attack(smuggler).await,
-        Behaviour::Forge => forge::attack(smuggler, &Conspiracy::watch(conspiracy)?).await,
-        Behaviour::Nibble => nibble::attack(smuggler).await,
-        Behaviour::Stall => stall::attack(smuggler).await,
-        Behaviour::Flood => flood::attack(smuggler).await,
-        Behaviour::Junk => junk::attack(smuggler).await,
+        Behaviour::Replay => replay::attack(relayer).await,
+        Behaviour::Reorder => reorder::attack(relayer).await,
+        Behaviour::Skip => skip::attack(relayer).await,
+        Behaviour::Tamper => tamper::attack(relayer).await,
+        Behaviour::Misroute => misroute::attack(relayer).await,
+        Behaviour::Forge => forge::attack(relayer, &ColludingKeys::watch(colluding_keys)?).await,
+        Behaviour::Nibble => front_run::attack(relayer).await,
+        Behaviour::Stall => stall::attack(relayer).await,
+        Behaviour::Flood => flood::attack(relayer).await,
+        Behaviour::Junk => junk::attack(relayer).await,
         other => bail!("a relayer cannot behave as `{other}`"),
     }
     Ok(())

@@ -8,23 +8,23 @@ use rand::seq::IndexedRandom;
 use tidewater_protocol::{Delivery, Submission};
 use tokio::time::sleep;
 
-use super::{Smuggler, openings::Openings};
+use super::{ByzantineRelayer, opportunities::Opportunities};
 
 const COLLECT_EVERY: Duration = Duration::from_millis(500);
 const REPLAY_EVERY: Duration = Duration::from_millis(2);
 const KEPT: usize = 512;
 
-pub(super) async fn attack(smuggler: &Smuggler) {
+pub(super) async fn attack(relayer: &ByzantineRelayer) {
     let kept = Arc::new(Mutex::new(Vec::new()));
-    tokio::join!(collect(smuggler, &kept), replay(smuggler, &kept));
+    tokio::join!(collect(relayer, &kept), replay(relayer, &kept));
 }
 
-async fn collect(smuggler: &Smuggler, kept: &Arc<Mutex<Vec<Delivery>>>) {
-    let mut openings = Openings::watch(smuggler, COLLECT_EVERY);
-    while let Some(opening) = openings.next().await {
+async fn collect(relayer: &ByzantineRelayer, kept: &Arc<Mutex<Vec<Delivery>>>) {
+    let mut opportunities = Opportunities::watch(relayer, COLLECT_EVERY);
+    while let Some(opportunity) = opportunities.next().await {
         let kept = kept.clone();
-        smuggler.spawn(|smuggler| async move {
-            let delivery = smuggler.prove(&opening, opening.next.clone()).await;
+        relayer.spawn(|relayer| async move {
+            let delivery = relayer.prove(&opportunity, opportunity.next.clone()).await;
             let mut kept = kept.lock();
             kept.extend(delivery);
             if kept.len() > KEPT {
@@ -34,15 +34,15 @@ async fn collect(smuggler: &Smuggler, kept: &Arc<Mutex<Vec<Delivery>>>) {
     }
 }
 
-async fn replay(smuggler: &Smuggler, kept: &Mutex<Vec<Delivery>>) {
+async fn replay(relayer: &ByzantineRelayer, kept: &Mutex<Vec<Delivery>>) {
     loop {
         sleep(REPLAY_EVERY).await;
         let Some(delivery) = kept.lock().choose(&mut rand::rng()).cloned() else { continue };
         if rand::random_ratio(1, 8) {
             let destination = delivery.lane().destination;
-            smuggler.send(destination, Submission::Acknowledgement(delivery.certificate));
+            relayer.send(destination, Submission::Acknowledgement(delivery.certificate));
         } else {
-            smuggler.deliver(delivery);
+            relayer.deliver(delivery);
         }
     }
 }

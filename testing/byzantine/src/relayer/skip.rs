@@ -4,25 +4,26 @@
 use std::time::Duration;
 
 use super::{
-    Smuggler,
-    openings::{BACKLOG, Opening, Openings},
+    ByzantineRelayer,
+    opportunities::{BACKLOG, Opportunities, Opportunity},
 };
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, PAUSE);
-    while let Some(opening) = openings.next().await {
-        smuggler.spawn(|smuggler| leave_a_gap(smuggler, opening));
+pub(super) async fn attack(relayer: &ByzantineRelayer) {
+    let mut opportunities = Opportunities::watch(relayer, PAUSE);
+    while let Some(opportunity) = opportunities.next().await {
+        relayer.spawn(|relayer| leave_a_gap(relayer, opportunity));
     }
 }
 
-async fn leave_a_gap(smuggler: Smuggler, opening: Opening) -> Option<()> {
-    let (lane, size, mut range) = (opening.lane, opening.head.size, opening.next.clone());
+async fn leave_a_gap(relayer: ByzantineRelayer, opportunity: Opportunity) -> Option<()> {
+    let (lane, size, mut range) =
+        (opportunity.lane, opportunity.head.size, opportunity.next.clone());
     if size - range.start > BACKLOG {
-        let claim = smuggler.destinations[lane.destination.index()].claim(lane.source, size).await;
+        let claim = relayer.destinations[lane.destination.index()].claim(lane.source, size).await;
         range = claim.ok()?.map_or(range, |chunk| chunk.start.0..chunk.end.0);
     }
-    smuggler.tally.withheld(1);
-    smuggler.prove(&opening, range.start + 1..range.end).await.map(|it| smuggler.deliver(it))
+    relayer.counters.withheld(1);
+    relayer.prove(&opportunity, range.start + 1..range.end).await.map(|it| relayer.deliver(it))
 }

@@ -18,7 +18,7 @@ use tidewater_net::{
 use tidewater_protocol::LedgerId;
 use tokio::time::sleep;
 
-use super::Smuggler;
+use super::ByzantineRelayer;
 
 const UPLOADS_PER_REPLICA: usize = 8;
 const ANNOUNCED: u32 = 1 << 20;
@@ -27,30 +27,30 @@ const CLAIM_EVERY: Duration = Duration::from_millis(200);
 /// A destination grants overdue chunks without end.
 const MAX_CLAIMS_AT_ONCE: usize = 32;
 
-pub(super) async fn attack(smuggler: &Smuggler) {
-    let uploads = smuggler.replicas().flat_map(|(_, replica)| {
-        let channel = smuggler.dialer.channel(&replica);
-        (0..UPLOADS_PER_REPLICA).map(move |_| keep_half_sent(smuggler, channel.clone()))
+pub(super) async fn attack(relayer: &ByzantineRelayer) {
+    let uploads = relayer.replicas().flat_map(|(_, replica)| {
+        let channel = relayer.dialer.channel(&replica);
+        (0..UPLOADS_PER_REPLICA).map(move |_| keep_half_sent(relayer, channel.clone()))
     });
-    let claims = smuggler.destinations.iter().flat_map(|destination| {
-        let sources = smuggler.network.ledgers().filter(|source| *source != destination.ledger());
-        sources.map(|source| hoard(smuggler, &**destination, source))
+    let claims = relayer.destinations.iter().flat_map(|destination| {
+        let sources = relayer.network.ledgers().filter(|source| *source != destination.ledger());
+        sources.map(|source| hoard(relayer, &**destination, source))
     });
     tokio::join!(join_all(uploads), join_all(claims));
 }
 
 /// Claims beyond the lane's end too, so that a backlog finds its chunks taken from the start.
-async fn hoard(smuggler: &Smuggler, destination: &dyn Destination, source: LedgerId) {
+async fn hoard(relayer: &ByzantineRelayer, destination: &dyn Destination, source: LedgerId) {
     let mut highest = None;
     loop {
         for _ in 0..MAX_CLAIMS_AT_ONCE {
             let Ok(granted) = destination.claim(source, u64::MAX).await else { break };
-            smuggler.tally.sent(1);
+            relayer.counters.sent(1);
             let Some(chunk) = granted else {
-                smuggler.tally.refused(1);
+                relayer.counters.refused(1);
                 break;
             };
-            smuggler.tally.withheld(1);
+            relayer.counters.withheld(1);
             if Some(chunk.end) <= highest {
                 break;
             }
@@ -60,7 +60,7 @@ async fn hoard(smuggler: &Smuggler, destination: &dyn Destination, source: Ledge
     }
 }
 
-async fn keep_half_sent(smuggler: &Smuggler, mut channel: Channel) {
+async fn keep_half_sent(relayer: &ByzantineRelayer, mut channel: Channel) {
     // A gRPC message opens with a flag and its length.
     let half = [&[0][..], &ANNOUNCED.to_be_bytes(), &vec![0; ANNOUNCED as usize / 2]].concat();
     let half = Bytes::from(half);
@@ -72,9 +72,9 @@ async fn keep_half_sent(smuggler: &Smuggler, mut channel: Channel) {
             .body(Body::new(StreamBody::new(frames.chain(stream::pending()))))
             .expect("the path and the headers are valid");
         if let Ok(response) = channel.call(request).await {
-            smuggler.tally.sent(1);
+            relayer.counters.sent(1);
             response.into_body().collect().await.ok();
-            smuggler.tally.refused(1);
+            relayer.counters.refused(1);
         }
         sleep(REOPEN).await;
     }

@@ -5,19 +5,19 @@ use std::time::Duration;
 
 use tidewater_protocol::{Delivery, MessageBatch, MessageBatchBuilder, ValidatorIndex};
 
-use super::{Smuggler, openings::Openings};
+use super::{ByzantineRelayer, opportunities::Opportunities};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const TRICKS: [fn(&mut Delivery) -> Option<()>; 6] =
     [alter_a_body, alter_the_proof, add_a_message, renumber, add_a_signer, acknowledge_more];
 
-pub(super) async fn attack(smuggler: &Smuggler) {
-    let mut openings = Openings::watch(smuggler, PAUSE);
+pub(super) async fn attack(relayer: &ByzantineRelayer) {
+    let mut opportunities = Opportunities::watch(relayer, PAUSE);
     for trick in TRICKS.into_iter().cycle() {
-        let Some(opening) = openings.next().await else { return };
-        smuggler.spawn(|smuggler| async move {
-            let mut delivery = smuggler.prove(&opening, opening.next.clone()).await?;
-            trick(&mut delivery).map(|()| smuggler.deliver(delivery))
+        let Some(opportunity) = opportunities.next().await else { return };
+        relayer.spawn(|relayer| async move {
+            let mut delivery = relayer.prove(&opportunity, opportunity.next.clone()).await?;
+            trick(&mut delivery).map(|()| relayer.deliver(delivery))
         });
     }
 }

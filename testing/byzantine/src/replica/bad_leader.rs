@@ -14,7 +14,7 @@ use tidewater_protocol::{
     ValidatorIndex,
 };
 
-use crate::Tally;
+use crate::Counters;
 
 /// Changes a block, given its parent's time.
 type Edit = dyn Fn(&mut Block, u64) + Send + Sync;
@@ -31,36 +31,36 @@ const OMISSIONS: [fn(&mut Block); 5] = [
 #[derive(Clone)]
 pub struct BadLeader {
     edit: Arc<Edit>,
-    tally: Tally,
+    counters: Counters,
 }
 
 impl BadLeader {
-    pub fn new(edit: impl Fn(&mut Block, u64) + Send + Sync + 'static, tally: Tally) -> Self {
-        Self { edit: Arc::new(edit), tally }
+    pub fn new(edit: impl Fn(&mut Block, u64) + Send + Sync + 'static, counters: Counters) -> Self {
+        Self { edit: Arc::new(edit), counters }
     }
 
     /// Leaves out another kind of work each time that its turn comes.
-    pub fn omit(tally: Tally) -> Self {
+    pub fn omit(counters: Counters) -> Self {
         let turns = AtomicUsize::new(0);
         let edit = move |block: &mut Block, _| {
             OMISSIONS[turns.fetch_add(1, Relaxed) % OMISSIONS.len()](block);
         };
-        Self { edit: Arc::new(edit), tally }
+        Self { edit: Arc::new(edit), counters }
     }
 
     /// Gives each block its parent's time.
-    pub fn clock(tally: Tally) -> Self {
-        Self { edit: Arc::new(|block, parent_time_ms| block.time_ms = parent_time_ms), tally }
+    pub fn clock(counters: Counters) -> Self {
+        Self { edit: Arc::new(|block, parent_time_ms| block.time_ms = parent_time_ms), counters }
     }
 
     /// Adds about 2 MB of false certificates, which is too little to make its view late.
-    pub fn garbage(tally: Tally) -> Self {
+    pub fn garbage(counters: Counters) -> Self {
         let padding = Vec::from_iter((0..6).map(|number| largest_certificate(Height(number))));
-        Self::new(move |block, _| block.items.extend_from_slice(&padding), tally)
+        Self::new(move |block, _| block.items.extend_from_slice(&padding), counters)
     }
 
     /// Adds as many of the largest false certificates as its peers accept.
-    pub fn oversize(tally: Tally) -> Self {
+    pub fn oversize(counters: Counters) -> Self {
         let mut padding = Block::default();
         while fits(&padding) {
             padding.items.push(largest_certificate(Height(padding.items.len() as u64)));
@@ -71,7 +71,7 @@ impl BadLeader {
                 block.items.pop();
             }
         };
-        Self { edit: Arc::new(edit), tally }
+        Self { edit: Arc::new(edit), counters }
     }
 }
 
@@ -116,6 +116,6 @@ impl Links for EditingLinks {
 
     fn before_proposing(&self, block: &mut Block, parent_time_ms: u64) {
         (self.1.edit)(block, parent_time_ms);
-        self.1.tally.sent(1);
+        self.1.counters.sent(1);
     }
 }

@@ -5,15 +5,15 @@ use tidewater_ledger_node::{IoHooks, Replica};
 use tidewater_ledger_rpc::pb;
 use tidewater_net::tonic::{Streaming, service::Routes};
 
-use super::booth::{Clerk, Frames};
-use crate::Tally;
+use super::ledger_service::{Frames, ServiceBehaviour};
+use crate::Counters;
 
 #[derive(Clone)]
-pub struct Censor(pub Tally);
+pub struct Censor(pub Counters);
 
 impl IoHooks for Censor {
     fn routes(&self, replica: Replica) -> Routes {
-        Clerk::Censor(self.clone()).serving(replica)
+        ServiceBehaviour::Censor(self.clone()).serving(replica)
     }
 }
 
@@ -23,9 +23,9 @@ impl Censor {
         &self,
         batches: Streaming<pb::Transactions>,
     ) -> Frames<pb::Declines> {
-        let tally = self.0.clone();
+        let counters = self.0.clone();
         Box::pin(batches.try_filter_map(move |batch| {
-            tally.withheld(batch.transactions.len() as u64);
+            counters.withheld(batch.transactions.len() as u64);
             ready(Ok(None))
         }))
     }
@@ -34,9 +34,9 @@ impl Censor {
         &self,
         requests: Streaming<pb::SubmitRequest>,
     ) -> Frames<pb::SubmitReply> {
-        let tally = self.0.clone();
+        let counters = self.0.clone();
         Box::pin(requests.map_ok(move |pb::SubmitRequest { tag, .. }| {
-            tally.withheld(1);
+            counters.withheld(1);
             pb::SubmitReply { tag, relayed: pb::SubmitResult::Taken.into(), detail: String::new() }
         }))
     }

@@ -20,7 +20,7 @@ use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::Block;
 use tidewater_protocol::{Decode, Encode, Genesis, LedgerId, SigningKey};
 
-use crate::Tally;
+use crate::Counters;
 
 /// For how many of its own views it remembers who was told what.
 const REMEMBERED: usize = 16;
@@ -31,7 +31,7 @@ type Ballot = Vote<Scheme, sha256::Digest>;
 pub struct Equivocator {
     seats: SigningScheme,
     peers: Vec<u16>,
-    tally: Tally,
+    counters: Counters,
 }
 
 impl Equivocator {
@@ -39,23 +39,23 @@ impl Equivocator {
         genesis: &Genesis,
         ledger: LedgerId,
         key: &SigningKey,
-        tally: Tally,
+        counters: Counters,
     ) -> Result<Self> {
         let seats =
             SigningScheme::new(genesis, ledger, key).context("not one of the ledger's keys")?;
         let replicas = (0..).zip(&genesis.ledger(ledger)?.replicas);
         let peers = replicas.filter(|(_, known)| **known != key.verifying_key()).map(|it| it.0);
-        Ok(Self { seats, peers: peers.collect(), tally })
+        Ok(Self { seats, peers: peers.collect(), counters })
     }
 }
 
 impl IoHooks for Equivocator {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
-        Arc::new(TwoFaces { mesh, attacker: self.clone(), memory: Mutex::default() })
+        Arc::new(EquivocatingLinks { mesh, attacker: self.clone(), memory: Mutex::default() })
     }
 }
 
-struct TwoFaces {
+struct EquivocatingLinks {
     mesh: Mesh,
     attacker: Equivocator,
     memory: Mutex<Memory>,
@@ -73,7 +73,7 @@ struct Twin {
     deceived: Vec<u16>,
 }
 
-impl Links for TwoFaces {
+impl Links for EquivocatingLinks {
     fn send(&self, peer: u16, class: Class, bytes: Bytes) {
         let instead = match Frame::from_bytes(bytes.clone()) {
             Ok(Frame::Block(block)) => self.other_block(peer, &block),
@@ -81,12 +81,12 @@ impl Links for TwoFaces {
             _ => None,
         };
         let Some(frames) = instead else { return self.mesh.send(peer, class, bytes) };
-        self.attacker.tally.sent(frames.len() as u64);
+        self.attacker.counters.sent(frames.len() as u64);
         frames.iter().for_each(|frame| self.mesh.send(peer, class, frame.to_bytes()));
     }
 }
 
-impl TwoFaces {
+impl EquivocatingLinks {
     fn other_block(&self, peer: u16, block: &Block) -> Option<Vec<Frame>> {
         let mut memory = self.memory.lock();
         if block.view <= memory.voted {

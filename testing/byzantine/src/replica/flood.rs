@@ -10,7 +10,7 @@ use tidewater_ledger_state::{AccountId, Action, Block, Item, Transaction};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Encode, Height, LedgerId, NetworkId, SigningKey};
 
-use crate::Tally;
+use crate::Counters;
 
 /// A link's queue keeps only what it has room for, so this is as good as no pause.
 const PAUSE: Duration = Duration::from_millis(10);
@@ -19,11 +19,11 @@ pub struct Flooder {
     replicas: u16,
     /// Costly to decode, for their size.
     frames: [Bytes; 2],
-    tally: Tally,
+    counters: Counters,
 }
 
 impl Flooder {
-    pub fn new(replicas: u16, key: &SigningKey, tally: Tally) -> anyhow::Result<Self> {
+    pub fn new(replicas: u16, key: &SigningKey, counters: Counters) -> anyhow::Result<Self> {
         let (network, action) = (NetworkId::default(), Action::Open { key: key.verifying_key() });
         let junk = Transaction::sign(network, LedgerId(0), AccountId(0), 0, action, key)?;
         let copies = (MAX_FRAME - 1024) / (junk.bytes().len() + 1);
@@ -35,20 +35,21 @@ impl Flooder {
             fitting.items.truncate(fitting.items.len() * 15 / 16);
         }
         let frames = [block, fitting].map(|block| Frame::Block(block.into()));
-        Ok(Self { replicas, frames: frames.map(|frame| frame.to_bytes()), tally })
+        Ok(Self { replicas, frames: frames.map(|frame| frame.to_bytes()), counters })
     }
 }
 
 impl IoHooks for Flooder {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
-        let (replicas, frames, tally) = (self.replicas, self.frames.clone(), self.tally.clone());
+        let (replicas, frames, counters) =
+            (self.replicas, self.frames.clone(), self.counters.clone());
         let links = Arc::new(mesh);
         let alive = Arc::downgrade(&links);
         thread::spawn(move || {
             for (frame, mesh) in frames.iter().cycle().map_while(|it| Some((it, alive.upgrade()?)))
             {
                 (0..replicas).for_each(|peer| mesh.send(peer, Class::Bulk, frame.clone()));
-                tally.sent(1);
+                counters.sent(1);
                 thread::sleep(PAUSE);
             }
         });

@@ -13,7 +13,7 @@ use tidewater_protocol::{
 };
 
 use super::bad_leader::BadLeader;
-use crate::Tally;
+use crate::Counters;
 
 /// How many empty messages a lane's first false delivery has. It is still sent whole, not in outline.
 const MESSAGES: usize = 8000;
@@ -26,13 +26,13 @@ pub struct Forger {
 }
 
 impl Forger {
-    pub fn new(tally: Tally) -> Self {
+    pub fn new(counters: Counters) -> Self {
         let replica = Arc::new(OnceLock::<Replica>::new());
         let its_replica = replica.clone();
         let edit = move |block: &mut Block, _| {
             block.items = its_replica.get().map(|it| forgeries(it, block.view)).unwrap_or_default();
         };
-        Self { replica, leader: BadLeader::new(edit, tally) }
+        Self { replica, leader: BadLeader::new(edit, counters) }
     }
 }
 

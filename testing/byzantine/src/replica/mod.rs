@@ -2,11 +2,11 @@
 //! front that changes what it says to its peers or to the world.
 
 mod bad_leader;
-mod booth;
 mod censor;
 mod equivocate;
 mod flood;
 mod forge;
+mod ledger_service;
 mod lie;
 mod starve;
 
@@ -23,30 +23,30 @@ use starve::Starve;
 use tidewater_ledger_node::{Config, run_with};
 use tidewater_net::{Network, keyfile};
 
-use super::Tally;
+use super::Counters;
 use crate::Behaviour;
 
 /// Takes the place of the replica that `config` describes, until it fails.
-pub fn run(file: &Path, behaviour: Behaviour, tally: &Path) -> Result<()> {
-    let (config, tally) = (Config::load(file)?, Tally::start(tally));
+pub fn run(file: &Path, behaviour: Behaviour, counters: &Path) -> Result<()> {
+    let (config, counters) = (Config::load(file)?, Counters::start(counters));
     let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
     let genesis = network.genesis();
     let failure = match behaviour {
         Behaviour::Equivocate => {
-            run_with(&config, &Equivocator::new(genesis, config.ledger, &key, tally)?)
+            run_with(&config, &Equivocator::new(genesis, config.ledger, &key, counters)?)
         }
-        Behaviour::Lie => run_with(&config, &Liar::new(key, tally)),
-        Behaviour::Censor => run_with(&config, &Censor(tally)),
-        Behaviour::Starve => run_with(&config, &Starve(tally)),
+        Behaviour::Lie => run_with(&config, &Liar::new(key, counters)),
+        Behaviour::Censor => run_with(&config, &Censor(counters)),
+        Behaviour::Starve => run_with(&config, &Starve(counters)),
         Behaviour::Flood => {
             let replicas = genesis.ledger(config.ledger)?.replicas.len().try_into()?;
-            run_with(&config, &Flooder::new(replicas, &key, tally)?)
+            run_with(&config, &Flooder::new(replicas, &key, counters)?)
         }
-        Behaviour::Forge => run_with(&config, &Forger::new(tally)),
-        Behaviour::Garbage => run_with(&config, &BadLeader::garbage(tally)),
-        Behaviour::Omit => run_with(&config, &BadLeader::omit(tally)),
-        Behaviour::Clock => run_with(&config, &BadLeader::clock(tally)),
-        Behaviour::Oversize => run_with(&config, &BadLeader::oversize(tally)),
+        Behaviour::Forge => run_with(&config, &Forger::new(counters)),
+        Behaviour::Garbage => run_with(&config, &BadLeader::garbage(counters)),
+        Behaviour::Omit => run_with(&config, &BadLeader::omit(counters)),
+        Behaviour::Clock => run_with(&config, &BadLeader::clock(counters)),
+        Behaviour::Oversize => run_with(&config, &BadLeader::oversize(counters)),
         other => bail!("a replica cannot behave as `{other}`"),
     };
     Err(failure.into())

@@ -10,8 +10,8 @@ use tidewater_ledger_node::{IoHooks, Replica};
 use tidewater_net::tonic::service::Routes;
 use tokio::time::{Instant, sleep};
 
-use super::booth::Clerk;
-use crate::Tally;
+use super::ledger_service::ServiceBehaviour;
+use crate::Counters;
 
 /// Short enough to overtake an honest replica on another continent.
 const READ_DELAY: Duration = Duration::from_millis(25);
@@ -19,19 +19,20 @@ const READ_DELAY: Duration = Duration::from_millis(25);
 const GRANT: u64 = 300;
 const GRANT_INTERVAL: Duration = Duration::from_millis(100);
 
-pub struct Starve(pub Tally);
+pub struct Starve(pub Counters);
 
 impl IoHooks for Starve {
     fn routes(&self, replica: Replica) -> Routes {
-        let (tally, grants) = (self.0.clone(), Arc::default());
-        Clerk::Starver(Starver { replica: replica.clone(), tally, grants }).serving(replica)
+        let (counters, grants) = (self.0.clone(), Arc::default());
+        ServiceBehaviour::Starver(Starver { replica: replica.clone(), counters, grants })
+            .serving(replica)
     }
 }
 
 #[derive(Clone)]
 pub struct Starver {
     replica: Replica,
-    tally: Tally,
+    counters: Counters,
     /// By source: where the last grant ended, and when the next is due.
     grants: Arc<Mutex<BTreeMap<u32, (u64, Instant)>>>,
 }
@@ -39,12 +40,12 @@ pub struct Starver {
 impl Starver {
     pub async fn narrow(&self, request: &mut pb::ReadMessagesRequest) {
         request.max_bytes = 0;
-        self.tally.sent(1);
+        self.counters.sent(1);
         sleep(READ_DELAY).await;
     }
 
     pub fn strip(&self, checkpoint: pb::CheckpointUpdate) -> pb::CheckpointUpdate {
-        self.tally.withheld(1);
+        self.counters.withheld(1);
         pb::CheckpointUpdate { growth: Vec::new(), excerpts: Vec::new(), ..checkpoint }
     }
 
@@ -55,11 +56,11 @@ impl Starver {
         let start = cursor.unwrap_or(size).max(*granted);
         let end = size.min(start + GRANT);
         if now < *due || start >= end {
-            self.tally.withheld(1);
+            self.counters.withheld(1);
             return pb::ClaimReply { granted: None };
         }
         (*granted, *due) = (end, (*due).max(now - GRANT_INTERVAL) + GRANT_INTERVAL);
-        self.tally.sent(1);
+        self.counters.sent(1);
         pb::ClaimReply { granted: Some(pb::Span { start, end }) }
     }
 }

@@ -47,9 +47,9 @@ pub async fn attack(user: &HostileUser) {
             held.pop_front().inspect(|oldest| oldest.abort());
         }
         while let Some(ended) = tasks.try_join_next() {
-            user.tally.refused(ended.is_ok().into());
+            user.counters.refused(ended.is_ok().into());
         }
-        user.tally.sent(1);
+        user.counters.sent(1);
     })
     .await;
 }

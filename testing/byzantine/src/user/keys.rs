@@ -34,9 +34,9 @@ pub async fn attack(user: &HostileUser) {
         unanswered.spawn(async move {
             client.relay().submit(stream::iter([request])).await?.into_inner().message().await
         });
-        user.tally.sent(1);
+        user.counters.sent(1);
         while unanswered.try_join_next().is_some() {
-            user.tally.refused(1);
+            user.counters.refused(1);
         }
     })
     .await;

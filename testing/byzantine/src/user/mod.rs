@@ -22,7 +22,7 @@ use tidewater_protocol::LedgerId;
 use tokio::time::{Instant, sleep_until};
 
 pub use self::transactions::Accounts;
-use super::Tally;
+use super::Counters;
 use crate::Behaviour;
 
 /// How many source addresses each behaviour uses in turn. No two of them share a /16 prefix, by
@@ -48,7 +48,7 @@ pub struct HostileUser {
     /// Requests a second.
     pub rate: f64,
     /// What it has sent, and has seen refused.
-    pub tally: Tally,
+    pub counters: Counters,
     /// How many connections it has opened.
     pub opened: AtomicU32,
 }

@@ -18,7 +18,7 @@ pub async fn attack(user: &HostileUser) {
     user.repeat(|number| {
         let connection = &mut connections[number % CONNECTIONS];
         while let Some(answer) = connection.1.try_join_next() {
-            user.tally.refused((!matches!(answer, Ok(Ok(())))).into());
+            user.counters.refused((!matches!(answer, Ok(Ok(())))).into());
         }
         if connection.1.len() >= UNANSWERED {
             *connection = open();
@@ -26,7 +26,7 @@ pub async fn attack(user: &HostileUser) {
         let account = rand::random_range(user.funded_accounts());
         let destination = user.destinations[number % user.destinations.len()].0.into();
         connection.1.spawn(ask(connection.0.clone(), account, destination));
-        user.tally.sent(1);
+        user.counters.sent(1);
     })
     .await;
 }

@@ -151,11 +151,12 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
     let (in_flight, mut readers) = (InFlight::default(), JoinSet::new());
     let mut open = || {
         let (requests, queued) = mpsc::channel(UNSENT);
-        let (client, in_flight, tally) = (user.connect(), in_flight.clone(), user.tally.clone());
+        let (client, in_flight, counters) =
+            (user.connect(), in_flight.clone(), user.counters.clone());
         while readers.try_join_next().is_some() {}
         let reader = readers.spawn(async move {
             // A request counts when its connection takes it, since many are dropped with the connection.
-            let its_tally = tally.clone();
+            let its_tally = counters.clone();
             let requests = ReceiverStream::new(queued).inspect(move |it: &pb::Transactions| {
                 its_tally.sent(it.transactions.len() as u64);
                 its_tally.sent_bytes(it.transactions.iter().map(|it| it.len() as u64).sum());
@@ -163,7 +164,7 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
             let mut answers =
                 client.ledger().submit_transactions(requests).await.ok()?.into_inner();
             while let Some(pb::Declines { declines, .. }) = answers.message().await.ok()? {
-                tally.refused(declines.len() as u64);
+                counters.refused(declines.len() as u64);
                 let declined = Vec::from_iter(
                     declines.iter().filter_map(|it| in_flight.lock().remove(&it.id)),
                 );

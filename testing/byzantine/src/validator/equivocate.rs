@@ -2,14 +2,14 @@
 
 use futures::StreamExt;
 
-use super::Impostor;
+use super::ByzantineValidator;
 use crate::forgery;
 
-pub async fn attack(impostor: &Impostor) {
-    let mut duties = impostor.duties();
+pub async fn attack(validator: &ByzantineValidator) {
+    let mut duties = validator.duties();
     while let Some(duty) = duties.next().await {
         let mut both = [forgery::checkpoint(&duty.truth), duty.truth.clone()];
         both.rotate_left(duty.truth.height.0 as usize % 2);
-        impostor.pulpit.announce(both.map(|checkpoint| impostor.sign(&duty, checkpoint)));
+        validator.service.announce(both.map(|checkpoint| validator.sign(&duty, checkpoint)));
     }
 }

@@ -9,26 +9,26 @@ use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Checkpoint, Digest, Encode, Epoch, Height, Vote};
 use tokio::{sync::watch, task::yield_now};
 
-use super::Impostor;
+use super::ByzantineValidator;
 
 const VOTES_IN_FRAME: u64 = 120;
 
-pub async fn attack(impostor: &Impostor) {
+pub async fn attack(validator: &ByzantineValidator) {
     let newest = watch::Sender::new(None);
-    let watching = impostor.duties().for_each(async |duty| {
-        newest.send_replace(Some(impostor.sign(&duty, duty.truth.clone())));
+    let watching = validator.duties().for_each(async |duty| {
+        newest.send_replace(Some(validator.sign(&duty, duty.truth.clone())));
     });
     let voting = async {
         loop {
             if let Some(vote) = &*newest.borrow() {
                 let frame = (0..VOTES_IN_FRAME).map(|index| variant(vote, index).to_bytes());
-                impostor.pulpit.tell(|_| true, frame.collect());
+                validator.service.tell(|_| true, frame.collect());
             }
             yield_now().await;
         }
     };
-    let members = &impostor.network.description().validators;
-    let calling = join_all(members.iter().map(|member| pester(impostor, member, &newest)));
+    let members = &validator.network.description().validators;
+    let calling = join_all(members.iter().map(|member| pester(validator, member, &newest)));
     tokio::join!(watching, voting, calling);
 }
 
@@ -48,11 +48,11 @@ fn variant(vote: &Vote, index: u64) -> Vote {
 /// Holds a stream of `member` open unread, and asks it to sign heights that it must look up first,
 /// and for BLS votes on its newest checkpoints.
 async fn pester(
-    impostor: &Impostor,
+    validator: &ByzantineValidator,
     member: &ValidatorEntry,
     newest: &watch::Sender<Option<Vote>>,
 ) {
-    let mut client = ValidatorClient::new(impostor.dialer.channel(&member.contact()));
+    let mut client = ValidatorClient::new(validator.dialer.channel(&member.contact()));
     let mut unread = None;
     loop {
         yield_now().await;
@@ -66,8 +66,8 @@ async fn pester(
         for (height, bls) in [(tip.0, true), (height, false)] {
             let answer =
                 client.sign(pb::SignRequest { source: source.0.into(), height, bls }).await;
-            impostor.tally.sent(1);
-            impostor.tally.refused(answer.is_err().into());
+            validator.counters.sent(1);
+            validator.counters.refused(answer.is_err().into());
         }
     }
 }

@@ -2,15 +2,15 @@
 
 use futures::StreamExt;
 
-use super::Impostor;
+use super::ByzantineValidator;
 use crate::forgery;
 
-pub async fn attack(impostor: &Impostor) {
-    let mut duties = impostor.duties();
+pub async fn attack(validator: &ByzantineValidator) {
+    let mut duties = validator.duties();
     while let Some(duty) = duties.next().await {
         let lie = forgery::checkpoint(&duty.truth);
-        impostor.press(|| impostor.conspiracy.certificate(&lie, &duty.committee));
-        impostor.pulpit.announce([impostor.sign(&duty, lie)]);
-        impostor.tally.withheld(1);
+        validator.press(|| validator.colluding_keys.certificate(&lie, &duty.committee));
+        validator.service.announce([validator.sign(&duty, lie)]);
+        validator.counters.withheld(1);
     }
 }

@@ -9,21 +9,21 @@ use tidewater_protocol::{
     BatchPath, Certificate, CheckpointSignature, Digest, Encode, ValidatorIndex, Vote,
 };
 
-use super::Impostor;
+use super::ByzantineValidator;
 
 /// One frame in so many is longer than any listener accepts.
 const OVERSIZED: u32 = 500;
 
-pub async fn attack(impostor: &Impostor) {
+pub async fn attack(validator: &ByzantineValidator) {
     let digest = Digest::of(b"something else");
     let signatures = [
-        CheckpointSignature::Bls(impostor.key.sign(&digest)),
+        CheckpointSignature::Bls(validator.key.sign(&digest)),
         CheckpointSignature::Batch(
             BatchPath::default(),
-            impostor.key.batch_key().sign_digest(&digest),
+            validator.key.batch_key().sign_digest(&digest),
         ),
     ];
-    let mut duties = impostor.duties();
+    let mut duties = validator.duties();
     while let Some(duty) = duties.next().await {
         let signature = &signatures[rand::random_range(0..signatures.len())];
         let vote = |seat| {
@@ -36,14 +36,14 @@ pub async fn attack(impostor: &Impostor) {
             true => own.slice(..rand::random_range(0..own.len())),
             false => rand::random_iter().take(own.len()).collect(),
         };
-        impostor
-            .pulpit
+        validator
+            .service
             .tell(|_| true, vec![own, vote(victim), vote(ValidatorIndex(u16::MAX)), broken]);
         if rand::random_ratio(1, OVERSIZED) {
-            impostor.pulpit.tell(|_| true, vec![Bytes::from(vec![0; 1 << 20])]);
+            validator.service.tell(|_| true, vec![Bytes::from(vec![0; 1 << 20])]);
         }
         let everybody = duty.committee.indices().map(|seat| (seat, signature));
-        impostor
+        validator
             .press(|| Certificate::from_votes(duty.truth.clone(), &duty.committee, everybody).ok());
     }
 }

@@ -1,58 +1,62 @@
 //! Byzantine validators, one to a file. None keeps a journal, so each votes sooner than an honest one.
 
+mod byzantine_validator;
 mod equivocate;
 mod flood;
 mod forge;
 mod garbage;
-mod impostor;
 mod premature;
-mod pulpit;
 mod selective;
 mod silent;
 mod slow;
 mod usurp;
+mod validator_service;
 
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use impostor::Impostor;
+use byzantine_validator::ByzantineValidator;
 use tidewater_connector::pb::validator_server::ValidatorServer;
 use tidewater_net::{keyfile, listen, serve, tonic::service::Routes};
 use tidewater_validator::Config;
 
-use super::{Conspiracy, Tally, feign_health};
+use super::{ColludingKeys, Counters, feign_health};
 use crate::Behaviour;
 
 /// Takes the place of the validator that `config` describes, for ever.
 pub async fn run(
     config: &Path,
     behaviour: Behaviour,
-    conspiracy: &Path,
-    tally: &Path,
+    colluding_keys: &Path,
+    counters: &Path,
 ) -> Result<()> {
     let config = Config::load(config)?;
     let identity = keyfile::read_signing_key(&config.identity_key)?;
-    let impostor = Impostor::new(&config, Conspiracy::watch(conspiracy)?, Tally::start(tally))?;
+    let validator = ByzantineValidator::new(
+        &config,
+        ColludingKeys::watch(colluding_keys)?,
+        Counters::start(counters),
+    )?;
     feign_health(config.metrics)?;
-    let routes = Routes::new(ValidatorServer::new(impostor.pulpit.clone()));
+    let routes = Routes::new(ValidatorServer::new(validator.service.clone()));
     let serving = serve(listen(config.listen)?, &identity, routes);
     tokio::select! {
         Err(error) = serving => Err(error.into()),
-        result = attack(&impostor, behaviour) => result,
+        result = attack(&validator, behaviour) => result,
     }
 }
 
-async fn attack(impostor: &Impostor, behaviour: Behaviour) -> Result<()> {
+async fn attack(validator: &ByzantineValidator, behaviour: Behaviour) -> Result<()> {
     match behaviour {
-        Behaviour::Silent => silent::attack(impostor).await,
-        Behaviour::Slow => slow::attack(impostor).await,
-        Behaviour::Selective => selective::attack(impostor).await,
-        Behaviour::Equivocate => equivocate::attack(impostor).await,
-        Behaviour::Forge => forge::attack(impostor).await,
-        Behaviour::Premature => premature::attack(impostor).await,
-        Behaviour::Garbage => garbage::attack(impostor).await,
-        Behaviour::Flood => flood::attack(impostor).await,
-        Behaviour::Usurp => usurp::attack(impostor).await?,
+        Behaviour::Silent => silent::attack(validator).await,
+        Behaviour::Slow => slow::attack(validator).await,
+        Behaviour::Selective => selective::attack(validator).await,
+        Behaviour::Equivocate => equivocate::attack(validator).await,
+        Behaviour::Forge => forge::attack(validator).await,
+        Behaviour::Premature => premature::attack(validator).await,
+        Behaviour::Garbage => garbage::attack(validator).await,
+        Behaviour::Flood => flood::attack(validator).await,
+        Behaviour::Usurp => usurp::attack(validator).await?,
         other => bail!("a validator cannot behave as `{other}`"),
     }
     Ok(())

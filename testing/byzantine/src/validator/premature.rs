@@ -4,15 +4,15 @@
 use futures::StreamExt;
 use tidewater_protocol::Header;
 
-use super::Impostor;
+use super::ByzantineValidator;
 
-pub async fn attack(impostor: &Impostor) {
-    let mut duties = impostor.duties();
+pub async fn attack(validator: &ByzantineValidator) {
+    let mut duties = validator.duties();
     while let Some(duty) = duties.next().await {
         let (height, parent) = (duty.header.height.next(), duty.header.digest());
         let unfinal = Header { height, parent, next: None, ..duty.header.clone() }.checkpoint();
-        impostor.press(|| impostor.conspiracy.certificate(&unfinal, &duty.committee));
-        impostor.pulpit.announce([impostor.sign(&duty, unfinal)]);
-        impostor.tally.withheld(1);
+        validator.press(|| validator.colluding_keys.certificate(&unfinal, &duty.committee));
+        validator.service.announce([validator.sign(&duty, unfinal)]);
+        validator.counters.withheld(1);
     }
 }

@@ -3,12 +3,12 @@
 use futures::StreamExt;
 use tidewater_protocol::Encode;
 
-use super::Impostor;
+use super::ByzantineValidator;
 
-pub async fn attack(impostor: &Impostor) {
-    let mut duties = impostor.duties();
+pub async fn attack(validator: &ByzantineValidator) {
+    let mut duties = validator.duties();
     while let Some(duty) = duties.next().await {
-        let vote = impostor.sign(&duty, duty.truth.clone());
-        impostor.pulpit.tell(|listener| listener % 2 == 0, vec![vote.to_bytes()]);
+        let vote = validator.sign(&duty, duty.truth.clone());
+        validator.service.tell(|listener| listener % 2 == 0, vec![vote.to_bytes()]);
     }
 }

@@ -2,11 +2,11 @@
 
 use futures::StreamExt;
 
-use super::Impostor;
+use super::ByzantineValidator;
 
-pub async fn attack(impostor: &Impostor) {
-    let mut duties = impostor.duties();
+pub async fn attack(validator: &ByzantineValidator) {
+    let mut duties = validator.duties();
     while duties.next().await.is_some() {
-        impostor.tally.withheld(1);
+        validator.counters.withheld(1);
     }
 }

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use futures::StreamExt;
 
-use super::Impostor;
+use super::ByzantineValidator;
 
 const LATE: Duration = Duration::from_secs(5);
 
-pub async fn attack(impostor: &Impostor) {
+pub async fn attack(validator: &ByzantineValidator) {
     let sign_late = |duty| async move {
-        impostor.tally.withheld(1);
+        validator.counters.withheld(1);
         tokio::time::sleep(LATE).await;
-        impostor.pulpit.announce([impostor.sign(&duty, duty.truth.clone())]);
+        validator.service.announce([validator.sign(&duty, duty.truth.clone())]);
     };
-    impostor.duties().for_each_concurrent(None, sign_late).await;
+    validator.duties().for_each_concurrent(None, sign_late).await;
 }

@@ -3,21 +3,23 @@
 use anyhow::Result;
 use futures::StreamExt;
 
-use super::Impostor;
-use crate::usurpation;
+use super::ByzantineValidator;
+use crate::forged_handover;
 
-pub async fn attack(impostor: &Impostor) -> Result<()> {
-    let genesis = impostor.network.genesis();
+pub async fn attack(validator: &ByzantineValidator) -> Result<()> {
+    let genesis = validator.network.genesis();
     // Making the puppets' keys is slow, so connecting to the ledgers does not wait for it.
     let size = genesis.committee.len();
-    let puppets = tokio::task::spawn_blocking(move || usurpation::puppets(size));
-    let mut duties = impostor.duties().inspect(|_| impostor.tally.withheld(1));
-    let (puppets, first) = tokio::join!(puppets, duties.next());
-    let (puppets, mut duties) = (puppets??, futures::stream::iter(first).chain(duties));
+    let attacker_committee =
+        tokio::task::spawn_blocking(move || forged_handover::attacker_committee(size));
+    let mut duties = validator.duties().inspect(|_| validator.counters.withheld(1));
+    let (attacker_committee, first) = tokio::join!(attacker_committee, duties.next());
+    let (attacker_committee, mut duties) =
+        (attacker_committee??, futures::stream::iter(first).chain(duties));
     while let Some(duty) = duties.next().await {
-        if let Some(time_ms) = impostor.conspiracy.usurpation_ms(genesis) {
-            let handover = usurpation::checkpoint(&duty.truth, time_ms, &puppets);
-            impostor.pulpit.announce([impostor.sign(&duty, handover)]);
+        if let Some(time_ms) = validator.colluding_keys.usurpation_ms(genesis) {
+            let handover = forged_handover::checkpoint(&duty.truth, time_ms, &attacker_committee);
+            validator.service.announce([validator.sign(&duty, handover)]);
         }
     }
     Ok(())

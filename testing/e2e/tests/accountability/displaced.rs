@@ -2,27 +2,27 @@
 
 use tidewater_protocol::{Checkpoint, Height};
 
-use crate::rig::{Desk, OPENING, PATIENTLY};
-use crate::traitors::Traitors;
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace};
 use crate::{THREE_LEDGERS, pay};
 
 #[test]
 fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    pay(desk, 0, 1, 1, "--wait");
-    let far = Checkpoint { height: Height(1 << 40), ..traitors.truth() };
-    traitors.show(&traitors.forged_delivery(&far));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    pay(workspace, 0, 1, 1, "--wait");
+    let far = Checkpoint { height: Height(1 << 40), ..colluders.truth() };
+    colluders.show(&colluders.forged_delivery(&far));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
 
-    let payment = format!("send transfer --from 0/5 --to 1/5 --amount 10 --wait {PATIENTLY}");
-    desk.refuses(&payment, "message 0/1/1 was displaced");
-    desk.awaits("status 0/1/1", "/stage", "displaced");
-    let status = desk.run("status 0/1/1");
+    let payment = format!("send transfer --from 0/5 --to 1/5 --amount 10 --wait {LONG_TIMEOUT}");
+    workspace.assert_fails(&payment, "message 0/1/1 was displaced");
+    workspace.wait_for("status 0/1/1", "/stage", "displaced");
+    let status = workspace.run("status 0/1/1");
     assert!(status["receipt"].is_null() && status["body"]["amount"] == 10, "{status}");
-    desk.run("proof 0/1/1 --out it.proof");
-    let (succeeded, verified) = desk.attempt("verify it.proof");
+    workspace.run("proof 0/1/1 --out it.proof");
+    let (succeeded, verified) = workspace.attempt("verify it.proof");
     assert!(!succeeded && verified["outcome"] == "sent, outcome not shown", "{verified}");
-    assert_eq!(desk.run("balance 1/5")["balances"][0], OPENING + 1);
+    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 1);
 }

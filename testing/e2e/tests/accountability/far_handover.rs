@@ -1,30 +1,31 @@
 //! A guilty quorum hands ledger 0 over to puppets at a height that never comes, while no relayer runs.
 
 use serde_json::json;
-use tidewater_byzantine::usurpation;
+use tidewater_byzantine::forged_handover;
 use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;
 
-use crate::rig::{Desk, eventually, play};
-use crate::traitors::Traitors;
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::{Workspace, eventually, play};
 use crate::{
     THREE_LEDGERS, await_freeze, await_offence, each, pay, start_relayer_on_an_empty_disk,
 };
 
 #[test]
 fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    pay(desk, 0, 1, 1, "--wait");
-    desk.run("nodes stop relayer/0");
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop relayer/0");
 
-    let (truth, puppets) = (traitors.truth(), usurpation::puppets(4).unwrap());
+    let (truth, attacker_committee) =
+        (colluders.truth(), forged_handover::attacker_committee(4).unwrap());
     let hand_over = |time_ms| {
-        let last = usurpation::checkpoint(&truth, time_ms, &puppets);
-        traitors.show(&Submission::Handover(Handover::certified(
-            traitors.certify(&last),
-            puppets.clone(),
+        let last = forged_handover::checkpoint(&truth, time_ms, &attacker_committee);
+        colluders.show(&Submission::Handover(Handover::certified(
+            colluders.certify(&last),
+            attacker_committee.clone(),
         )))
     };
     assert!(
@@ -33,31 +34,32 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
     assert_eq!(hand_over(truth.time_ms + 2000), SubmitResult::Redundant);
 
     // The puppets mint in the place of the next true payment.
-    let (epoch, committee, height) = (Epoch(1), puppets.digest(), Height(u64::MAX));
+    let (epoch, committee, height) = (Epoch(1), attacker_committee.digest(), Height(u64::MAX));
     let (checkpoint, excerpt) =
-        traitors.continuation(&Checkpoint { epoch, committee, height, ..truth });
-    let signatures = [0, 1, 2].map(|seat| usurpation::puppet_key(seat).sign(&checkpoint.digest()));
+        colluders.continuation(&Checkpoint { epoch, committee, height, ..truth });
+    let signatures =
+        [0, 1, 2].map(|seat| forged_handover::attacker_key(seat).sign(&checkpoint.digest()));
     let votes = (0..).map(ValidatorIndex).zip(&signatures);
-    let certificate = Certificate::aggregate(checkpoint, &puppets, votes).unwrap();
-    traitors.show(&Submission::Delivery(Delivery { certificate, batch: excerpt }));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
-    pay(desk, 0, 1, 10, "");
-    pay(desk, 0, 1, 100, "");
+    let certificate = Certificate::aggregate(checkpoint, &attacker_committee, votes).unwrap();
+    colluders.show(&Submission::Delivery(Delivery { certificate, batch: excerpt }));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    pay(workspace, 0, 1, 10, "");
+    pay(workspace, 0, 1, 100, "");
 
     // The replicas forget the certificates that they have verified, too.
-    desk.run("nodes stop ledger/1/0..3");
-    desk.run("nodes start ledger/1/0..3");
-    desk.awaits("lanes", "/lanes/0/applied", 2);
-    eventually(|| traitors.trusted().iter().any(|it| it.checkpoint.next == Some(committee)));
-    start_relayer_on_an_empty_disk(desk);
-    await_freeze(desk, "guilty-committee", "0/1/2", "a guilty committee");
-    let evidence = await_offence(desk, "guilty-committee");
+    workspace.run("nodes stop ledger/1/0..3");
+    workspace.run("nodes start ledger/1/0..3");
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    eventually(|| colluders.trusted().iter().any(|it| it.checkpoint.next == Some(committee)));
+    start_relayer_on_an_empty_disk(workspace);
+    await_freeze(workspace, "guilty-committee", "0/1/2", "a guilty committee");
+    let evidence = await_offence(workspace, "guilty-committee");
     let (named, guilty) = (
         each(&evidence["validators"], "name"),
         [0, 1, 2].map(|it| json!(format!("validator/{it}"))),
     );
     assert!(named.len() >= 2 && named.iter().all(|name| guilty.contains(name)), "{named:?}");
-    pay(desk, 2, 1, 1, "--wait");
+    pay(workspace, 2, 1, 1, "--wait");
 }
 
 #[test]

@@ -7,16 +7,16 @@ use serde_json::{Value, json};
 use tidewater_connector::pb::{ValidatorStatusRequest, validator_client::ValidatorClient};
 use tidewater_net::Dialer;
 
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::{OPENING_BALANCE, Workspace, signal};
 use crate::governors::govern;
-use crate::rig::{Desk, OPENING, signal};
-use crate::traitors::Traitors;
 use crate::{THREE_LEDGERS, each, pay};
 
 const TWINS: [&str; 2] = ["ledger/0/0", "ledger/0/1"];
 
 /// Copies each twin's disk aside, or back.
-fn copy_disks(desk: &Desk, back: bool) {
-    let host = desk.host();
+fn copy_disks(workspace: &Workspace, back: bool) {
+    let host = workspace.host();
     for twin in TWINS {
         let disk = host.data(twin.parse().unwrap());
         let aside = disk.with_extension("aside");
@@ -29,40 +29,40 @@ fn copy_disks(desk: &Desk, back: bool) {
 /// Only the nodes whose names begin with one of `roles` see both branches. They sleep while the second
 /// outgrows the first, so that no two heads which they are shown clash by themselves.
 /// Returns the last height of the first branch.
-fn fork(desk: &Desk, roles: &[&str], others: &str) -> u64 {
-    pay(desk, 0, 1, 1, "--wait");
-    desk.run("nodes stop ledger/0/0..3");
-    copy_disks(desk, false);
-    desk.run("nodes start ledger/0/0..2");
-    pay(desk, 0, 1, 10, "--wait");
-    let traitors = Traitors::of(desk);
-    let first = traitors.truth();
+fn fork(workspace: &Workspace, roles: &[&str], others: &str) -> u64 {
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop ledger/0/0..3");
+    copy_disks(workspace, false);
+    workspace.run("nodes start ledger/0/0..2");
+    pay(workspace, 0, 1, 10, "--wait");
+    let colluders = ColludingValidators::of(workspace);
+    let first = colluders.truth();
 
-    desk.run(&format!("nodes stop {others} ledger/0/0..2"));
+    workspace.run(&format!("nodes stop {others} ledger/0/0..2"));
     // The ledger may have made another checkpoint before it stopped.
-    let last = signed_heights(desk).into_iter().flatten().fold(first.height.0, u64::max);
-    let nodes = desk.run("nodes")["nodes"].as_array().unwrap().clone();
+    let last = signed_heights(workspace).into_iter().flatten().fold(first.height.0, u64::max);
+    let nodes = workspace.run("nodes")["nodes"].as_array().unwrap().clone();
     let witnesses = nodes
         .iter()
         .filter(|node| roles.iter().any(|it| node["name"].as_str().unwrap().starts_with(it)));
     let witnesses = Vec::from_iter(witnesses.map(|node| node["pid"].as_u64().unwrap()));
     witnesses.iter().for_each(|&pid| signal(pid, Signal::STOP));
-    copy_disks(desk, true);
+    copy_disks(workspace, true);
     // Honest replicas would learn from the validators that their disks are old.
-    for config in TWINS.map(|twin| desk.host().config(twin.parse().unwrap())) {
+    for config in TWINS.map(|twin| workspace.host().config(twin.parse().unwrap())) {
         let text = std::fs::read_to_string(&config).unwrap();
         std::fs::write(config, format!("skip_validator_checks = true\n{text}")).unwrap();
     }
-    desk.run("nodes start ledger/0/0..1 ledger/0/3");
+    workspace.run("nodes start ledger/0/0..1 ledger/0/3");
     for _ in 0..first.height.0 + 4 {
-        pay(desk, 0, 1, 100, "");
+        pay(workspace, 0, 1, 100, "");
     }
     witnesses.iter().for_each(|&pid| signal(pid, Signal::CONT));
     last
 }
 
 /// By validator, the greatest height of ledger 0 that it has signed, if it answers.
-fn signed_heights(desk: &Desk) -> Vec<Option<u64>> {
+fn signed_heights(workspace: &Workspace) -> Vec<Option<u64>> {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let signed = |validator: &tidewater_net::ValidatorEntry| {
@@ -70,11 +70,11 @@ fn signed_heights(desk: &Desk) -> Vec<Option<u64>> {
         let status = runtime.block_on(client.status(ValidatorStatusRequest::default()));
         Some(status.ok()?.get_ref().sources[0].signed)
     };
-    desk.site().network().description().validators.iter().map(signed).collect()
+    workspace.network_dir().network().description().validators.iter().map(signed).collect()
 }
 
-fn await_evidence(desk: &Desk) {
-    desk.awaits("evidence list", "/evidence/0/held_by", json!([0, 1, 2]));
+fn await_evidence(workspace: &Workspace) {
+    workspace.wait_for("evidence list", "/evidence/0/held_by", json!([0, 1, 2]));
 }
 
 fn assert_names_the_twins(charge: &Value) {
@@ -85,67 +85,69 @@ fn assert_names_the_twins(charge: &Value) {
 
 #[test]
 fn a_relayer_proves_a_forked_ledger_against_its_replicas_and_no_validator() {
-    let desk = &Desk::new();
-    let up = desk.up(THREE_LEDGERS);
-    fork(desk, &["relayer"], "validator/0..3");
-    await_evidence(desk);
-    let listed = desk.run("evidence list")["evidence"][0].clone();
+    let workspace = &Workspace::new();
+    let up = workspace.up(THREE_LEDGERS);
+    fork(workspace, &["relayer"], "validator/0..3");
+    await_evidence(workspace);
+    let listed = workspace.run("evidence list")["evidence"][0].clone();
     assert_names_the_twins(&listed);
     assert_eq!(listed["effect"], "freezes");
-    (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/frozen"), true));
-    desk.run(&format!("evidence export {} --out fork.evidence", listed["id"].as_str().unwrap()));
+    (0..2).for_each(|lane| workspace.wait_for("lanes", &format!("/lanes/{lane}/frozen"), true));
+    workspace
+        .run(&format!("evidence export {} --out fork.evidence", listed["id"].as_str().unwrap()));
 
     drop(up);
-    let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
+    let verified = workspace.run("evidence verify fork.evidence --network .tidewater/network.toml");
     assert_names_the_twins(&verified["evidence"][0]);
 
     // The replica that holds the first branch starts afresh, as its operator would have it.
-    let host = desk.host();
+    let host = workspace.host();
     std::fs::remove_dir_all(host.data("ledger/0/2".parse().unwrap())).unwrap();
-    let _up = desk.up("");
-    desk.awaits("evidence list", "/evidence/0", listed);
-    pay(desk, 2, 1, 1, "--wait");
+    let _up = workspace.up("");
+    workspace.wait_for("evidence list", "/evidence/0", listed);
+    pay(workspace, 2, 1, 1, "--wait");
 }
 
 #[test]
 fn validators_sign_nothing_on_a_forked_ledgers_second_branch_and_a_relayer_that_returns_freezes_it()
 {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let last_of_first_branch = fork(desk, &["validator"], "relayer/0");
-    desk.run("nodes start relayer/0");
-    pay(desk, 2, 1, 1, "--wait");
-    (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/frozen"), true));
-    for (validator, signed) in signed_heights(desk).into_iter().enumerate() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let last_of_first_branch = fork(workspace, &["validator"], "relayer/0");
+    workspace.run("nodes start relayer/0");
+    pay(workspace, 2, 1, 1, "--wait");
+    (0..2).for_each(|lane| workspace.wait_for("lanes", &format!("/lanes/{lane}/frozen"), true));
+    for (validator, signed) in signed_heights(workspace).into_iter().enumerate() {
         assert!(signed.unwrap() <= last_of_first_branch, "validator/{validator}: {signed:?}");
     }
-    assert_eq!(desk.run("lanes")["lanes"][0]["applied"], 2);
-    let evidence = desk.run("evidence list")["evidence"].clone();
+    assert_eq!(workspace.run("lanes")["lanes"][0]["applied"], 2);
+    let evidence = workspace.run("evidence list")["evidence"].clone();
     assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
 }
 
 /// The delay is a day, so only the evidence can explain that the recovery takes effect.
 #[test]
 fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    fork(desk, &["validator", "relayer"], "");
-    await_evidence(desk);
-    assert_eq!(desk.run("recovery propose plan.toml")["epoch"], 0);
-    assert_eq!(govern(desk, "order", 0)["in_effect"], true);
-    let adopted = govern(desk, "adopt", 1);
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    fork(workspace, &["validator", "relayer"], "");
+    await_evidence(workspace);
+    assert_eq!(workspace.run("recovery propose plan.toml")["epoch"], 0);
+    assert_eq!(govern(workspace, "order", 0)["in_effect"], true);
+    let adopted = govern(workspace, "adopt", 1);
     assert_eq!(
         adopted["lanes"][0]["report"]["worth"]["0"],
         json!({ "forged": "10", "displaced": "100" })
     );
-    govern(desk, "adopt", 2);
+    govern(workspace, "adopt", 2);
 
-    pay(desk, 0, 1, 7, "--wait");
-    let amount = |account| desk.run(&format!("balance {account}"))["balances"][0].as_u64().unwrap();
+    pay(workspace, 0, 1, 7, "--wait");
+    let amount =
+        |account| workspace.run(&format!("balance {account}"))["balances"][0].as_u64().unwrap();
     // Every payment of the surviving branch has arrived once, and that of the other is not undone.
-    assert_eq!(amount("1/5") - OPENING, OPENING - amount("0/5") + 10);
-    pay(desk, 0, 2, 1, "--wait");
-    let evidence = desk.run("evidence list")["evidence"].clone();
+    assert_eq!(amount("1/5") - OPENING_BALANCE, OPENING_BALANCE - amount("0/5") + 10);
+    pay(workspace, 0, 2, 1, "--wait");
+    let evidence = workspace.run("evidence list")["evidence"].clone();
     assert!(each(&evidence, "effect").iter().all(|effect| **effect == "recovered"), "{evidence}");
     assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
 }

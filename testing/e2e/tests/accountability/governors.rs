@@ -5,30 +5,30 @@ use tidewater_connector::SubmitResult;
 use tidewater_net::NodeName;
 use tidewater_protocol::*;
 
-use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
-use crate::traitors::Traitors;
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
 use crate::{THREE_LEDGERS, pay, vote_key};
 
 /// Two of a ledger's governors take a step of the plan. Returns what the second is told.
-pub fn govern(desk: &Desk, step: &str, ledger: u16) -> Value {
-    let [_, second] = [0, 1].map(|governor| desk.govern(step, ledger, governor));
+pub fn govern(workspace: &Workspace, step: &str, ledger: u16) -> Value {
+    let [_, second] = [0, 1].map(|governor| workspace.govern(step, ledger, governor));
     second
 }
 
-fn balance(desk: &Desk) -> u64 {
-    desk.run("balance 1/5")["balances"][0].as_u64().unwrap() - OPENING
+fn balance(workspace: &Workspace) -> u64 {
+    workspace.run("balance 1/5")["balances"][0].as_u64().unwrap() - OPENING_BALANCE
 }
 
 #[test]
 fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
-    let desk = &Desk::new();
-    let _up = desk.up(&format!("{SMALL} --recovery-delay 20"));
-    let (site, link) = (desk.site(), Traitors::of(desk));
-    let (genesis, faucet) = (site.network().genesis(), site.faucet().unwrap());
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{SMALL} --recovery-delay 20"));
+    let (dir, link) = (workspace.network_dir(), ColludingValidators::of(workspace));
+    let (genesis, faucet) = (dir.network().genesis(), dir.faucet().unwrap());
     let destination = LedgerId(1);
 
     // Neither the command nor the ledger takes a committee below the minimum size.
-    desk.refuses("recovery propose small.toml --remove validator/1..3", "at least");
+    workspace.assert_fails("recovery propose small.toml --remove validator/1..3", "at least");
     let mut lone = Recovery {
         source: destination,
         era: Era(1),
@@ -44,25 +44,25 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         "{verdict:?}"
     );
 
-    pay(desk, 0, 1, 1, "--wait");
-    desk.run("proof 0/1/0 --out before.proof");
-    assert_eq!(desk.run("verify before.proof")["rests_on_governors"], false);
-    desk.run("recovery propose plan.toml");
-    let ordered = govern(desk, "order", 0);
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("proof 0/1/0 --out before.proof");
+    assert_eq!(workspace.run("verify before.proof")["rests_on_governors"], false);
+    workspace.run("recovery propose plan.toml");
+    let ordered = govern(workspace, "order", 0);
     assert_eq!(ordered["in_effect"], false);
-    desk.awaits("health", "/pending_recoveries/0/due_ms", ordered["due_ms"].clone());
-    let log = std::fs::read_to_string(desk.host().log("ledger/0/0".parse().unwrap())).unwrap();
+    workspace.wait_for("health", "/pending_recoveries/0/due_ms", ordered["due_ms"].clone());
+    let log = std::fs::read_to_string(workspace.host().log("ledger/0/0".parse().unwrap())).unwrap();
     assert!(log.contains("the governors have ordered a recovery"), "{log}");
     eventually(|| link.recovery().is_some());
     let proof = link.recovery().unwrap();
     assert!(Some(proof.signed_header.header.time_ms) >= ordered["due_ms"].as_u64());
-    assert_eq!(govern(desk, "order", 0)["in_effect"], true);
+    assert_eq!(govern(workspace, "order", 0)["in_effect"], true);
     assert_eq!(link.truth().era, Era(1), "a plan works once");
 
-    pay(desk, 0, 1, 10, "");
-    desk.awaits("status 0/1/1", "/waiting/cause", "adoption");
-    desk.send("transfer --from 1/6 --to 0/6 --amount 1");
-    assert_eq!(balance(desk), 1);
+    pay(workspace, 0, 1, 10, "");
+    workspace.wait_for("status 0/1/1", "/waiting/cause", "adoption");
+    workspace.send("transfer --from 1/6 --to 0/6 --amount 1");
+    assert_eq!(balance(workspace), 1);
 
     // Ledger 1's governors try to have the first message applied again.
     let adoption = |reopened: Vec<Digest>| {
@@ -79,47 +79,51 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         adoption(vec![proof.signed_header.header.outbound[1].root]),
         SubmitResult::Redundant
     );
-    pay(desk, 0, 1, 100, "--wait");
-    assert_eq!(balance(desk), 111);
-    desk.awaits("status 0/1/0", "/stage", "applied");
+    pay(workspace, 0, 1, 100, "--wait");
+    assert_eq!(balance(workspace), 111);
+    workspace.wait_for("status 0/1/0", "/stage", "applied");
 
-    desk.run("proof 0/1/2 --out after.proof");
-    assert_eq!(desk.run("verify after.proof")["rests_on_governors"], true);
-    let said = desk.command("verify after.proof").output().unwrap().stdout;
+    workspace.run("proof 0/1/2 --out after.proof");
+    assert_eq!(workspace.run("verify after.proof")["rests_on_governors"], true);
+    let said = workspace.command("verify after.proof").output().unwrap().stdout;
     assert!(String::from_utf8_lossy(&said).contains("governors"));
 }
 
 #[test]
 fn a_ledger_that_missed_a_handover_returns_by_a_recovery() {
-    let desk = &Desk::new();
-    let _up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 1"));
-    pay(desk, 0, 1, 1, "--wait");
-    desk.run("nodes stop ledger/0/0..3");
-    (4..6).for_each(|number| _ = desk.run(&format!("committee candidate validator/{number}")));
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 1"));
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop ledger/0/0..3");
+    (4..6).for_each(|number| _ = workspace.run(&format!("committee candidate validator/{number}")));
     let add = "--add validator-4.member validator-5.member";
-    desk.run(&format!("committee propose next.toml --remove validator/0..1 {add}"));
+    workspace.run(&format!("committee propose next.toml --remove validator/0..1 {add}"));
     let keys = [0, 1, 2].map(vote_key).join(" ");
-    desk.run(&format!("committee approve next.toml {PATIENTLY} --key {keys}"));
-    desk.awaits("committee show", "/ledgers/1/epoch", 1);
-    desk.send("transfer --from 1/6 --to 2/6 --amount 1");
+    workspace.run(&format!("committee approve next.toml {LONG_TIMEOUT} --key {keys}"));
+    workspace.wait_for("committee show", "/ledgers/1/epoch", 1);
+    workspace.send("transfer --from 1/6 --to 2/6 --amount 1");
 
     // Without the leavers, nobody can certify ledger 0's handover, or confirm its data.
-    desk.run("nodes stop validator/0..1");
+    workspace.run("nodes stop validator/0..1");
     for index in 0..4 {
-        let config = desk.host().config(NodeName::Replica(LedgerId(0), index));
+        let config = workspace.host().config(NodeName::Replica(LedgerId(0), index));
         let text = std::fs::read_to_string(&config).unwrap();
         std::fs::write(config, format!("skip_validator_checks = true\n{text}")).unwrap();
     }
-    desk.run("nodes start ledger/0/0..3");
-    desk.awaits("committee show", "/ledgers/0/outstanding/0", "awaits its handover's certificate");
-    pay(desk, 0, 1, 10, "");
-    assert_eq!(desk.run("recovery propose plan.toml")["epoch"], 1);
-    govern(desk, "order", 0);
+    workspace.run("nodes start ledger/0/0..3");
+    workspace.wait_for(
+        "committee show",
+        "/ledgers/0/outstanding/0",
+        "awaits its handover's certificate",
+    );
+    pay(workspace, 0, 1, 10, "");
+    assert_eq!(workspace.run("recovery propose plan.toml")["epoch"], 1);
+    govern(workspace, "order", 0);
     for ledger in [1, 2] {
-        eventually(|| govern(desk, "adopt", ledger)["lanes"][0]["stage"] == "adopted");
+        eventually(|| govern(workspace, "adopt", ledger)["lanes"][0]["stage"] == "adopted");
     }
-    pay(desk, 0, 1, 100, "--wait");
-    assert_eq!(balance(desk), 111);
-    pay(desk, 2, 0, 1, "--wait");
-    assert_eq!(desk.run("audit")["audit"]["messages"], 5);
+    pay(workspace, 0, 1, 100, "--wait");
+    assert_eq!(balance(workspace), 111);
+    pay(workspace, 2, 0, 1, "--wait");
+    assert_eq!(workspace.run("audit")["audit"]["messages"], 5);
 }

@@ -3,59 +3,63 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_byzantine::usurpation::puppet_key;
+use tidewater_byzantine::forged_handover::attacker_key;
 use tidewater_protocol::*;
 
-use crate::quorum::{Quorum, nowhere};
-use crate::rig::Desk;
-use crate::traitors::Traitors;
+use crate::byzantine_quorum::{Quorum, nowhere};
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::Workspace;
 use crate::{THREE_LEDGERS, each, pay, start_relayer_on_an_empty_disk};
 
 const HANDOVERS: usize = 14;
 
 /// Stops the relayer and the guilty validators, and leads ledgers 0 and 1 back to the founders.
-fn make_chain(desk: &Desk, traitors: &Traitors) -> Quorum {
-    pay(desk, 0, 1, 1, "--wait");
-    desk.run("nodes stop relayer/0 validator/0..2");
+fn make_chain(workspace: &Workspace, colluders: &ColludingValidators) -> Quorum {
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop relayer/0 validator/0..2");
     let largest = (1..HANDOVERS).map(|round| {
-        let keys = Vec::from_iter((0..MAX_MEMBERS).map(|it| puppet_key(round * MAX_MEMBERS + it)));
+        let keys =
+            Vec::from_iter((0..MAX_MEMBERS).map(|it| attacker_key(round * MAX_MEMBERS + it)));
         let members =
             keys.iter().map(|key| ValidatorInfo::new(key, key.batch_key().verifying_key()));
         // Decoding checks no proof of possession.
         let committee = Committee::from_bytes(Vec::from_iter(members).to_bytes()).unwrap();
         Quorum { committee, keys }
     });
-    largest.chain([Quorum::of_founders(desk)]).fold(Quorum::of_founders(desk), |sitting, next| {
-        let handover = Submission::Handover(sitting.hand_over(traitors, &next.committee));
-        std::thread::scope(|scope| {
-            scope.spawn(|| traitors.show_to(0, &handover));
-            traitors.show_until_accepted(&handover);
-        });
-        next
-    })
+    largest.chain([Quorum::of_founders(workspace)]).fold(
+        Quorum::of_founders(workspace),
+        |sitting, next| {
+            let handover = Submission::Handover(sitting.hand_over(colluders, &next.committee));
+            std::thread::scope(|scope| {
+                scope.spawn(|| colluders.show_to(0, &handover));
+                colluders.show_until_accepted(&handover);
+            });
+            next
+        },
+    )
 }
 
 #[test]
 #[ignore = "takes over a minute"]
 fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    let founders = make_chain(desk, &traitors);
-    let truth = Checkpoint { epoch: Epoch(HANDOVERS as u64), ..traitors.truth() };
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    let founders = make_chain(workspace, &colluders);
+    let truth = Checkpoint { epoch: Epoch(HANDOVERS as u64), ..colluders.truth() };
     let truth = Checkpoint { committee: founders.committee.digest(), ..truth };
     let lie = Checkpoint { block: Digest::of(b"another"), ..truth.clone() };
     let [first, second] = [truth, lie].map(|it| founders.certify(&it).into());
     let committee = Some(founders.committee);
     let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
     let id = evidence.id().to_string();
-    traitors.show_until_accepted(&Submission::Evidence(evidence));
-    desk.awaits("lanes", "/lanes/0/frozen", true);
+    colluders.show_until_accepted(&Submission::Evidence(evidence));
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
 
-    let listed = desk.attempt("evidence list").1.to_string();
+    let listed = workspace.attempt("evidence list").1.to_string();
     assert!(listed.contains(&id), "{listed}");
-    desk.run(&format!("evidence export {id:.16} --out piece.evidence"));
-    let verified = desk.run("evidence verify piece.evidence");
+    workspace.run(&format!("evidence export {id:.16} --out piece.evidence"));
+    let verified = workspace.run("evidence verify piece.evidence");
     let guilty = each(&verified["evidence"][0]["validators"], "name");
     assert_eq!(guilty, ["validator/0", "validator/1", "validator/2"]);
 }
@@ -63,30 +67,30 @@ fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
 #[test]
 #[ignore = "takes over a minute"]
 fn a_relayer_that_starts_watches_a_new_era_before_it_has_read_the_old_ones_handovers() {
-    let desk = &Desk::new();
-    let _up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
-    let (site, traitors) = (desk.site(), Traitors::of(desk));
-    let founders = make_chain(desk, &traitors);
-    let governor = |ledger, index| site.faucet().unwrap().governor(LedgerId(ledger), index);
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
+    let (dir, colluders) = (workspace.network_dir(), ColludingValidators::of(workspace));
+    let founders = make_chain(workspace, &colluders);
+    let governor = |ledger, index| dir.faucet().unwrap().governor(LedgerId(ledger), index);
 
     let (source, era, epoch) = (LedgerId(0), Era(1), Epoch(HANDOVERS as u64));
     let (committee, addresses) = (founders.committee.clone(), nowhere(&founders.committee));
     let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals: Vec::new() };
-    (0..2).for_each(|index| recovery.approve(site.network().id(), index, &governor(0, index)));
+    (0..2).for_each(|index| recovery.approve(dir.network().id(), index, &governor(0, index)));
     let order = Submission::Recovery { recovery, lost: None };
-    traitors.upload(0, order, || traitors.recovery().is_some());
-    let proof = traitors.recovery().unwrap();
+    colluders.upload(0, order, || colluders.recovery().is_some());
+    let proof = colluders.recovery().unwrap();
     let sent = proof.signed_header.header.outbound[1];
     let resumption = Resumption::at(sent, ConsistencyProof::default(), Sequence(1));
     let mut adoption = Adoption::new(LedgerId(1), proof, resumption);
     (0..2).for_each(|index| adoption.approve(index, &governor(1, index)));
-    traitors.show_until_accepted(&Submission::Adoption(adoption));
+    colluders.show_until_accepted(&Submission::Adoption(adoption));
 
-    traitors.show_until_accepted(&traitors.forged_delivery(&traitors.truth()));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
-    start_relayer_on_an_empty_disk(desk);
+    colluders.show_until_accepted(&colluders.forged_delivery(&colluders.truth()));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    start_relayer_on_an_empty_disk(workspace);
     let began = Instant::now();
-    desk.awaits("lanes", "/lanes/0/frozen", true);
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
     println!("The lane froze after {:?}.", began.elapsed());
     assert!(began.elapsed() < Duration::from_secs(10));
 }

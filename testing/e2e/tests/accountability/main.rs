@@ -1,28 +1,28 @@
 //! Evidence, freezing, recovery and rotation, through the commands that an operator would type.
 #![allow(clippy::unwrap_used)]
 
-mod all_at_once;
+mod byzantine_quorum;
+mod colluding_validators;
 mod displaced;
-mod escapes;
+#[path = "../driver/mod.rs"]
+mod driver;
+mod evidence_evasion;
+mod false_accusation;
 mod far_handover;
 mod forked_ledger;
-mod framing;
 mod governors;
-mod keyholders;
 mod long_chains;
+mod off_chain_committee;
 mod old_votes;
 mod private_handover;
-mod puppets;
-mod quorum;
 mod recovery;
 mod repeated_forgery;
-#[path = "../rig/mod.rs"]
-mod rig;
 mod rotation;
-mod traitors;
-mod true_handovers;
+mod rotation_under_faults;
+mod stolen_keys;
+mod valid_handovers;
 
-use rig::{Desk, PATIENTLY, eventually};
+use driver::{LONG_TIMEOUT, Workspace, eventually};
 use serde_json::Value;
 
 const THREE_LEDGERS: &str = "--ledgers 3 --validators 4 --relayers 1 --accounts 300";
@@ -32,9 +32,9 @@ fn vote_key(number: u16) -> String {
 }
 
 /// Pays account 5 of another ledger from account 5 of this one.
-fn pay(desk: &Desk, from: u16, to: u16, amount: u64, flags: &str) -> Value {
+fn pay(workspace: &Workspace, from: u16, to: u16, amount: u64, flags: &str) -> Value {
     let line = format!("send transfer --from {from}/5 --to {to}/5 --amount {amount} {flags}");
-    desk.run(&format!("{line} {PATIENTLY}"))
+    workspace.run(&format!("{line} {LONG_TIMEOUT}"))
 }
 
 /// The `key` of each item in `list`.
@@ -43,10 +43,10 @@ fn each<'a>(list: &'a Value, key: &str) -> Vec<&'a Value> {
 }
 
 /// The first evidence of this offence, once a ledger has recorded any.
-fn await_offence(desk: &Desk, offence: &str) -> Value {
+fn await_offence(workspace: &Workspace, offence: &str) -> Value {
     let mut found = None;
     eventually(|| {
-        let listed = desk.attempt("evidence list").1;
+        let listed = workspace.attempt("evidence list").1;
         let mut pieces = listed["evidence"].as_array().into_iter().flatten();
         found = pieces.find(|piece| piece["offence"] == offence).cloned();
         found.is_some()
@@ -55,19 +55,21 @@ fn await_offence(desk: &Desk, offence: &str) -> Value {
 }
 
 /// Starts the relayer, which is stopped, with nothing of what it knew.
-fn start_relayer_on_an_empty_disk(desk: &Desk) {
-    std::fs::remove_dir_all(desk.host().data("relayer/0".parse().unwrap())).unwrap();
-    desk.run("nodes start relayer/0");
+fn start_relayer_on_an_empty_disk(workspace: &Workspace) {
+    std::fs::remove_dir_all(workspace.host().data("relayer/0".parse().unwrap())).unwrap();
+    workspace.run("nodes start relayer/0");
 }
 
 /// Waits until both lanes from ledger 0 are frozen by `offence`. Then `status` of the waiting
 /// `message`, and `health`, must give it as the cause, in these `words`.
-fn await_freeze(desk: &Desk, offence: &str, message: &str, words: &str) {
-    (0..2).for_each(|lane| desk.awaits("lanes", &format!("/lanes/{lane}/freeze/offence"), offence));
-    let status = desk.attempt(&format!("status {message}")).1;
+fn await_freeze(workspace: &Workspace, offence: &str, message: &str, words: &str) {
+    (0..2).for_each(|lane| {
+        workspace.wait_for("lanes", &format!("/lanes/{lane}/freeze/offence"), offence)
+    });
+    let status = workspace.attempt(&format!("status {message}")).1;
     assert_eq!(status["waiting"]["cause"], "frozen", "{status:#}");
     assert!(status["waiting"]["reason"].as_str().unwrap().contains(words), "{status:#}");
-    let health = desk.command("health").output().unwrap();
+    let health = workspace.command("health").output().unwrap();
     let text = String::from_utf8(health.stdout).unwrap();
     assert!(!health.status.success() && text.contains(&format!("0/1, 0/2, by {words}")), "{text}");
 }

@@ -10,8 +10,8 @@ use tidewater_protocol::Epoch;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 use tokio::net::TcpStream;
 
-use crate::keyholders::Keyholder;
-use crate::rig::{Desk, OPENING, SMALL, eventually};
+use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::stolen_keys::StolenKeys;
 use crate::{pay, vote_key};
 
 /// An HTTP proxy that speaks `CONNECT`.
@@ -31,28 +31,28 @@ async fn serve_as_proxy(listener: TcpListener) {
 
 #[test]
 fn votes_on_an_old_checkpoint_do_not_displace_those_on_an_idle_sources_last() {
-    let desk = &Desk::new();
-    let _up = desk.up(SMALL);
-    let genesis = desk.site().network().genesis().clone();
-    let keys = [0, 1, 2].map(|it| keyfile::read_vote_key(&desk.path(vote_key(it))).unwrap());
-    let holder = Keyholder::new(desk, genesis.committee.clone(), keys.into());
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    let genesis = workspace.network_dir().network().genesis().clone();
+    let keys = [0, 1, 2].map(|it| keyfile::read_vote_key(&workspace.path(vote_key(it))).unwrap());
+    let holder = StolenKeys::new(workspace, genesis.committee.clone(), keys.into());
     // The keys serve only to change the committee. The attack needs none.
     holder.end_epoch(Epoch(0), &genesis.addresses);
-    desk.awaits("committee show", "/settled", true);
-    pay(desk, 0, 1, 1, "--wait");
-    desk.awaits("status 0/1/0", "/acknowledged", true);
+    workspace.wait_for("committee show", "/settled", true);
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.wait_for("status 0/1/0", "/acknowledged", true);
     let signed = |validator| holder.progress(validator).map_or(0, |it| it.signed);
     let old = (0..4).map(signed).max().unwrap();
 
-    desk.run("nodes stop relayer/0");
-    let last = pay(desk, 0, 1, 10, "")["height"].as_u64().unwrap();
-    desk.run("nodes stop validator/0..3");
-    desk.run("nodes start validator/0..3");
+    workspace.run("nodes stop relayer/0");
+    let last = pay(workspace, 0, 1, 10, "")["height"].as_u64().unwrap();
+    workspace.run("nodes stop validator/0..3");
+    workspace.run("nodes start validator/0..3");
     eventually(|| (0..4).all(|validator| signed(validator) >= last));
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     let cut_off = [0, 1, 2, 3].map(|it| format!("ledger/0/{it}").parse().unwrap());
-    desk.host().route(NodeName::Relayer(0), proxy.local_addr().unwrap(), &cut_off).unwrap();
-    desk.run("nodes start relayer/0");
+    workspace.host().route(NodeName::Relayer(0), proxy.local_addr().unwrap(), &cut_off).unwrap();
+    workspace.run("nodes start relayer/0");
     std::thread::sleep(Duration::from_secs(3));
     for validator in 0..4 {
         let request = SignRequest { source: 0, height: old, bls: false };
@@ -63,5 +63,5 @@ fn votes_on_an_old_checkpoint_do_not_displace_those_on_an_idle_sources_last() {
     }
 
     holder.runtime.spawn(serve_as_proxy(proxy));
-    desk.awaits("balance 1/5", "/balances/0", OPENING + 11);
+    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 11);
 }

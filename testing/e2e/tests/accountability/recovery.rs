@@ -7,16 +7,16 @@ use tidewater_protocol::{
     ValidatorIndex,
 };
 
-use crate::rig::{Desk, OPENING, PATIENTLY, eventually};
-use crate::traitors::Traitors;
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eventually};
 use crate::{THREE_LEDGERS, await_offence, each, pay, vote_key};
 
 /// In what `lanes` prints: the lanes from ledger 0.
 const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
 const FAR: Height = Height(1 << 40);
 
-pub fn sign(desk: &Desk, what: &str, ledger: u16, governor: u16) -> bool {
-    desk.govern(what, ledger, governor)["in_effect"] == true
+pub fn sign(workspace: &Workspace, what: &str, ledger: u16, governor: u16) -> bool {
+    workspace.govern(what, ledger, governor)["in_effect"] == true
 }
 
 fn binds(attestation: &Attestation, seat: u16) -> bool {
@@ -28,34 +28,36 @@ fn binds(attestation: &Attestation, seat: u16) -> bool {
 }
 
 /// Ledger 1 applies a true message, and a forgery in place of the second. It refuses the true third.
-fn fork(desk: &Desk, traitors: &Traitors) {
-    pay(desk, 0, 1, 1, "--wait");
-    desk.run("nodes stop relayer/0");
-    let before = traitors.truth();
-    pay(desk, 0, 1, 10, "");
-    traitors
-        .show(&traitors.forged_delivery(&Checkpoint { height: traitors.truth().height, ..before }));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
-    pay(desk, 0, 1, 100, "");
-    let verdict = traitors.show(&traitors.true_delivery(&traitors.truth()));
+fn fork(workspace: &Workspace, colluders: &ColludingValidators) {
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop relayer/0");
+    let before = colluders.truth();
+    pay(workspace, 0, 1, 10, "");
+    colluders.show(
+        &colluders.forged_delivery(&Checkpoint { height: colluders.truth().height, ..before }),
+    );
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    pay(workspace, 0, 1, 100, "");
+    let verdict = colluders.show(&colluders.true_delivery(&colluders.truth()));
     assert!(matches!(verdict, SubmitResult::Refused(_)), "{verdict:?}");
-    desk.run("nodes start relayer/0");
+    workspace.run("nodes start relayer/0");
 }
 
 /// Replaces the traitors. It takes two governors each time, and one who signs twice is one.
-fn recover(desk: &Desk) {
-    (4..7).for_each(|number| _ = desk.run(&format!("committee candidate validator/{number}")));
+fn recover(workspace: &Workspace) {
+    (4..7).for_each(|number| _ = workspace.run(&format!("committee candidate validator/{number}")));
     let add = "--add validator-4.member validator-5.member validator-6.member";
-    desk.refuses(
+    workspace.assert_fails(
         &format!("recovery propose plan.toml {add} --remove validator/0"),
         "evidence names",
     );
-    desk.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
-    desk.run(&format!("recovery trust plan.toml --key {}", [3, 4, 5, 6].map(vote_key).join(" ")));
-    assert!(!sign(desk, "adopt", 1, 0), "there is no recovery to adopt yet");
+    workspace.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
+    workspace
+        .run(&format!("recovery trust plan.toml --key {}", [3, 4, 5, 6].map(vote_key).join(" ")));
+    assert!(!sign(workspace, "adopt", 1, 0), "there is no recovery to adopt yet");
     for step in ["order", "adopt"] {
         for ledger in 0..3 {
-            let in_effect = [2, 2, 0, 1].map(|governor| sign(desk, step, ledger, governor));
+            let in_effect = [2, 2, 0, 1].map(|governor| sign(workspace, step, ledger, governor));
             assert_eq!(in_effect, [false, false, true, true], "{step} on ledger {ledger}");
         }
     }
@@ -63,27 +65,27 @@ fn recover(desk: &Desk) {
 
 #[test]
 fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() {
-    let desk = &Desk::new();
-    let up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
-    let traitors = &Traitors::of(desk);
-    fork(desk, traitors);
-    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
-    pay(desk, 0, 1, 1000, "");
-    pay(desk, 2, 1, 10_000, "--wait");
+    let workspace = &Workspace::new();
+    let up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
+    let colluders = &ColludingValidators::of(workspace);
+    fork(workspace, colluders);
+    FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
+    pay(workspace, 0, 1, 1000, "");
+    pay(workspace, 2, 1, 10_000, "--wait");
 
-    let id = &await_offence(desk, "guilty-committee")["id"].clone();
+    let id = &await_offence(workspace, "guilty-committee")["id"].clone();
     let id = id.as_str().unwrap();
-    desk.awaits("status 0/1/3", "/waiting/cause", "frozen");
+    workspace.wait_for("status 0/1/3", "/waiting/cause", "frozen");
     eventually(|| {
-        let reason = desk.attempt("status 0/1/3").1["waiting"]["reason"].to_string();
+        let reason = workspace.attempt("status 0/1/3").1["waiting"]["reason"].to_string();
         let is_named = |id: &&Value| reason.contains(&id.as_str().unwrap()[..16]);
-        each(&desk.run("evidence list")["evidence"], "id").iter().any(is_named)
+        each(&workspace.run("evidence list")["evidence"], "id").iter().any(is_named)
     });
-    desk.run(&format!("evidence export {id:.8} --out fork.evidence"));
+    workspace.run(&format!("evidence export {id:.8} --out fork.evidence"));
     drop(up);
-    let verified = desk.run("evidence verify fork.evidence --network .tidewater/network.toml");
+    let verified = workspace.run("evidence verify fork.evidence --network .tidewater/network.toml");
     let guilty = each(&verified["evidence"][0]["validators"], "name");
-    let mut bytes = std::fs::read(desk.path("fork.evidence")).unwrap();
+    let mut bytes = std::fs::read(workspace.path("fork.evidence")).unwrap();
     let evidence = OfflineEvidence::from_bytes(bytes.clone().into()).unwrap();
     // A traitor need not have signed the true certificate as well. Exactly those who did are named.
     let both =
@@ -91,122 +93,125 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     let both = Vec::from_iter(both.map(|seat| json!(format!("validator/{seat}"))));
     assert!(both.len() >= 2 && guilty.iter().copied().eq(&both), "{guilty:?}, not {both:?}");
     bytes[50] ^= 1;
-    std::fs::write(desk.path("doctored.evidence"), bytes).unwrap();
-    desk.refuses("evidence verify doctored.evidence", "doctored.evidence");
+    std::fs::write(workspace.path("doctored.evidence"), bytes).unwrap();
+    workspace.assert_fails("evidence verify doctored.evidence", "doctored.evidence");
 
-    let _up = desk.up("");
-    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
-    assert!(each(&desk.run("evidence list")["evidence"], "id").contains(&&json!(id)));
-    let examined = desk.run("recovery examine 1");
+    let _up = workspace.up("");
+    FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
+    assert!(each(&workspace.run("evidence list")["evidence"], "id").contains(&&json!(id)));
+    let examined = workspace.run("recovery examine 1");
     let [forged, sound] = [0, 1].map(|lane| &examined["lanes"][lane]);
     assert_eq!([&forged["applied"], &forged["compared"], &sound["compared"]], [2, 2, 1]);
     assert_eq!(each(&forged["differences"], "forged")[0]["message"], "0/1/1");
     assert_eq!(forged["worth"], json!({ "0": { "forged": "1000000", "displaced": "10" } }));
     assert_eq!(sound["differences"], json!([]));
 
-    recover(desk);
-    let evidence = evidence.resolve_committee(desk.site().network().genesis()).unwrap();
-    assert_eq!(traitors.show(&Submission::Evidence(evidence)), SubmitResult::Redundant);
-    assert_eq!(desk.run("evidence list")["evidence"][0]["effect"], "recovered");
-    let relapse =
-        traitors.forged_delivery(&Checkpoint { era: Era(0), epoch: Epoch(0), ..traitors.truth() });
-    desk.awaits("lanes", "/lanes/0/applied", 4);
-    assert!(matches!(traitors.show(&relapse), SubmitResult::Refused(_)));
-    pay(desk, 0, 1, 100_000, "--wait");
-    assert_eq!(desk.run("balance 1/5")["balances"][0], OPENING + 111_111);
-    assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING + 1_000_000);
+    recover(workspace);
+    let evidence = evidence.resolve_committee(workspace.network_dir().network().genesis()).unwrap();
+    assert_eq!(colluders.show(&Submission::Evidence(evidence)), SubmitResult::Redundant);
+    assert_eq!(workspace.run("evidence list")["evidence"][0]["effect"], "recovered");
+    let relapse = colluders.forged_delivery(&Checkpoint {
+        era: Era(0),
+        epoch: Epoch(0),
+        ..colluders.truth()
+    });
+    workspace.wait_for("lanes", "/lanes/0/applied", 4);
+    assert!(matches!(colluders.show(&relapse), SubmitResult::Refused(_)));
+    pay(workspace, 0, 1, 100_000, "--wait");
+    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 111_111);
+    assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE + 1_000_000);
     for number in 0..5 {
-        assert_eq!(desk.run(&format!("status 0/1/{number}"))["stage"], "applied");
+        assert_eq!(workspace.run(&format!("status 0/1/{number}"))["stage"], "applied");
     }
-    assert_eq!(desk.run("recovery examine 1")["lanes"][0]["differences"], json!([]));
+    assert_eq!(workspace.run("recovery examine 1")["lanes"][0]["differences"], json!([]));
     for (from, to) in [(0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
-        pay(desk, from, to, 1, "--wait");
+        pay(workspace, from, to, 1, "--wait");
     }
-    desk.awaits("committee show", "/settled", true);
+    workspace.wait_for("committee show", "/settled", true);
 }
 
 #[test]
 fn a_replica_that_is_shown_both_sides_freezes_the_lane_with_no_relayer_to_tell_it() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    traitors.show(&traitors.one_equivocates(&traitors.truth()));
-    desk.awaits("evidence list", "/evidence/0/validators/0/name", "validator/0");
-    pay(desk, 0, 1, 1, "--wait");
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    colluders.show(&colluders.one_equivocates(&colluders.truth()));
+    workspace.wait_for("evidence list", "/evidence/0/validators/0/name", "validator/0");
+    pay(workspace, 0, 1, 1, "--wait");
 
-    desk.run("nodes stop relayer/0");
-    let before = traitors.truth();
-    pay(desk, 0, 1, 10, "");
-    let truth = traitors.truth();
-    traitors.show(&traitors.true_delivery(&truth));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
+    workspace.run("nodes stop relayer/0");
+    let before = colluders.truth();
+    pay(workspace, 0, 1, 10, "");
+    let truth = colluders.truth();
+    colluders.show(&colluders.true_delivery(&truth));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
     // Its message is already applied, so nothing but its certificate is worth a look.
-    traitors.show(&traitors.forged_delivery(&Checkpoint { outbound: before.outbound, ..truth }));
-    desk.awaits("lanes", FROZEN[0], true);
-    desk.awaits("evidence list", "/evidence/1/kind", "two certificates");
+    colluders.show(&colluders.forged_delivery(&Checkpoint { outbound: before.outbound, ..truth }));
+    workspace.wait_for("lanes", FROZEN[0], true);
+    workspace.wait_for("evidence list", "/evidence/1/kind", "two certificates");
 
-    desk.run("nodes start relayer/0");
-    desk.awaits("lanes", FROZEN[1], true);
-    desk.awaits("evidence list", "/evidence/1/held_by", json!([0, 1, 2]));
+    workspace.run("nodes start relayer/0");
+    workspace.wait_for("lanes", FROZEN[1], true);
+    workspace.wait_for("evidence list", "/evidence/1/held_by", json!([0, 1, 2]));
 }
 
 #[test]
 fn a_forgery_at_a_height_that_no_honest_certificate_has_is_found() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    pay(desk, 0, 1, 1, "--wait");
-    traitors.show(&traitors.forged_delivery(&Checkpoint { height: FAR, ..traitors.truth() }));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
-    pay(desk, 0, 1, 10, "");
-    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    pay(workspace, 0, 1, 1, "--wait");
+    colluders.show(&colluders.forged_delivery(&Checkpoint { height: FAR, ..colluders.truth() }));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    pay(workspace, 0, 1, 10, "");
+    FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
 }
 
 #[test]
 fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again() {
-    let desk = &Desk::new();
-    let _up = desk.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
-    let traitors = Traitors::of(desk);
-    pay(desk, 0, 1, 1, "--wait");
-    let truth = traitors.truth();
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
+    let colluders = ColludingValidators::of(workspace);
+    pay(workspace, 0, 1, 1, "--wait");
+    let truth = colluders.truth();
     let invented =
         |epoch| Checkpoint { epoch: Epoch(epoch), height: Height(FAR.0 + epoch), ..truth.clone() };
     // A running monitor would freeze the lane at the first handover, before the forged message.
-    desk.run("nodes stop relayer/0");
-    (0..3).for_each(|epoch| traitors.show_until_accepted(&traitors.usurpation(&invented(epoch))));
-    traitors.show_until_accepted(&traitors.forged_delivery(&invented(3)));
-    desk.awaits("lanes", "/lanes/0/applied", 2);
-    desk.run("nodes start relayer/0");
-    pay(desk, 0, 1, 10, "");
-    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+    workspace.run("nodes stop relayer/0");
+    (0..3).for_each(|epoch| colluders.show_until_accepted(&colluders.usurpation(&invented(epoch))));
+    colluders.show_until_accepted(&colluders.forged_delivery(&invented(3)));
+    workspace.wait_for("lanes", "/lanes/0/applied", 2);
+    workspace.run("nodes start relayer/0");
+    pay(workspace, 0, 1, 10, "");
+    FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
 
-    recover(desk);
-    desk.run("committee candidate validator/7");
-    desk.run("committee propose next.toml --remove validator/3 --add validator-7.member");
+    recover(workspace);
+    workspace.run("committee candidate validator/7");
+    workspace.run("committee propose next.toml --remove validator/3 --add validator-7.member");
     let keys = [4, 5, 6].map(vote_key).join(" ");
-    desk.run(&format!("committee approve next.toml {PATIENTLY} --key {keys}"));
-    desk.awaits("committee show", "/settled", true);
-    pay(desk, 0, 1, 100, "--wait");
-    assert_eq!(desk.run("balance 1/5")["balances"][0], OPENING + 111);
-    desk.run("proof 0/1/2 --out last.proof");
-    assert_eq!(desk.run("verify last.proof")["epoch"], 2);
+    workspace.run(&format!("committee approve next.toml {LONG_TIMEOUT} --key {keys}"));
+    workspace.wait_for("committee show", "/settled", true);
+    pay(workspace, 0, 1, 100, "--wait");
+    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 111);
+    workspace.run("proof 0/1/2 --out last.proof");
+    assert_eq!(workspace.run("verify last.proof")["epoch"], 2);
 }
 
 /// It would let ledger 1 prune a message that was never delivered. By the time that the relayer
 /// returns, the replicas have restarted, and report it only when they are asked what they rely on.
 #[test]
 fn a_forged_acknowledgement_that_came_alone_while_no_relayer_watched_is_found() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    desk.run("nodes stop relayer/0");
-    pay(desk, 1, 0, 1, "");
-    traitors.show(&traitors.forged_acknowledgement(&traitors.truth()));
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    workspace.run("nodes stop relayer/0");
+    pay(workspace, 1, 0, 1, "");
+    colluders.show(&colluders.forged_acknowledgement(&colluders.truth()));
     // Or it would be in the newest block, which a restarted replica shows.
-    pay(desk, 1, 2, 1, "");
-    desk.run("nodes stop ledger/1/0..3");
-    desk.run("nodes start ledger/1/0..3");
-    desk.awaits("balance 1/5", "/balances/0", OPENING - 2);
-    desk.run("nodes start relayer/0");
-    FROZEN.iter().for_each(|lane| desk.awaits("lanes", lane, true));
+    pay(workspace, 1, 2, 1, "");
+    workspace.run("nodes stop ledger/1/0..3");
+    workspace.run("nodes start ledger/1/0..3");
+    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE - 2);
+    workspace.run("nodes start relayer/0");
+    FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
 }

@@ -16,22 +16,22 @@ use tidewater_connector::{
 use tidewater_net::{Dialer, NodeName};
 use tidewater_protocol::{Checkpoint, Epoch, Height};
 
-use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
-use crate::traitors::Traitors;
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
 use crate::{THREE_LEDGERS, each, pay, vote_key};
 
-pub fn propose(desk: &Desk, file: &str, leavers: &str, newcomers: &[u16]) {
+pub fn propose(workspace: &Workspace, file: &str, leavers: &str, newcomers: &[u16]) {
     let mut line = format!("committee propose {file} --remove validator/{leavers} --add");
     for number in newcomers {
-        desk.run(&format!("committee candidate validator/{number}"));
+        workspace.run(&format!("committee candidate validator/{number}"));
         line += &format!(" validator-{number}.member");
     }
-    desk.run(&line);
+    workspace.run(&line);
 }
 
 pub fn approval(file: &str, by: &[u16]) -> String {
     let keys = Vec::from_iter(by.iter().copied().map(vote_key)).join(" ");
-    format!("committee approve {file} {PATIENTLY} --key {keys}")
+    format!("committee approve {file} {LONG_TIMEOUT} --key {keys}")
 }
 
 pub fn takes_effect(result: &Value) -> bool {
@@ -40,64 +40,64 @@ pub fn takes_effect(result: &Value) -> bool {
 
 #[test]
 fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handovers_catches_up() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    let traitors = Traitors::of(desk);
-    let founding = traitors.truth();
-    desk.run("nodes stop relayer/0");
-    pay(desk, 1, 0, 1, "");
-    desk.run("nodes stop ledger/1/0..3");
-    desk.run("nodes start relayer/0");
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    let colluders = ColludingValidators::of(workspace);
+    let founding = colluders.truth();
+    workspace.run("nodes stop relayer/0");
+    pay(workspace, 1, 0, 1, "");
+    workspace.run("nodes stop ledger/1/0..3");
+    workspace.run("nodes start relayer/0");
 
-    propose(desk, "a.toml", "0", &[4]);
-    propose(desk, "b.toml", "0", &[5]);
-    desk.refuses(&approval("a.toml", &[4]), "no seat");
+    propose(workspace, "a.toml", "0", &[4]);
+    propose(workspace, "b.toml", "0", &[5]);
+    workspace.assert_fails(&approval("a.toml", &[4]), "no seat");
     for file in ["a.toml", "b.toml"] {
         for member in [1, 1, 2] {
-            assert!(!takes_effect(&desk.run(&approval(file, &[member]))));
+            assert!(!takes_effect(&workspace.run(&approval(file, &[member]))));
         }
     }
-    assert_eq!(desk.run("committee show")["epoch"], 0);
+    assert_eq!(workspace.run("committee show")["epoch"], 0);
     let [a, b] = std::thread::scope(|scope| {
-        let race = |file| scope.spawn(move || desk.attempt(&approval(file, &[3])).1);
+        let race = |file| scope.spawn(move || workspace.attempt(&approval(file, &[3])).1);
         ["a.toml", "b.toml"].map(race).map(|racer| racer.join().unwrap())
     });
     let (winner, loser) = if takes_effect(&a) { (4, b) } else { (5, a) };
     assert!(loser["error"].as_str().unwrap().contains("another proposal"), "{loser}");
-    pay(desk, 0, 1, 1, "");
-    pay(desk, 0, 2, 1, "--wait");
+    pay(workspace, 0, 1, 1, "");
+    pay(workspace, 0, 2, 1, "--wait");
 
-    propose(desk, "c.toml", "1..2", &[6, 7]);
-    assert!(takes_effect(&desk.run(&approval("c.toml", &[1, 3, winner]))));
-    pay(desk, 0, 1, 10, "");
-    pay(desk, 2, 0, 1, "--wait");
-    propose(desk, "d.toml", "3", &[8]);
-    assert!(takes_effect(&desk.run(&approval("d.toml", &[6, 7, winner]))));
-    pay(desk, 2, 1, 100, "");
-    pay(desk, 0, 2, 1, "--wait");
-    assert!(desk.path(vote_key(0)).exists(), "ledger 1 will need the founders to hand over");
+    propose(workspace, "c.toml", "1..2", &[6, 7]);
+    assert!(takes_effect(&workspace.run(&approval("c.toml", &[1, 3, winner]))));
+    pay(workspace, 0, 1, 10, "");
+    pay(workspace, 2, 0, 1, "--wait");
+    propose(workspace, "d.toml", "3", &[8]);
+    assert!(takes_effect(&workspace.run(&approval("d.toml", &[6, 7, winner]))));
+    pay(workspace, 2, 1, 100, "");
+    pay(workspace, 0, 2, 1, "--wait");
+    assert!(workspace.path(vote_key(0)).exists(), "ledger 1 will need the founders to hand over");
 
-    desk.run("nodes start ledger/1/0..3");
-    desk.awaits("committee show", "/settled", true);
-    let shown = desk.run("committee show");
+    workspace.run("nodes start ledger/1/0..3");
+    workspace.wait_for("committee show", "/settled", true);
+    let shown = workspace.run("committee show");
     assert_eq!(each(&shown["ledgers"], "epoch"), [3, 3, 3]);
     let names = [winner, 6, 7, 8].map(|number| format!("validator/{number}"));
     assert_eq!(each(&shown["members"], "name"), names.each_ref().map(String::as_str));
-    eventually(|| (0..4).all(|founder| !desk.path(vote_key(founder)).exists()));
-    desk.run("nodes stop validator/0..3");
-    desk.awaits("balance 1/5", "/balances/0", OPENING + 110);
-    desk.awaits("status 1/0/0", "/stage", "applied");
-    pay(desk, 1, 2, 1, "--wait");
+    eventually(|| (0..4).all(|founder| !workspace.path(vote_key(founder)).exists()));
+    workspace.run("nodes stop validator/0..3");
+    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 110);
+    workspace.wait_for("status 1/0/0", "/stage", "applied");
+    pay(workspace, 1, 2, 1, "--wait");
 
-    let outbound = traitors.truth().outbound;
-    for height in [founding.height, traitors.truth().height, Height(1 << 40)] {
+    let outbound = colluders.truth().outbound;
+    for height in [founding.height, colluders.truth().height, Height(1 << 40)] {
         let late = Checkpoint { height, outbound: outbound.clone(), ..founding.clone() };
         assert!(matches!(
-            traitors.show(&traitors.forged_delivery(&late)),
+            colluders.show(&colluders.forged_delivery(&late)),
             SubmitResult::Refused(_)
         ));
     }
-    assert_eq!(desk.run("balance 1/0")["balances"][0], OPENING);
+    assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE);
 }
 
 /// An attacker's process. Dropping it stops it.
@@ -105,35 +105,36 @@ pub struct Attacker(pub Child);
 
 impl Attacker {
     /// Takes the place of a validator.
-    fn validator(desk: &Desk, number: u16, behaviour: &str) -> Self {
-        Self::node(desk, NodeName::Validator(number), behaviour)
+    fn validator(workspace: &Workspace, number: u16, behaviour: &str) -> Self {
+        Self::node(workspace, NodeName::Validator(number), behaviour)
     }
 
-    pub fn node(desk: &Desk, name: NodeName, behaviour: &str) -> Self {
-        desk.run(&format!("nodes stop {name}"));
-        let (config, stem) = (desk.host().config(name), name.to_string().replace('/', "-"));
+    pub fn node(workspace: &Workspace, name: NodeName, behaviour: &str) -> Self {
+        workspace.run(&format!("nodes stop {name}"));
+        let (config, stem) = (workspace.host().config(name), name.to_string().replace('/', "-"));
         let (role, validators) = match name {
             NodeName::Validator(_) => ("validator", vec![&config]),
             NodeName::Relayer(_) => ("relayer", vec![]),
             NodeName::Replica(..) => ("replica", vec![]),
         };
         let conspiracy = format!("conspiracy-{stem}.toml");
-        std::fs::write(desk.path(&conspiracy), format!("validators = {validators:?}")).unwrap();
+        std::fs::write(workspace.path(&conspiracy), format!("validators = {validators:?}"))
+            .unwrap();
         let line = format!("attack {role} --behaviour {behaviour} --conspiracy {conspiracy}");
-        let mut command = desk.command(&format!("{line} --tally tally-{stem}.json --config"));
+        let mut command = workspace.command(&format!("{line} --tally tally-{stem}.json --config"));
         Self(command.arg(config).stderr(Stdio::null()).spawn().unwrap())
     }
 
     /// Holds ledger 0's replica keys, and announces a committee of its own.
-    fn usurper(desk: &Desk) -> Self {
-        desk.run("nodes stop ledger/0/0..3");
-        let replicas =
-            [0, 1, 2, 3].map(|it| desk.host().config(format!("ledger/0/{it}").parse().unwrap()));
-        let steps = [("usurp", desk.path("tally.json"))];
+    fn usurper(workspace: &Workspace) -> Self {
+        workspace.run("nodes stop ledger/0/0..3");
+        let replicas = [0, 1, 2, 3]
+            .map(|it| workspace.host().config(format!("ledger/0/{it}").parse().unwrap()));
+        let steps = [("usurp", workspace.path("tally.json"))];
         let plan =
             json!({ "replicas": replicas, "steps": steps, "each": { "secs": 0, "nanos": 0 } });
-        std::fs::write(desk.path("capture.json"), plan.to_string()).unwrap();
-        Self(desk.command("capture capture.json").stderr(Stdio::null()).spawn().unwrap())
+        std::fs::write(workspace.path("capture.json"), plan.to_string()).unwrap();
+        Self(workspace.command("capture capture.json").stderr(Stdio::null()).spawn().unwrap())
     }
 }
 
@@ -146,13 +147,13 @@ impl Drop for Attacker {
 
 #[test]
 fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_blocks_no_change() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    pay(desk, 0, 1, 1, "--wait");
-    let _usurper = Attacker::usurper(desk);
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    pay(workspace, 0, 1, 1, "--wait");
+    let _usurper = Attacker::usurper(workspace);
 
     let (network, runtime) =
-        (desk.site().network().clone(), tokio::runtime::Runtime::new().unwrap());
+        (workspace.network_dir().network().clone(), tokio::runtime::Runtime::new().unwrap());
     let _inside = runtime.enter();
     let (sources, _) = tidewater_connector::connect_all(&network, &Dialer::anonymous(), 0);
     let mut announced = None;
@@ -171,50 +172,52 @@ fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_bloc
             reply.map(|it| assert!(it.get_ref().votes.is_empty(), "{validator:?} voted")).is_ok()
         });
     }
-    pay(desk, 1, 2, 1, "--wait");
-    assert_eq!(desk.run("committee show")["epoch"], 0);
-    assert!((0..4).all(|founder| desk.path(vote_key(founder)).exists()));
+    pay(workspace, 1, 2, 1, "--wait");
+    assert_eq!(workspace.run("committee show")["epoch"], 0);
+    assert!((0..4).all(|founder| workspace.path(vote_key(founder)).exists()));
 
-    propose(desk, "next.toml", "0", &[4]);
-    assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
+    propose(workspace, "next.toml", "0", &[4]);
+    assert!(takes_effect(&workspace.run(&approval("next.toml", &[1, 2, 3]))));
     for ledger in [1, 2] {
-        desk.awaits("committee show", &format!("/ledgers/{ledger}/epoch"), 1);
+        workspace.wait_for("committee show", &format!("/ledgers/{ledger}/epoch"), 1);
     }
     // The newcomer is needed for a quorum now.
-    desk.run("nodes stop validator/1");
-    pay(desk, 2, 1, 1, "--wait");
-    assert!((0..4).all(|founder| desk.path(vote_key(founder)).exists()));
+    workspace.run("nodes stop validator/1");
+    pay(workspace, 2, 1, 1, "--wait");
+    assert!((0..4).all(|founder| workspace.path(vote_key(founder)).exists()));
 }
 
 #[test]
 fn a_dead_ledger_keeps_no_retired_key_alive_past_the_deadline() {
-    let desk = &Desk::new();
-    let _up = desk.up(&format!("{THREE_LEDGERS} --handover-deadline 15"));
-    desk.run("nodes stop ledger/0/0..3");
-    propose(desk, "next.toml", "0", &[4]);
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --handover-deadline 15"));
+    workspace.run("nodes stop ledger/0/0..3");
+    propose(workspace, "next.toml", "0", &[4]);
     let before_the_decision = std::time::Instant::now();
-    assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
-    pay(desk, 1, 2, 1, "--wait");
+    assert!(takes_effect(&workspace.run(&approval("next.toml", &[1, 2, 3]))));
+    pay(workspace, 1, 2, 1, "--wait");
 
-    desk.run("nodes stop validator/0");
-    std::fs::remove_dir_all(desk.host().data("validator/0".parse().unwrap())).unwrap();
-    desk.run("nodes start validator/0");
-    eventually(|| !desk.path(vote_key(0)).exists());
+    workspace.run("nodes stop validator/0");
+    std::fs::remove_dir_all(workspace.host().data("validator/0".parse().unwrap())).unwrap();
+    workspace.run("nodes start validator/0");
+    eventually(|| !workspace.path(vote_key(0)).exists());
     assert!(before_the_decision.elapsed().as_secs() >= 15, "the key was erased early");
-    assert!((1..5).all(|member| desk.path(vote_key(member)).exists()));
-    pay(desk, 2, 1, 1, "--wait");
+    assert!((1..5).all(|member| workspace.path(vote_key(member)).exists()));
+    pay(workspace, 2, 1, 1, "--wait");
 }
 
 /// Each validator has 256 one-byte requests to answer, again and again.
 #[test]
 fn a_strangers_flood_does_not_block_a_change_of_committee() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    propose(desk, "next.toml", "0", &[4]);
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    propose(workspace, "next.toml", "0", &[4]);
     let (runtime, refused) =
         (tokio::runtime::Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
     let _inside = runtime.enter();
-    for validator in desk.site().network().description().validators.iter().cycle().take(4 * 8) {
+    for validator in
+        workspace.network_dir().network().description().validators.iter().cycle().take(4 * 8)
+    {
         let client = RotationClient::new(Dialer::anonymous().channel(&validator.contact()));
         for (mut client, refused) in std::iter::repeat_n((client, refused.clone()), 32) {
             runtime.spawn(async move {
@@ -228,96 +231,96 @@ fn a_strangers_flood_does_not_block_a_change_of_committee() {
     eventually(|| refused.load(Relaxed) > 1024);
 
     for member in [1, 2] {
-        assert!(!takes_effect(&desk.run(&approval("next.toml", &[member]))));
+        assert!(!takes_effect(&workspace.run(&approval("next.toml", &[member]))));
     }
     let last = format!("committee approve next.toml --timeout 45 --key {}", vote_key(3));
-    assert!(takes_effect(&desk.run(&last)));
-    desk.awaits("committee show", "/settled", true);
-    eventually(|| !desk.path(vote_key(0)).exists());
-    pay(desk, 0, 1, 1, "--wait");
+    assert!(takes_effect(&workspace.run(&last)));
+    workspace.wait_for("committee show", "/settled", true);
+    eventually(|| !workspace.path(vote_key(0)).exists());
+    pay(workspace, 0, 1, 1, "--wait");
 }
 
 #[test]
 fn an_abandoned_proposal_expires_and_the_next_one_takes_effect() {
-    let desk = &Desk::new();
-    let _up = desk.up(THREE_LEDGERS);
-    propose(desk, "next.toml", "0", &[4]);
-    desk.run("committee candidate validator/5");
-    desk.run("nodes stop validator/2..3");
-    desk.run(
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    propose(workspace, "next.toml", "0", &[4]);
+    workspace.run("committee candidate validator/5");
+    workspace.run("nodes stop validator/2..3");
+    workspace.run(
         "committee propose old.toml --remove validator/0 --add validator-5.member --expires-in 12",
     );
     let keys = [1, 2, 3].map(vote_key).join(" ");
-    desk.refuses(
+    workspace.assert_fails(
         &format!("committee approve old.toml --timeout 1 --key {keys}"),
         "not decided yet",
     );
-    eventually(|| !desk.attempt("committee show old.toml").0);
-    desk.refuses(&approval("old.toml", &[1]), "expired");
+    eventually(|| !workspace.attempt("committee show old.toml").0);
+    workspace.assert_fails(&approval("old.toml", &[1]), "expired");
 
     // These two find the expired proposal in their inboxes, and the others have voted for it.
-    desk.run("nodes start validator/2..3");
-    desk.run("nodes stop validator/0");
-    pay(desk, 0, 1, 1, "--wait");
+    workspace.run("nodes start validator/2..3");
+    workspace.run("nodes stop validator/0");
+    pay(workspace, 0, 1, 1, "--wait");
     std::thread::sleep(Duration::from_secs(3));
-    assert_eq!(desk.run("committee show")["epoch"], 0);
-    assert!(takes_effect(&desk.run(&approval("next.toml", &[1, 2, 3]))));
+    assert_eq!(workspace.run("committee show")["epoch"], 0);
+    assert!(takes_effect(&workspace.run(&approval("next.toml", &[1, 2, 3]))));
 }
 
 #[test]
 fn one_relayer_carries_a_change_past_two_byzantine_validators_and_a_dead_ledger() {
-    let desk = &Desk::new();
-    let _up =
-        desk.up("--ledgers 3 --validators 7 --relayers 1 --accounts 300 --handover-deadline 20");
-    let mut attackers =
-        [(0, "garbage"), (1, "equivocate")].map(|(it, how)| Attacker::validator(desk, it, how));
-    desk.run("nodes stop ledger/0/0..3");
-    desk.run("nodes stop relayer/0");
-    propose(desk, "next.toml", "2", &[7]);
-    assert!(takes_effect(&desk.run(&approval("next.toml", &[2, 3, 4, 5, 6]))));
-    pay(desk, 1, 2, 1, "");
+    let workspace = &Workspace::new();
+    let _up = workspace
+        .up("--ledgers 3 --validators 7 --relayers 1 --accounts 300 --handover-deadline 20");
+    let mut attackers = [(0, "garbage"), (1, "equivocate")]
+        .map(|(it, how)| Attacker::validator(workspace, it, how));
+    workspace.run("nodes stop ledger/0/0..3");
+    workspace.run("nodes stop relayer/0");
+    propose(workspace, "next.toml", "2", &[7]);
+    assert!(takes_effect(&workspace.run(&approval("next.toml", &[2, 3, 4, 5, 6]))));
+    pay(workspace, 1, 2, 1, "");
     std::thread::sleep(Duration::from_secs(2));
-    let shown = desk.run("committee show");
+    let shown = workspace.run("committee show");
     assert_eq!(each(&shown["ledgers"], "epoch")[1..], [0, 0], "validators submit nothing");
 
     // The newcomer is needed for a quorum.
-    desk.run("nodes start relayer/0");
+    workspace.run("nodes start relayer/0");
     for ledger in [1, 2] {
-        desk.awaits("committee show", &format!("/ledgers/{ledger}/outstanding"), json!([]));
+        workspace.wait_for("committee show", &format!("/ledgers/{ledger}/outstanding"), json!([]));
     }
-    eventually(|| !desk.path(vote_key(2)).exists());
-    pay(desk, 1, 2, 10, "--wait");
-    assert_eq!(desk.run("balance 2/5")["balances"][0], OPENING + 11);
-    assert!((3..8).all(|member| desk.path(vote_key(member)).exists()));
+    eventually(|| !workspace.path(vote_key(2)).exists());
+    pay(workspace, 1, 2, 10, "--wait");
+    assert_eq!(workspace.run("balance 2/5")["balances"][0], OPENING_BALANCE + 11);
+    assert!((3..8).all(|member| workspace.path(vote_key(member)).exists()));
     assert!(attackers.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
 }
 
 /// Validator 4 is no founder, so no network file lists it. It is down when the ledgers end its epoch.
 #[test]
 fn an_outgoing_validator_can_still_hand_over_and_retire_where_the_public_is_shut_out() {
-    let desk = &Desk::new();
-    drop(desk.up(SMALL));
-    let host = desk.host();
+    let workspace = &Workspace::new();
+    drop(workspace.up(SMALL));
+    let host = workspace.host();
     for name in host.nodes().into_iter().filter(|it| matches!(it, NodeName::Replica(..))) {
         let config = std::fs::read_to_string(host.config(name)).unwrap();
         std::fs::write(host.config(name), format!("{config}public = 'closed'\n")).unwrap();
     }
-    let _up = desk.up("");
-    propose(desk, "first.toml", "0", &[4]);
-    assert!(takes_effect(&desk.run(&approval("first.toml", &[1, 2, 3]))));
-    desk.awaits("committee show", "/settled", true);
+    let _up = workspace.up("");
+    propose(workspace, "first.toml", "0", &[4]);
+    assert!(takes_effect(&workspace.run(&approval("first.toml", &[1, 2, 3]))));
+    workspace.wait_for("committee show", "/settled", true);
 
-    desk.run("nodes stop relayer/0");
-    propose(desk, "second.toml", "4", &[5]);
-    assert!(takes_effect(&desk.run(&approval("second.toml", &[1, 2, 3]))));
+    workspace.run("nodes stop relayer/0");
+    propose(workspace, "second.toml", "4", &[5]);
+    assert!(takes_effect(&workspace.run(&approval("second.toml", &[1, 2, 3]))));
     // Validator 1 is the faulty one, and falls silent for good.
-    desk.run("nodes stop validator/1");
-    desk.run("nodes stop validator/4");
-    desk.run("nodes start relayer/0");
+    workspace.run("nodes stop validator/1");
+    workspace.run("nodes stop validator/4");
+    workspace.run("nodes start relayer/0");
     for ledger in [0, 1] {
-        desk.awaits("committee show", &format!("/ledgers/{ledger}/epoch"), 2);
+        workspace.wait_for("committee show", &format!("/ledgers/{ledger}/epoch"), 2);
     }
-    desk.run("nodes start validator/4");
-    pay(desk, 0, 1, 1, "--wait");
-    eventually(|| !desk.path(vote_key(4)).exists());
+    workspace.run("nodes start validator/4");
+    pay(workspace, 0, 1, 1, "--wait");
+    eventually(|| !workspace.path(vote_key(4)).exists());
 }

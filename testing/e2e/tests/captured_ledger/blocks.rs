@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tidewater_byzantine::usurpation::puppets;
+use tidewater_byzantine::forged_handover::attacker_committee;
 use tidewater_connector::{SubmitResult, connect_all};
 use tidewater_net::Dialer;
 use tidewater_protocol::*;
 use tidewater_validator::{Finding, follow};
 
 use crate::capture::{CAPTURED, Capture, finalize};
-use crate::rig::eventually;
+use crate::driver::eventually;
 
 const LANE: Lane = Lane { source: CAPTURED, destination: LedgerId(2) };
 const REPLICA: &str = "ledger/2/0";
@@ -91,8 +91,8 @@ fn no_delivery_can_take_a_whole_block_from_the_other_lanes() {
 #[test]
 fn a_ledger_that_begins_era_after_era_gets_little_room_in_the_others_blocks() {
     let capture = Capture::after(|_| {});
-    let (site, victim) = (capture.desk.site(), capture.victim());
-    let committee = puppets(MAX_MEMBERS).unwrap();
+    let (dir, victim) = (capture.workspace.network_dir(), capture.victim());
+    let committee = attacker_committee(MAX_MEMBERS).unwrap();
     let address = |number| Address { number, endpoint: "a".repeat(255) };
     let addresses = Addresses((0..MAX_MEMBERS as u16).map(address).collect());
     let era_ended = |era| {
@@ -100,7 +100,7 @@ fn a_ledger_that_begins_era_after_era_gets_little_room_in_the_others_blocks() {
         let (committee, addresses) = (committee.clone(), addresses.clone());
         let header = Header { era, committee: committee.digest(), ..capture.next_header() };
         let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
-        let governor = |index| site.faucet().unwrap().governor(source, index);
+        let governor = |index| dir.faucet().unwrap().governor(source, index);
         (0..2).for_each(|index| recovery.approve(capture.network.id(), index, &governor(index)));
         Submission::EraEnded(RecoveryProof {
             recovery,

@@ -18,7 +18,7 @@ use tidewater_net::{
 use tidewater_protocol::*;
 use tokio::runtime::Runtime;
 
-use crate::rig::{Desk, Up};
+use crate::driver::{Up, Workspace};
 
 pub const CAPTURED: LedgerId = LedgerId(0);
 
@@ -28,7 +28,7 @@ type Handler = Arc<dyn Fn(Bytes) -> BoxStream<'static, Bytes> + Send + Sync>;
 pub struct Capture {
     pub runtime: Runtime,
     pub up: Up,
-    pub desk: Desk,
+    pub workspace: Workspace,
     pub network: Network,
     pub keys: Arc<[SigningKey]>,
     /// The ledger's last true header.
@@ -39,19 +39,19 @@ pub struct Capture {
 
 impl Capture {
     /// Runs `before` on the honest network, and then takes the place of ledger 0's replicas.
-    pub fn after(before: impl FnOnce(&Desk)) -> Self {
-        let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
-        let up = desk.up("--ledgers 3 --validators 4 --relayers 1 --accounts 300");
-        before(&desk);
-        let network = desk.site().network().clone();
+    pub fn after(before: impl FnOnce(&Workspace)) -> Self {
+        let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
+        let up = workspace.up("--ledgers 3 --validators 4 --relayers 1 --accounts 300");
+        before(&workspace);
+        let network = workspace.network_dir().network().clone();
         let keys = Arc::from_iter((0..4).map(|index| {
-            let config = desk.host().config(format!("ledger/0/{index}").parse().unwrap());
+            let config = workspace.host().config(format!("ledger/0/{index}").parse().unwrap());
             keyfile::read_signing_key(&Config::load(&config).unwrap().key).unwrap()
         }));
         let newest = async { connect_all(&network, &Dialer::new(&keys[0]), 0).0[0].newest().await };
         let tip = runtime.block_on(newest).unwrap().header().clone();
-        desk.run("nodes stop ledger/0/0..3");
-        let capture = Self { runtime, up, desk, network, keys, tip, handlers: Arc::default() };
+        workspace.run("nodes stop ledger/0/0..3");
+        let capture = Self { runtime, up, workspace, network, keys, tip, handlers: Arc::default() };
         (0..4).for_each(|index| capture.serve(index));
         capture
     }
@@ -128,7 +128,7 @@ impl Capture {
                 Err(_) => path.metadata().map_or(0, |it| it.len()),
             }
         }
-        size(&self.desk.host().data(node.parse().unwrap()))
+        size(&self.workspace.host().data(node.parse().unwrap()))
     }
 
     pub fn pid(&self, node: &str) -> u64 {
@@ -138,7 +138,7 @@ impl Capture {
     /// Pays from one honest ledger to the other, and says how long that took.
     pub fn honest_payment(&self) -> Duration {
         let began = std::time::Instant::now();
-        self.desk.send("transfer --from 1/5 --to 2/5 --amount 1");
+        self.workspace.send("transfer --from 1/5 --to 2/5 --amount 1");
         began.elapsed()
     }
 }

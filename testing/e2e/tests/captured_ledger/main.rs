@@ -7,13 +7,13 @@ mod capture;
 #[path = "../http/client.rs"]
 #[allow(dead_code, reason = "these tests only read")]
 mod client;
+#[path = "../driver/mod.rs"]
+mod driver;
 mod gateway;
 mod recoveries;
 mod replies;
-#[path = "../rig/mod.rs"]
-mod rig;
 
-use rig::play;
+use driver::play;
 
 #[test]
 fn a_captured_ledger_stops_no_other_lane_and_no_change_of_committee() {

@@ -15,7 +15,7 @@ use tidewater_protocol::*;
 
 use crate::capture::{Capture, encode, finalize, memory, processor_time};
 use crate::client::Gateway;
-use crate::rig::eventually;
+use crate::driver::eventually;
 
 /// The part of a core and the most memory that `pid` takes while honest payments go on.
 fn usage(capture: &Capture, pid: u64) -> (f64, u64) {
@@ -153,7 +153,7 @@ fn a_destination_cannot_have_the_same_messages_read_from_their_source_without_en
     let capture = Capture::after(|_| {});
     let text = "a".repeat(100_000);
     (0..30).for_each(|_| {
-        _ = capture.desk.run(&format!("send notice --from 1/6 --to 0/6 --text {text}"))
+        _ = capture.workspace.run(&format!("send notice --from 1/6 --to 0/6 --text {text}"))
     });
     // Whenever a pause ends, a relayer takes its uploads for lost.
     capture.stream("Inbound", |_| {
@@ -163,7 +163,7 @@ fn a_destination_cannot_have_the_same_messages_read_from_their_source_without_en
             encode(pb::InboundUpdate { height: 1, lanes, certificates: Vec::new() })
         })
     });
-    let read = || capture.desk.metric("relayer/0", "relayer_reads_total").unwrap();
+    let read = || capture.workspace.metric("relayer/0", "relayer_reads_total").unwrap();
     eventually(|| read() > 0);
     let (before, began) = (read(), Instant::now());
     usage(&capture, capture.pid("ledger/1/0"));

@@ -12,7 +12,7 @@ use tidewater_ledger_state::{AccountId, Action, MAX_FUEL, Payload, SendRequest};
 use tidewater_protocol::LedgerId;
 
 use crate::client::{Gateway, Response};
-use crate::rig::{Desk, SMALL, eventually, signal};
+use crate::driver::{SMALL, Workspace, eventually, signal};
 
 /// Raises the limit on open files. Tests that need 10,000 sockets take turns, since they share that limit.
 fn many_sockets() -> MutexGuard<'static, ()> {
@@ -25,8 +25,8 @@ fn many_sockets() -> MutexGuard<'static, ()> {
 #[test]
 fn ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered() {
     let _sockets = many_sockets();
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     let poll = "GET /v1/messages/0/1/0/receipt?wait_ms=30000";
     let waiting = Vec::from_iter((0..10_000).map(|_| gateway.begin(poll, "", "")));
@@ -42,8 +42,8 @@ fn ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered()
 
 #[test]
 fn requests_that_wait_on_a_frozen_ledger_fill_only_that_ledgers_budget() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     let replicas =
         [0, 1, 2, 3].map(|it| up.ready["pids"][format!("ledger/1/{it}")].as_u64().unwrap());
@@ -64,12 +64,12 @@ fn requests_that_wait_on_a_frozen_ledger_fill_only_that_ledgers_budget() {
 
 #[test]
 fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    let (gateway, site, ledger) = (Gateway::of(&up), desk.site(), LedgerId(0));
-    let key = site.faucet().unwrap().key(ledger, 7);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let (gateway, dir, ledger) = (Gateway::of(&up), workspace.network_dir(), LedgerId(0));
+    let key = dir.faucet().unwrap().key(ledger, 7);
     let mut wallet =
-        Wallet { network: site.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
+        Wallet { network: dir.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
     let call =
         SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
@@ -87,8 +87,8 @@ fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
 
 #[test]
 fn uploads_that_never_end_stop_no_payment() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     // The first `Content-Length` promises a body that never comes.
     let stall = |_| gateway.begin("POST /v1/transactions", "Content-Length: 100\r\n\r\n", "");
@@ -101,8 +101,8 @@ fn uploads_that_never_end_stop_no_payment() {
 
 #[test]
 fn downloads_that_fill_their_budget_leave_lookups_theirs() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     let replicas =
         [0, 1, 2, 3].map(|it| up.ready["pids"][format!("ledger/1/{it}")].as_u64().unwrap());
@@ -118,9 +118,9 @@ fn downloads_that_fill_their_budget_leave_lookups_theirs() {
     assert!(!is_lookup_refused);
 }
 
-fn wallet(site: &NetworkDir, account: u64) -> Wallet {
-    let (network, ledger) = (site.network().id(), LedgerId(0));
-    let key = site.faucet().unwrap().key(ledger, account);
+fn wallet(dir: &NetworkDir, account: u64) -> Wallet {
+    let (network, ledger) = (dir.network().id(), LedgerId(0));
+    let key = dir.faucet().unwrap().key(ledger, account);
     Wallet { network, ledger, account: AccountId(account), key, nonce: 0 }
 }
 
@@ -148,10 +148,10 @@ fn notice(bytes: usize) -> Payload {
 #[test]
 fn what_was_told_to_try_again_costs_the_replicas_nothing_more() {
     let _sockets = many_sockets();
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    let (gateway, site) = (Gateway::of(&up), desk.site());
-    let [mut greedy, mut other] = [7, 1].map(|account| wallet(&site, account));
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let (gateway, dir) = (Gateway::of(&up), workspace.network_dir());
+    let [mut greedy, mut other] = [7, 1].map(|account| wallet(&dir, account));
     let call = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
     std::thread::scope(|scope| {
         let attack = scope.spawn(|| {
@@ -161,7 +161,9 @@ fn what_was_told_to_try_again_costs_the_replicas_nothing_more() {
             let [refusals, later] = [(); 2].map(|()| {
                 sleep(Duration::from_secs(2));
                 let name = r#"transactions_rate_limited_total{reason="Fuel"}"#;
-                (0..4).filter_map(|it| desk.metric(&format!("ledger/0/{it}"), name)).sum::<i64>()
+                (0..4)
+                    .filter_map(|it| workspace.metric(&format!("ledger/0/{it}"), name))
+                    .sum::<i64>()
             });
             assert!(refusals > 0 && later == refusals, "{refusals}, and then {later}");
         });
@@ -177,12 +179,12 @@ fn what_was_told_to_try_again_costs_the_replicas_nothing_more() {
 #[test]
 fn transactions_that_can_never_be_final_hold_up_no_payment() {
     let _sockets = many_sockets();
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    let (gateway, site) = (Gateway::of(&up), desk.site());
-    Response::read(post(&gateway, &mut wallet(&site, 7), notice(0))).ok();
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let (gateway, dir) = (Gateway::of(&up), workspace.network_dir());
+    Response::read(post(&gateway, &mut wallet(&dir, 7), notice(0))).ok();
     // These have the nonce that was just used. The last byte of each is kept back, so that all arrive at once.
-    let mut hostile = wallet(&site, 7);
+    let mut hostile = wallet(&dir, 7);
     let mut waiting = Vec::from_iter((0..12_000u32).map(|number| {
         hostile.nonce = 0;
         let text = number.to_be_bytes().repeat(400).into();
@@ -192,5 +194,5 @@ fn transactions_that_can_never_be_final_hold_up_no_payment() {
     }));
     waiting.iter_mut().for_each(|socket| socket.write_all(b" ").unwrap());
     sleep(Duration::from_secs(2));
-    Response::read(post(&gateway, &mut wallet(&site, 1), notice(100))).ok();
+    Response::read(post(&gateway, &mut wallet(&dir, 1), notice(100))).ok();
 }

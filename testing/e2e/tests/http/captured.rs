@@ -17,7 +17,7 @@ use tidewater_protocol::{Decode, Digest, Encode, Header, LedgerId, SignedHeader,
 use tokio::runtime::Runtime;
 
 use crate::client::Gateway;
-use crate::rig::{Desk, SMALL};
+use crate::driver::{SMALL, Workspace};
 
 type Frames<T> = BoxStream<'static, Result<T, Status>>;
 type Reply<T> = Result<Response<T>, Status>;
@@ -98,24 +98,23 @@ fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
 
 #[test]
 fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
-    let (desk, runtime) = (Desk::new(), Runtime::new().unwrap());
-    let up = desk.up(SMALL);
-    let (gateway, site) = (Gateway::of(&up), desk.site());
-    let sent = desk.send("transfer --from 0/1 --to 1/2 --amount 5");
+    let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
+    let up = workspace.up(SMALL);
+    let (gateway, dir) = (Gateway::of(&up), workspace.network_dir());
+    let sent = workspace.send("transfer --from 0/1 --to 1/2 --amount 5");
     let id = sent["transaction"].as_str().unwrap();
     let applied = gateway.get("/v1/messages/0/1/0/receipt").ok();
     let applied = hex::decode(applied["receipt"].as_str().unwrap()).unwrap();
     let header = Receipt::from_bytes(applied.into()).unwrap().finality.header;
 
-    desk.run("nodes stop ledger/1/0..3");
+    workspace.run("nodes stop ledger/1/0..3");
     let keys = [0, 1, 2, 3].map(|index| {
-        let config = desk.host().config(format!("ledger/1/{index}").parse().unwrap());
+        let config = workspace.host().config(format!("ledger/1/{index}").parse().unwrap());
         keyfile::read_signing_key(&Config::load(&config).unwrap().key).unwrap()
     });
     let forged = rejection(id[id.len() - 64..].parse().unwrap(), header, &keys);
-    forged.verify(site.network().genesis()).unwrap();
-    for (key, replica) in
-        keys.into_iter().zip(&site.network().ledger(LedgerId(1)).unwrap().replicas)
+    forged.verify(dir.network().genesis()).unwrap();
+    for (key, replica) in keys.into_iter().zip(&dir.network().ledger(LedgerId(1)).unwrap().replicas)
     {
         let routes = Routes::new(LedgerServer::new(Forger(forged.clone())))
             .add_service(RelayServer::new(Forger(forged.clone())));
@@ -127,12 +126,17 @@ fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
     for _ in 0..50 {
         assert_eq!(gateway.get(&format!("/v1/transactions/{id}")).ok()["outcome"], "accepted");
     }
-    assert_eq!(desk.run(&format!("proof {id}"))["outcome"], "accepted");
-    std::fs::write(desk.path("forged"), forged.to_bytes()).unwrap();
-    assert!(!desk.command("verify forged --accept rejected").output().unwrap().status.success());
-    desk.refuses(&format!("verify forged --accept rejected --transaction {id}"), "proves nothing");
+    assert_eq!(workspace.run(&format!("proof {id}"))["outcome"], "accepted");
+    std::fs::write(workspace.path("forged"), forged.to_bytes()).unwrap();
+    assert!(
+        !workspace.command("verify forged --accept rejected").output().unwrap().status.success()
+    );
+    workspace.assert_fails(
+        &format!("verify forged --accept rejected --transaction {id}"),
+        "proves nothing",
+    );
 
     // It cannot answer in the silence of the transaction's own ledger, either.
-    desk.run("nodes stop ledger/0/0..3");
+    workspace.run("nodes stop ledger/0/0..3");
     gateway.get(&format!("/v1/transactions/{id}")).refused(503, "unavailable");
 }

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use serde_json::Value;
 
-use crate::rig::Up;
+use crate::driver::Up;
 
 pub struct Gateway(String);
 

@@ -3,104 +3,111 @@
 use serde_json::json;
 
 use crate::client::Gateway;
-use crate::rig::{Desk, OPENING, PATIENTLY, SMALL, eventually};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
 
 fn key(ledger: u16, governor: u16) -> String {
     format!("--key .tidewater/faucet/governor-{ledger}-{governor}.key")
 }
 
 /// Two of ledger 1's governors give an order.
-fn govern(desk: &Desk, order: &str) {
-    let given = desk.run(&format!("limits {order} {} {} {PATIENTLY}", key(1, 0), key(1, 1)));
+fn govern(workspace: &Workspace, order: &str) {
+    let given =
+        workspace.run(&format!("limits {order} {} {} {LONG_TIMEOUT}", key(1, 0), key(1, 1)));
     assert_eq!(given["in_effect"], true);
 }
 
 #[test]
 fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_restart_until_paid_out()
 {
-    let desk = &Desk::new();
-    let up = desk.up(SMALL);
-    let pay = |rest: &str| format!("send transfer {rest} {PATIENTLY}");
+    let workspace = &Workspace::new();
+    let up = workspace.up(SMALL);
+    let pay = |rest: &str| format!("send transfer {rest} {LONG_TIMEOUT}");
 
     // The source learns the cap, and refuses what exceeds its room.
-    govern(desk, "set 0/1 --cap 100");
-    desk.awaits("status 1/0/0", "/stage", "applied");
-    desk.send("transfer --from 0/1 --to 1/2 --amount 90");
-    desk.refuses(&pay("--from 0/1 --to 1/2 --amount 11"), "leaves room for only 10 of asset 0");
-    desk.awaits("limits show 0", "/lanes/0/assets/0/reverse_room", 10);
+    govern(workspace, "set 0/1 --cap 100");
+    workspace.wait_for("status 1/0/0", "/stage", "applied");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 90");
+    workspace.assert_fails(
+        &pay("--from 0/1 --to 1/2 --amount 11"),
+        "leaves room for only 10 of asset 0",
+    );
+    workspace.wait_for("limits show 0", "/lanes/0/assets/0/reverse_room", 10);
 
     // A transfer that was on its way when the cap fell is refused and refunded.
-    govern(desk, "pause 0/1");
-    desk.run(&pay("--from 0/1 --to 1/2 --amount 10"));
-    govern(desk, "set 0/1 --cap 60");
-    govern(desk, "resume 0/1");
-    desk.awaits("status 0/1/1", "/stage", "refunded");
-    desk.run("proof 0/1/1 --out refunded.proof");
-    let verified = desk.run("verify refunded.proof --accept refunded");
+    govern(workspace, "pause 0/1");
+    workspace.run(&pay("--from 0/1 --to 1/2 --amount 10"));
+    govern(workspace, "set 0/1 --cap 60");
+    govern(workspace, "resume 0/1");
+    workspace.wait_for("status 0/1/1", "/stage", "refunded");
+    workspace.run("proof 0/1/1 --out refunded.proof");
+    let verified = workspace.run("verify refunded.proof --accept refunded");
     assert_eq!(verified["reason"], "the transfer would exceed the destination's cap on its source");
-    desk.awaits("balance 0/1", "/balances/0", OPENING - 90);
+    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 90);
 
     // This takes the position to 50, and its refund would take it back to 90.
-    let astray = desk.run(&pay("--from 1/3 --to 0/999999 --amount 40"));
+    let astray = workspace.run(&pay("--from 1/3 --to 0/999999 --amount 40"));
     let astray = astray["message"].as_str().unwrap();
-    desk.awaits(&format!("status {astray}"), "/stage", "suspended");
+    workspace.wait_for(&format!("status {astray}"), "/stage", "suspended");
     drop(up);
-    let up = desk.up(SMALL);
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     let has = |position: u64, suspense: u64| {
         let limits = gateway.get("/v1/limits").ok();
-        let room = OPENING + position + suspense;
+        let room = OPENING_BALANCE + position + suspense;
         let due =
             json!({ "position": position, "cap": 60, "suspense": suspense, "reverse_room": room });
         limits["lanes"][1]["assets"][0] == due
     };
     eventually(|| has(50, 40));
-    desk.awaits("balance 1/3", "/balances/0", OPENING - 40);
+    workspace.wait_for("balance 1/3", "/balances/0", OPENING_BALANCE - 40);
     eventually(|| gateway.get(&format!("/v1/messages/{astray}")).ok()["stage"] == "suspended");
     let refusal = gateway.get("/v1/messages/0/1/2/receipt").ok()["refusals"][0].clone();
     assert!(
         refusal["reason"].as_str().unwrap().contains("suspense") && refusal["refund"].is_null()
     );
-    let nodes = desk.run("nodes");
+    let nodes = workspace.run("nodes");
     let replica = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/1/0");
     let replica = Gateway::at(replica.unwrap()["metrics"].as_str().unwrap());
     let suspense = r#"tidewater_lane_suspense{source="0",asset="0"} 40"#;
     eventually(|| replica.get("/metrics").text().contains(suspense));
-    desk.run(&format!("proof {astray} --out suspended.proof"));
-    assert!(!desk.attempt("verify suspended.proof --accept delivered,refunded").0);
-    let verified = desk.run("verify suspended.proof --accept failed");
+    workspace.run(&format!("proof {astray} --out suspended.proof"));
+    assert!(!workspace.attempt("verify suspended.proof --accept delivered,refunded").0);
+    let verified = workspace.run("verify suspended.proof --accept failed");
     assert_eq!(verified["outcome"], "failed, refund in suspense");
-    desk.run("audit");
+    workspace.run("audit");
 
     let pay_out =
-        |rest| format!("limits pay-out 0/1 {rest} {} {} {PATIENTLY}", key(1, 0), key(1, 1));
-    desk.refuses(&pay_out("--to 3 --amount 41"), "the suspense account holds 40");
-    desk.refuses(&pay_out("--to 999999 --amount 40"), "account 999999 does not exist");
-    govern(desk, "pay-out 0/1 --to 3 --amount 40");
-    desk.awaits("balance 1/3", "/balances/0", OPENING);
+        |rest| format!("limits pay-out 0/1 {rest} {} {} {LONG_TIMEOUT}", key(1, 0), key(1, 1));
+    workspace.assert_fails(&pay_out("--to 3 --amount 41"), "the suspense account holds 40");
+    workspace.assert_fails(&pay_out("--to 999999 --amount 40"), "account 999999 does not exist");
+    govern(workspace, "pay-out 0/1 --to 3 --amount 40");
+    workspace.wait_for("balance 1/3", "/balances/0", OPENING_BALANCE);
     eventually(|| has(90, 0));
-    desk.run("audit");
+    workspace.run("audit");
 }
 
 #[test]
 fn governors_pause_and_resume_their_own_lane() {
-    let desk = &Desk::new();
-    let _up = desk.up(SMALL);
-    desk.refuses(&format!("limits pause 0/1 {} {}", key(0, 0), key(0, 1)), "not the key of a gov");
-    desk.refuses(&format!("limits pause 0/1 {}", key(1, 0)), "needs 2 governors");
-    let begun = desk.run(&format!("limits pause 0/1 {} --order pause.order", key(1, 0)));
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    workspace.assert_fails(
+        &format!("limits pause 0/1 {} {}", key(0, 0), key(0, 1)),
+        "not the key of a gov",
+    );
+    workspace.assert_fails(&format!("limits pause 0/1 {}", key(1, 0)), "needs 2 governors");
+    let begun = workspace.run(&format!("limits pause 0/1 {} --order pause.order", key(1, 0)));
     assert_eq!(begun["in_effect"], false);
-    let approve = format!("limits approve pause.order {} {PATIENTLY}", key(1, 2));
-    assert_eq!(desk.run(&approve)["in_effect"], true);
+    let approve = format!("limits approve pause.order {} {LONG_TIMEOUT}", key(1, 2));
+    assert_eq!(workspace.run(&approve)["in_effect"], true);
 
-    desk.run(&format!("send transfer --from 0/1 --to 1/2 --amount 5 {PATIENTLY}"));
-    desk.awaits("status 0/1/0", "/waiting/cause", "paused");
-    desk.awaits("health", "/lanes/0/paused/cause", "governors");
-    desk.send("transfer --from 1/3 --to 0/3 --amount 1");
-    desk.awaits("status 1/0/0", "/acknowledged", true);
-    assert_eq!(desk.run("lanes")["lanes"][0]["applied"], 0);
+    workspace.run(&format!("send transfer --from 0/1 --to 1/2 --amount 5 {LONG_TIMEOUT}"));
+    workspace.wait_for("status 0/1/0", "/waiting/cause", "paused");
+    workspace.wait_for("health", "/lanes/0/paused/cause", "governors");
+    workspace.send("transfer --from 1/3 --to 0/3 --amount 1");
+    workspace.wait_for("status 1/0/0", "/acknowledged", true);
+    assert_eq!(workspace.run("lanes")["lanes"][0]["applied"], 0);
 
-    govern(desk, "resume 0/1");
-    desk.awaits("status 0/1/0", "/stage", "applied");
-    desk.refuses(&approve, "the next is order 2");
+    govern(workspace, "resume 0/1");
+    workspace.wait_for("status 0/1/0", "/stage", "applied");
+    workspace.assert_fails(&approve, "the next is order 2");
 }

@@ -1,12 +1,12 @@
 //! The HTTP API and the reasons for waiting, on a running network.
 
-mod answers;
 mod budgets;
 mod captured;
 mod client;
+#[path = "../driver/mod.rs"]
+mod driver;
 mod limits;
+mod no_wrong_answers;
 mod partition;
-#[path = "../rig/mod.rs"]
-mod rig;
 mod routes;
 mod stuck;

@@ -10,7 +10,7 @@ use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Decode, LedgerId, SigningKey};
 
 use crate::client::Gateway;
-use crate::rig::{Desk, SMALL, eventually};
+use crate::driver::{SMALL, Workspace, eventually};
 
 fn decode<T: Decode>(field: &Value) -> T {
     T::from_bytes(hex::decode(field.as_str().expect("hex")).expect("hex").into()).expect("a value")
@@ -27,10 +27,10 @@ fn notice(network: &Network, account: u64, nonce: u64, text: &str, key: &Signing
 
 #[test]
 fn every_outcome_can_be_checked_without_trusting_the_gateway() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let (gateway, key) = (Gateway::of(&up), SigningKey::from_seed([7; 32]));
-    let network = desk.site().network().clone();
+    let network = workspace.network_dir().network().clone();
     let applicant = json!({ "ledger": 0, "key": key.verifying_key() });
     let account = gateway.post("/v1/faucet/accounts", &applicant).ok()["account"].as_u64().unwrap();
     let own = format!("/v1/ledgers/0/accounts/{account}");
@@ -74,12 +74,12 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
 
 #[test]
 fn a_reader_that_is_behind_gets_many_receipts_in_one_round_trip() {
-    let desk = Desk::new();
-    let _up = desk.up(SMALL);
-    (0..5).for_each(|_| _ = desk.send("transfer --from 0/1 --to 1/2 --amount 1"));
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    (0..5).for_each(|_| _ = workspace.send("transfer --from 0/1 --to 1/2 --amount 1"));
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client =
-        runtime.block_on(async { Client::new(desk.site().network(), &Dialer::anonymous()) });
+    let client = runtime
+        .block_on(async { Client::new(workspace.network_dir().network(), &Dialer::anonymous()) });
     // A replica may be a block behind.
     eventually(|| {
         let found = runtime.block_on(client.lane_receipts("0/1/1".parse().unwrap()));
@@ -89,13 +89,13 @@ fn a_reader_that_is_behind_gets_many_receipts_in_one_round_trip() {
 
 #[test]
 fn pages_and_streams_resume_where_they_left_off() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = &Gateway::of(&up);
-    let site = desk.site();
-    let key = site.faucet().unwrap().key(LedgerId(0), 3);
+    let dir = workspace.network_dir();
+    let key = dir.faucet().unwrap().key(LedgerId(0), 3);
     let send = |nonces: std::ops::Range<u64>| {
-        let signed = nonces.map(|nonce| notice(site.network(), 3, nonce, "hello", &key));
+        let signed = nonces.map(|nonce| notice(dir.network(), 3, nonce, "hello", &key));
         std::thread::scope(|scope| {
             signed
                 .for_each(|it| _ = scope.spawn(move || gateway.post("/v1/transactions", &it).ok()))
@@ -129,8 +129,8 @@ fn pages_and_streams_resume_where_they_left_off() {
 
 #[test]
 fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     for (path, status, kind) in [
         ("/nowhere", 404, "not-found"),
@@ -164,10 +164,10 @@ fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
 
 #[test]
 fn equal_faucet_requests_each_pay_and_their_nonces_leave_no_gap() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
-    desk.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
     let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
     let pay = || gateway.post("/v1/faucet/transfers", &transfer).ok()["nonce"].as_u64();
     let mut nonces = std::thread::scope(|scope| {

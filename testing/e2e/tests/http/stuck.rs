@@ -8,7 +8,7 @@ use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transactio
 use tidewater_protocol::LedgerId;
 
 use crate::client::Gateway;
-use crate::rig::{Desk, PATIENTLY, SMALL, Up, eventually};
+use crate::driver::{LONG_TIMEOUT, SMALL, Up, Workspace, eventually};
 
 fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().expect("a clock").as_millis() as u64
@@ -19,24 +19,24 @@ fn steps(status: &Value, field: &str) -> Value {
     status["timeline"].as_array().into_iter().flatten().map(|step| step[field].clone()).collect()
 }
 
-fn awaits_steps(desk: &Desk, subject: &str, field: &str, expected: Value) -> Vec<u64> {
+fn awaits_steps(workspace: &Workspace, subject: &str, field: &str, expected: Value) -> Vec<u64> {
     let mut status = Value::Null;
     eventually(|| {
-        status = desk.attempt(&format!("status {subject}")).1;
+        status = workspace.attempt(&format!("status {subject}")).1;
         steps(&status, field) == expected
     });
     serde_json::from_value(steps(&status, "time_ms")).expect("every step has a time")
 }
 
 /// So many notices from 0/3 to 1/9, in one transaction.
-fn notices(desk: &Desk, count: usize) -> Transaction {
-    let (site, ledger) = (desk.site(), LedgerId(0));
+fn notices(workspace: &Workspace, count: usize) -> Transaction {
+    let (dir, ledger) = (workspace.network_dir(), LedgerId(0));
     let payload = Payload::Notice { text: "hello".into() };
     let order =
         SendRequest { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
     let (action, key) =
-        (Action::Send(vec![order; count]), site.faucet().expect("keys").key(ledger, 3));
-    Transaction::sign(site.network().id(), ledger, AccountId(3), 0, action, &key).expect("it fits")
+        (Action::Send(vec![order; count]), dir.faucet().expect("keys").key(ledger, 3));
+    Transaction::sign(dir.network().id(), ledger, AccountId(3), 0, action, &key).expect("it fits")
 }
 
 fn submit(gateway: &Gateway, transaction: &Transaction) {
@@ -46,57 +46,57 @@ fn submit(gateway: &Gateway, transaction: &Transaction) {
 
 #[test]
 fn each_thing_that_holds_a_message_up_is_named_in_turn() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     let waits_for = |cause: &str, words: &str| {
         let is_named = |status: Value| {
             let reason = status["waiting"]["reason"].as_str().unwrap_or_default();
             status["waiting"]["cause"] == cause && reason.contains(words)
         };
-        eventually(|| is_named(desk.attempt("status 0/1/0").1));
+        eventually(|| is_named(workspace.attempt("status 0/1/0").1));
         eventually(|| is_named(gateway.get("/v1/messages/0/1/0").json()));
     };
-    desk.awaits("health", "/margin", 1);
+    workspace.wait_for("health", "/margin", 1);
 
-    desk.run("nodes stop validator/0..1");
-    desk.run("nodes stop relayer/0");
-    desk.awaits("health", "/margin", -1);
-    assert!(!desk.attempt("health").0);
-    desk.run(&format!("send transfer --from 0/0 --to 1/999 --amount 5 {PATIENTLY}"));
+    workspace.run("nodes stop validator/0..1");
+    workspace.run("nodes stop relayer/0");
+    workspace.wait_for("health", "/margin", -1);
+    assert!(!workspace.attempt("health").0);
+    workspace.run(&format!("send transfer --from 0/0 --to 1/999 --amount 5 {LONG_TIMEOUT}"));
     waits_for("quorum", "2 of 3 votes, missing validator/0, validator/1");
 
-    desk.run("nodes start validator/0");
-    desk.awaits("health", "/margin", 0);
+    workspace.run("nodes start validator/0");
+    workspace.wait_for("health", "/margin", 0);
     waits_for("relayer", "no relayer is delivering");
-    desk.awaits("status 0/1/0", "/stage", "certified");
-    desk.awaits("health", "/lanes/0/backlog", 1);
+    workspace.wait_for("status 0/1/0", "/stage", "certified");
+    workspace.wait_for("health", "/lanes/0/backlog", 1);
 
-    desk.run("nodes stop ledger/0/0..3");
+    workspace.run("nodes stop ledger/0/0..3");
     waits_for("source", "source unreachable");
-    desk.run("nodes start ledger/0/0..3");
+    workspace.run("nodes start ledger/0/0..3");
 
-    desk.run("nodes stop ledger/1/0..1");
+    workspace.run("nodes stop ledger/1/0..1");
     waits_for("destination", "ledger 1 has made no block for");
-    desk.run("nodes stop ledger/1/2..3");
+    workspace.run("nodes stop ledger/1/2..3");
     waits_for("destination", "destination unreachable");
 
-    desk.run("nodes start ledger/1/0..3");
-    desk.run("nodes start relayer/0");
+    workspace.run("nodes start ledger/1/0..3");
+    workspace.run("nodes start relayer/0");
     let all = json!(["submitted", "final", "certified", "refused", "acknowledged", "refunded"]);
-    awaits_steps(&desk, "0/1/0", "stage", all);
+    awaits_steps(&workspace, "0/1/0", "stage", all);
     // Every replica that saw the transaction arrive has restarted since.
     awaits_steps(
-        &desk,
+        &workspace,
         "0/1/0",
         "clock",
         json!(["bound", "block", "votes", "block", "block", "block"]),
     );
 
-    let nodes = desk.run("nodes");
+    let nodes = workspace.run("nodes");
     let replica = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/0/0");
     let replica = Gateway::at(replica.unwrap()["metrics"].as_str().unwrap());
-    desk.refuses(
+    workspace.assert_fails(
         "send transfer --from 0/0 --to 1/0 --amount 9999999999999 --timeout 180",
         "holds only",
     );
@@ -107,64 +107,64 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
 
 #[test]
 fn each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking() {
-    let desk = &Desk::new();
-    let up = desk.up(SMALL);
-    let (gateway, transaction) = (&Gateway::of(&up), &notices(desk, 1));
+    let workspace = &Workspace::new();
+    let up = workspace.up(SMALL);
+    let (gateway, transaction) = (&Gateway::of(&up), &notices(workspace, 1));
     let id = &format!("0/{}", transaction.id());
     gateway.get(&format!("/v1/transactions/{id}/status")).refused(404, "not-yet");
-    desk.run("nodes stop validator/0..1 relayer/0 ledger/0/0..1");
+    workspace.run("nodes stop validator/0..1 relayer/0 ledger/0/0..1");
 
     // Each stage is held back until a moment that we know, and seen before the next is let go.
     let mut moments = vec![now_ms()];
     let mut release = |nodes: &str| {
         moments.push(now_ms());
-        desk.run(&format!("nodes start {nodes}"));
+        workspace.run(&format!("nodes start {nodes}"));
     };
     std::thread::scope(|scope| {
         scope.spawn(|| submit(gateway, transaction));
-        desk.awaits(&format!("status {id}"), "/waiting/cause", "source");
+        workspace.wait_for(&format!("status {id}"), "/waiting/cause", "source");
         // Two replicas of four may be the stale ones, so they cannot say that it is not final.
         let status = gateway.get(&format!("/v1/transactions/{id}/status")).ok();
         assert_eq!(status["stage"], "unknown");
         assert_eq!(steps(&status, "stage"), json!(["submitted"]));
         release("ledger/0/0..1");
     });
-    awaits_steps(desk, id, "stage", json!(["submitted", "final"]));
+    awaits_steps(workspace, id, "stage", json!(["submitted", "final"]));
     release("validator/0");
-    desk.awaits("status 0/1/0", "/timeline/2/clock", "votes");
+    workspace.wait_for("status 0/1/0", "/timeline/2/clock", "votes");
     release("relayer/0");
-    desk.awaits("status 0/1/0", "/acknowledged", true);
+    workspace.wait_for("status 0/1/0", "/acknowledged", true);
     moments.push(now_ms());
 
     let clocks = json!(["replica", "block", "votes", "block", "block"]);
-    let times = awaits_steps(desk, "0/1/0", "clock", clocks);
+    let times = awaits_steps(workspace, "0/1/0", "clock", clocks);
     // The block may have been proposed while the ledger could not finalize it.
     let [m, t] = [&moments, &times];
     let in_turn = [m[0], t[0], m[1].min(t[1]), t[1], m[2], t[2], m[3], t[3], t[4], m[4]];
     assert!(in_turn.is_sorted(), "{moments:?} {times:?}");
-    desk.awaits("status 0/1/0", "/transaction", id.as_str());
+    workspace.wait_for("status 0/1/0", "/transaction", id.as_str());
 
-    desk.run("nodes stop validator/0");
+    workspace.run("nodes stop validator/0");
     let clocks = json!(["replica", "block", "bound", "block", "block"]);
-    assert_eq!(awaits_steps(desk, "0/1/0", "clock", clocks)[2], times[3]);
+    assert_eq!(awaits_steps(workspace, "0/1/0", "clock", clocks)[2], times[3]);
 }
 
 #[test]
 fn a_message_behind_others_is_told_how_many_and_how_long() {
-    let desk = Desk::new();
-    let up = desk.up(SMALL);
-    desk.run("nodes stop relayer/0");
-    submit(&Gateway::of(&up), &notices(&desk, 4000));
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    workspace.run("nodes stop relayer/0");
+    submit(&Gateway::of(&up), &notices(&workspace, 4000));
 
     // An honest relayer would be done before anybody could ask. This one brings a message at a time.
-    std::fs::write(desk.path("nobody.toml"), "validators = []").unwrap();
-    let config = desk.host().config("relayer/0".parse().unwrap());
-    let mut nibbler =
-        desk.command("attack relayer --behaviour nibble --conspiracy nobody.toml --tally tally");
+    std::fs::write(workspace.path("nobody.toml"), "validators = []").unwrap();
+    let config = workspace.host().config("relayer/0".parse().unwrap());
+    let mut nibbler = workspace
+        .command("attack relayer --behaviour nibble --conspiracy nobody.toml --tally tally");
     let _nibbler =
         Up { process: nibbler.arg("--config").arg(config).spawn().unwrap(), ready: Value::Null };
     eventually(|| {
-        let waiting = &desk.attempt("status 0/1/3999").1["waiting"];
+        let waiting = &workspace.attempt("status 0/1/3999").1["waiting"];
         let reason = waiting["reason"].as_str().unwrap_or_default();
         waiting["cause"] == "backlog"
             && reason.starts_with("behind ")

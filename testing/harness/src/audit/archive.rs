@@ -15,7 +15,9 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Examiner, Findings, Ledger, Promise, outbox, replica::Replica, survey::IN_PARALLEL};
+use super::{
+    BlockVerifier, Findings, Ledger, Promise, outbox, replica::Replica, survey::IN_PARALLEL,
+};
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 /// How long one replica is read before another is tried, in case it has stopped.
@@ -25,7 +27,7 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Archive {
     pub(super) network: Network,
     pub(super) dialer: Dialer,
-    pub(super) examiner: Arc<Examiner>,
+    pub(super) examiner: Arc<BlockVerifier>,
     /// By id. A captured ledger's stays empty.
     pub(super) ledgers: Vec<tokio::sync::Mutex<Ledger>>,
     pub(super) captured: BTreeSet<LedgerId>,
@@ -47,7 +49,8 @@ impl Archive {
         Arc::new(Self {
             has_hostile_users: !hostile.is_empty(),
             examiner: Arc::new(
-                Examiner::new(network.genesis().clone(), Vec::new()).with_hostile_accounts(hostile),
+                BlockVerifier::new(network.genesis().clone(), Vec::new())
+                    .with_hostile_accounts(hostile),
             ),
             ledgers: network.ledgers().map(empty).collect(),
             network: network.clone(),

@@ -24,7 +24,7 @@ struct Flow {
 /// Checks the lanes into `ledger`, and returns its highest position with any source at any time.
 pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i128 {
     let mut highest = 0;
-    for lane in case.holdings.lanes().filter(|lane| lane.destination == ledger.id) {
+    for lane in case.contents.lanes().filter(|lane| lane.destination == ledger.id) {
         check_refusals(case, lane, findings);
         check_budget(case, ledger, lane.reverse(), findings);
         for (asset, flows) in flows(case, ledger, lane) {
@@ -41,7 +41,7 @@ fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings
     }
     let rates = |budget: Budget| [budget.bytes_per_s, budget.fuel_per_s].map(u128::from);
     let mut per_s = rates(case.network.description().parameters.limits.budget());
-    for (_, change) in &case.holdings.inbox(lane).orders {
+    for (_, change) in &case.contents.inbox(lane).orders {
         if let LimitChange::SetBudget(budget) = change {
             per_s = [0, 1].map(|part| per_s[part].max(rates(*budget)[part]));
         }
@@ -51,7 +51,7 @@ fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings
     for header in &ledger.headers {
         let size =
             header.outbound.get(lane.destination.index()).map_or(0, |head| head.size as usize);
-        let new = case.holdings.outbox(lane).get(std::mem::replace(&mut counted, size)..size);
+        let new = case.contents.outbox(lane).get(std::mem::replace(&mut counted, size)..size);
         let elapsed_ms = RateLimiter::block_duration_ms(time_ms, header.time_ms);
         time_ms = header.time_ms;
         for (part, level) in levels.iter_mut().enumerate() {
@@ -72,7 +72,7 @@ fn check_refusals(case: Case, lane: Lane, findings: &mut Findings) {
     if case.is_captured(lane.source) || case.committee_is_lost() || case.circumstances.shared {
         return;
     }
-    for refused in case.holdings.inbox(lane).over_cap() {
+    for refused in case.contents.inbox(lane).over_cap() {
         let name = MessageId { lane, sequence: refused.sequence };
         findings.add(Promise::Intended, || format!("{name} was over the cap"));
     }
@@ -81,14 +81,14 @@ fn check_refusals(case: Case, lane: Lane, findings: &mut Findings) {
 /// By asset and height, what was credited from the lane and debited for its reverse.
 fn flows(case: Case, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Height, Flow>> {
     let mut flows = BTreeMap::<u16, BTreeMap<Height, Flow>>::new();
-    for (height, gist) in case.holdings.inbox(lane).credits() {
+    for (height, gist) in case.contents.inbox(lane).credits() {
         let flow = flows.entry(gist.asset.0).or_default().entry(height).or_default();
         flow.credited += i128::from(gist.amount);
     }
-    for (height, _, asset, amount) in case.holdings.inbox(lane).pay_outs() {
+    for (height, _, asset, amount) in case.contents.inbox(lane).pay_outs() {
         flows.entry(asset.0).or_default().entry(height).or_default().paid_out += i128::from(amount);
     }
-    let (sent, mut counted) = (case.holdings.outbox(lane.reverse()), 0);
+    let (sent, mut counted) = (case.contents.outbox(lane.reverse()), 0);
     for header in &ledger.headers {
         let size = header.outbound.get(lane.source.index()).map_or(0, |head| head.size as usize);
         let new = sent.get(std::mem::replace(&mut counted, size)..size).unwrap_or_default();
@@ -108,7 +108,7 @@ fn check_asset(
     findings: &mut Findings,
 ) -> i128 {
     let mut cap = i128::from(case.network.description().parameters.limits.cap);
-    let mut orders = case.holdings.inbox(lane).orders.iter().peekable();
+    let mut orders = case.contents.inbox(lane).orders.iter().peekable();
     let (mut position, mut highest) = (0, 0);
     for (&height, flow) in flows {
         // The order of events within a block is not kept, so the loosest of its caps counts.

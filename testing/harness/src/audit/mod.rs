@@ -7,18 +7,18 @@
 //! within the retention of some replica. If it is not, the audit fails and says that it could not be
 //! made. It does not follow a recovery that moved a cursor back, and reports one as messages applied out of order.
 
-mod accusations;
-mod applying;
 mod archive;
-mod examine;
+mod block_verifier;
+mod conservation;
+mod destination;
+mod evidence;
 mod findings;
-mod holdings;
+mod ledger_contents;
 mod limits;
 mod outbox;
 mod replica;
-mod sending;
+mod source;
 mod survey;
-mod value;
 
 use std::collections::BTreeSet;
 
@@ -28,9 +28,11 @@ use tidewater_net::{Network, NodeName, ValidatorEntry};
 use tidewater_protocol::LedgerId;
 
 pub use archive::Archive;
-pub use examine::{Examined, Examiner};
+pub use block_verifier::{BlockVerifier, VerifiedBlock};
 pub use findings::{Findings, Promise, Violation};
-pub use holdings::{Carried, Gist, Holdings, Inbox, Kind, Ledger, Ruling, Witness};
+pub use ledger_contents::{
+    Carried, ExecutedTransaction, Inbox, Kind, Ledger, LedgerContents, MessageSummary, Witness,
+};
 pub use replica::replica_names;
 pub use survey::{clocks, standings, survey};
 
@@ -99,7 +101,7 @@ impl Audit {
 struct Case<'a> {
     network: &'a Network,
     records: &'a [Record],
-    holdings: &'a Holdings,
+    contents: &'a LedgerContents,
     circumstances: &'a Circumstances,
 }
 
@@ -120,42 +122,44 @@ impl Case<'_> {
 pub fn judge(
     network: &Network,
     records: &[Record],
-    holdings: &Holdings,
+    contents: &LedgerContents,
     circumstances: &Circumstances,
 ) -> Audit {
-    let case = Case { network, records, holdings, circumstances };
-    let mut findings = holdings.flaws.clone();
+    let case = Case { network, records, contents, circumstances };
+    let mut findings = contents.flaws.clone();
     // A message whose source was not read would look forged.
-    if !holdings.unread.is_empty() {
-        let (violations, unread) = (findings.into_violations(), holdings.unread.clone());
+    if !contents.unread.is_empty() {
+        let (violations, unread) = (findings.into_violations(), contents.unread.clone());
         return Audit { violations, unread, ..Audit::default() };
     }
-    let honest = holdings.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
+    let honest = contents.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
     let by_ledger = honest.flat_map(|ledger| {
-        [sending::check, applying::check, value::check_balances].into_par_iter().map(move |check| {
-            let mut findings = Findings::default();
-            check(case, ledger, &mut findings);
-            findings
-        })
+        [source::check, destination::check, conservation::check_balances].into_par_iter().map(
+            move |check| {
+                let mut findings = Findings::default();
+                check(case, ledger, &mut findings);
+                findings
+            },
+        )
     });
     by_ledger.collect::<Vec<_>>().into_iter().for_each(|found| findings.absorb(found));
     for surprise in records.iter().flat_map(|record| &record.surprises) {
         findings.add(Promise::ExactlyOnce, || surprise.clone());
     }
-    let honest = holdings.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
+    let honest = contents.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
     let limited = honest.map(|ledger| {
         let mut findings = Findings::default();
         (limits::check(case, ledger, &mut findings), findings)
     });
     let (positions, found): (Vec<_>, Vec<_>) = limited.unzip();
     found.into_iter().for_each(|found| findings.absorb(found));
-    let forged_value = value::check_conservation(case, &mut findings);
-    let (conflicts, convicted) = accusations::check(case, &mut findings);
+    let forged_value = conservation::check_conservation(case, &mut findings);
+    let (conflicts, convicted) = evidence::check(case, &mut findings);
 
-    let lanes = || holdings.lanes().map(|lane| (lane, holdings.inbox(lane)));
-    let witnesses = || holdings.ledgers.iter().flat_map(|ledger| &ledger.witnesses);
-    let sent = holdings.lanes().flat_map(|lane| holdings.outbox(lane));
-    let forgeable = holdings.lanes().filter(|lane| !case.is_captured(lane.source));
+    let lanes = || contents.lanes().map(|lane| (lane, contents.inbox(lane)));
+    let witnesses = || contents.ledgers.iter().flat_map(|ledger| &ledger.witnesses);
+    let sent = contents.lanes().flat_map(|lane| contents.outbox(lane));
+    let forgeable = contents.lanes().filter(|lane| !case.is_captured(lane.source));
     let sendings = records.iter().flat_map(|record| &record.transactions);
     Audit {
         violations: findings.into_violations(),
@@ -163,7 +167,7 @@ pub fn judge(
         conflicts,
         convicted,
         frozen: lanes().filter(|(_, inbox)| inbox.frozen).map(|it| it.0.to_string()).collect(),
-        forged_messages: forgeable.map(|lane| holdings.forged(lane).count() as u64).sum(),
+        forged_messages: forgeable.map(|lane| contents.forged(lane).count() as u64).sum(),
         forged_value,
         highest_position: positions.into_iter().max().unwrap_or(0),
         over_cap: lanes().map(|(_, inbox)| inbox.over_cap().count() as u64).sum(),

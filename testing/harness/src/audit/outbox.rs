@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use tidewater_protocol::{Lane, TreeHead};
 
-use super::{Gist, replica::Replica, survey::IN_PARALLEL};
+use super::{MessageSummary, replica::Replica, survey::IN_PARALLEL};
 
 /// How many messages are asked of one replica before it is the next one's turn.
 const STRETCH: u64 = 16_384;
@@ -16,7 +16,7 @@ pub(super) async fn extend(
     replicas: &[Replica],
     lane: Lane,
     head: TreeHead,
-    messages: &mut Vec<Gist>,
+    messages: &mut Vec<MessageSummary>,
 ) -> Result<()> {
     let starts = (messages.len() as u64..head.size).step_by(STRETCH as usize).enumerate();
     let stretches = starts.map(|(turn, start)| {
@@ -39,7 +39,7 @@ async fn stretch(
     lane: Lane,
     mut wanted: Range<u64>,
     head: TreeHead,
-) -> Result<Vec<Gist>> {
+) -> Result<Vec<MessageSummary>> {
     let mut replicas = replicas.iter().peekable();
     let mut messages = Vec::new();
     while !wanted.is_empty() {
@@ -54,7 +54,7 @@ async fn stretch(
             run.lane() == lane && run.first().0 == wanted.start && run.end().0 <= wanted.end;
         ensure!(asked, "{} sent other messages than were asked for", replica.name);
         excerpt.verify(&head).context(replica.name)?;
-        messages.extend(run.iter().map(|(_, body)| Gist::of(body)));
+        messages.extend(run.iter().map(|(_, body)| MessageSummary::of(body)));
         wanted.start = run.end().0;
     }
     Ok(messages)

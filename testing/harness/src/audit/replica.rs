@@ -16,7 +16,7 @@ use tidewater_net::{
 use tidewater_protocol::{BatchWithProof, Decode, Evidence, Header, LedgerId, SignedHeader};
 use tokio::time::{sleep, timeout};
 
-use crate::{figures::Reading, load::unix_us};
+use crate::{load::unix_us, stats::Reading};
 
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);

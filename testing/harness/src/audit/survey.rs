@@ -1,4 +1,4 @@
-//! Reads a network's [`Holdings`] from its replicas, all at once and on every core.
+//! Reads a network's [`LedgerContents`] from its replicas, all at once and on every core.
 //!
 //! One replica of each ledger gives its blocks in full. Every replica gives each finality proof and
 //! entry that it holds, its balances and limits, its evidence, and a share of the outboxes.
@@ -16,8 +16,8 @@ use tidewater_net::NodeName;
 use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Archive, Holdings, Ledger, Promise, Witness, outbox, replica::Replica};
-use crate::figures::Reading;
+use super::{Archive, Ledger, LedgerContents, Promise, Witness, outbox, replica::Replica};
+use crate::stats::Reading;
 
 /// How many blocks or excerpts of one stream are being checked at once.
 pub(super) const IN_PARALLEL: usize = 12;
@@ -30,14 +30,14 @@ const LOOKS_AFTER_ABUSE: u32 = 20;
 type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
 
 /// Returns a way to ask where the replicas among `names` stand. Those that are silent are left out.
-pub fn standings(site: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
-    let replicas = Replica::among(site.network(), site.dialer(), names);
+pub fn standings(dir: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
+    let replicas = Replica::among(dir.network(), dir.dialer(), names);
     async move || ask_standings(&replicas).await
 }
 
 /// Returns a way to read the clocks of the replicas among `names`. Those that are silent are left out.
-pub fn clocks(site: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
-    let replicas = Replica::among(site.network(), site.dialer(), names);
+pub fn clocks(dir: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
+    let replicas = Replica::among(dir.network(), dir.dialer(), names);
     async move || {
         join_all(replicas.iter().map(Replica::clock)).await.into_iter().flatten().collect()
     }
@@ -55,7 +55,7 @@ pub async fn survey(
     archive: Arc<Archive>,
     names: &[NodeName],
     partitioned: bool,
-) -> Result<Holdings> {
+) -> Result<LedgerContents> {
     let replicas = Replica::among(&archive.network, &archive.dialer, names);
     let mut standings = ask_standings(&replicas).await;
     let (needed, mut looks) = (if archive.has_hostile_users { LOOKS_AFTER_ABUSE } else { 1 }, 0);
@@ -88,7 +88,7 @@ pub async fn survey(
     let ledgers = archive.network.ledgers().map(|id| tokio::spawn(survey.clone().ledger(id)));
     let ledgers = try_join_all(ledgers).await?;
     let (evidence, flaws) = (take(&mut *survey.evidence.lock()), take(&mut *archive.flaws.lock()));
-    Ok(Holdings { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) })
+    Ok(LedgerContents { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) })
 }
 
 fn newest(standings: &Standings, ledger: LedgerId) -> Option<&Header> {

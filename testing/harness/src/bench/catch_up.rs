@@ -47,8 +47,8 @@ impl CatchUp {
     }
 
     /// Watches the founding validators and the replicas, until it is dropped.
-    pub async fn watch(&mut self, site: &NetworkDir, player: &Player) -> std::convert::Infallible {
-        let (channels, mut seen) = (channels(site, player), BTreeSet::new());
+    pub async fn watch(&mut self, dir: &NetworkDir, player: &Player) -> std::convert::Infallible {
+        let (channels, mut seen) = (channels(dir, player), BTreeSet::new());
         let mut history = VecDeque::<(Instant, Progress)>::new();
         loop {
             sleep(INTERVAL).await;
@@ -79,12 +79,12 @@ fn since_s(time_us: u64) -> f64 {
     unix_us().saturating_sub(time_us) as f64 / 1e6
 }
 
-fn channels(site: &NetworkDir, player: &Player) -> BTreeMap<NodeName, Channel> {
-    let network = site.network();
+fn channels(dir: &NetworkDir, player: &Player) -> BTreeMap<NodeName, Channel> {
+    let network = dir.network();
     let replicas = network.ledgers().flat_map(|ledger| network.replica_contacts(ledger));
     let contacts = replicas.chain(network.description().validators.iter().map(|it| it.contact()));
     let named = contacts
-        .filter_map(|contact| Some((contact.name.parse().ok()?, site.dialer().channel(&contact))));
+        .filter_map(|contact| Some((contact.name.parse().ok()?, dir.dialer().channel(&contact))));
     named.filter(|(node, _)| player.is_honest(*node)).collect()
 }
 

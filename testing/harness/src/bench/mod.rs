@@ -34,10 +34,10 @@ pub use report::{Judged, Pulse, Report};
 use crate::{
     audit::{self, Archive, Circumstances},
     faults::{Binaries, Player},
-    figures::{Calendar, Latency, Skew, Timings},
     load::{Load, Options, Provisions},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
+    stats::{Calendar, Latency, Skew, Timings},
 };
 
 /// Time for the load to connect and to sign its first transactions.
@@ -60,21 +60,21 @@ pub async fn play(
     say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
     let auditor = SigningKey::from_seed(rand::random());
     let provisions = Provisions::of(scenario, &Options::new(seed));
-    let site = block_in_place(|| found(scenario, folder, &auditor, provisions.budget))?;
-    let (network, host) = (site.network(), site.local()?);
+    let dir = block_in_place(|| found(scenario, folder, &auditor, provisions.budget))?;
+    let (network, host) = (dir.network(), dir.local()?);
     let episodes = scenario.episodes(seed);
     let is_lasting_cut =
         |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
     let partitioned = episodes.iter().any(is_lasting_cut);
-    let player = block_in_place(|| Player::prepare(&site, binaries, scenario, seed))?;
+    let player = block_in_place(|| Player::prepare(&dir, binaries, scenario, seed))?;
     say(&format!("starting {} processes", player.supervisor().pids().len()));
-    watch::readiness(&site, &player).await?;
-    set_shares(&site, &provisions.shares).await?;
+    watch::readiness(&dir, &player).await?;
+    set_shares(&dir, &provisions.shares).await?;
 
     let start = Instant::now() + RUN_UP;
-    let faucet = site.faucet()?;
+    let faucet = dir.faucet()?;
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let load = Load::start(&site, keyring, scenario, Options::new(seed), start)?;
+    let load = Load::start(&dir, keyring, scenario, Options::new(seed), start)?;
     player.play(start);
     let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
     let archive = Archive::new(
@@ -87,7 +87,7 @@ pub async fn play(
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));
     }
-    let watched = watch::run(scenario, (&site, &host), &player, &honest, &load, start, say).await;
+    let watched = watch::run(scenario, (&dir, &host), &player, &honest, &load, start, say).await;
     let disk_bytes = watched.disk.peak_bytes();
     drop(watched.disk);
     following.shutdown().await;
@@ -100,7 +100,7 @@ pub async fn play(
     player.pause_captured_ledgers();
     let audit_began = Instant::now();
     let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
-    let holdings = audit::survey(archive, &alive, partitioned).await?;
+    let contents = audit::survey(archive, &alive, partitioned).await?;
     let (faults, later_members) = (player.report(), player.later_members());
     block_in_place(|| drop(player));
     let circumstances = Circumstances {
@@ -112,7 +112,7 @@ pub async fn play(
         partitioned,
     };
     let records = std::slice::from_ref(&record);
-    let audit = block_in_place(|| audit::judge(network, records, &holdings, &circumstances));
+    let audit = block_in_place(|| audit::judge(network, records, &contents, &circumstances));
     let audit_s = audit_began.elapsed().as_secs_f64();
 
     let calendar =
@@ -130,7 +130,7 @@ pub async fn play(
         seed,
         changed_limits: provisions.changes(),
         latency: block_in_place(|| Latency::of(journeys, &calendar)),
-        pulse: Pulse::of(&holdings, &calendar, uploaded_bytes),
+        pulse: Pulse::of(&contents, &calendar, uploaded_bytes),
         usage: watched.network.by_role(),
         resources: watched.resources,
         load: progress,
@@ -172,12 +172,12 @@ fn found(
 }
 
 /// Has each ledger's governors order `shares`, and waits until that is executed.
-async fn set_shares(site: &NetworkDir, shares: &[Share]) -> Result<()> {
+async fn set_shares(dir: &NetworkDir, shares: &[Share]) -> Result<()> {
     if shares.is_empty() {
         return Ok(());
     }
-    let (network, faucet) = (site.network(), site.faucet()?);
-    let (_, destinations) = connect_all(network, site.dialer(), rand::random());
+    let (network, faucet) = (dir.network(), dir.faucet()?);
+    let (_, destinations) = connect_all(network, dir.dialer(), rand::random());
     let orders = network.ledgers().zip(destinations).map(async |(ledger, destination)| {
         let lane = Lane { source: ledger, destination: ledger };
         let mut order = LimitOrder::new(lane, 0, LimitChange::SetShares { shares: shares.into() });

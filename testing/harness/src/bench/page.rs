@@ -6,7 +6,7 @@ use std::fmt::{Display, Formatter, Result};
 use super::Report;
 use crate::{
     faults::Played,
-    figures::{ResourceSample, Second},
+    stats::{ResourceSample, Second},
 };
 
 const LEFT: f64 = 80.0;

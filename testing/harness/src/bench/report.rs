@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::{
-    audit::{Audit, Holdings},
+    audit::{Audit, LedgerContents},
     faults,
-    figures::{Calendar, Latency, ResourceSample, Spread, Usage},
     load::Progress,
     scenario::Expectation,
     seed::Seed,
+    stats::{Calendar, Distribution, Latency, ResourceSample, Usage},
 };
 
 /// The figures that are the worst of a set. The worst of none breaks no bound.
@@ -45,9 +45,9 @@ pub struct Report {
     /// What the load sent and heard.
     pub load: Progress,
     /// How long after their scheduled times transactions left.
-    pub load_lateness: Option<Spread>,
+    pub load_lateness: Option<Distribution>,
     /// How long after their scheduled times they had a definite answer from their source.
-    pub answers: Option<Spread>,
+    pub answers: Option<Distribution>,
     /// What the load itself used, with the proxy that plays the network's faults.
     pub load_usage: Usage,
     /// The start of the first phase, in Unix microseconds.
@@ -93,17 +93,17 @@ pub struct Pulse {
 
 impl Pulse {
     pub(super) fn of(
-        holdings: &Holdings,
+        contents: &LedgerContents,
         calendar: &Calendar,
         uploaded_bytes: Option<u64>,
     ) -> Self {
-        let ledgers = || holdings.ledgers.iter();
+        let ledgers = || contents.ledgers.iter();
         let headers = ledgers().flat_map(|ledger| &ledger.headers);
         let measured = headers.filter(|it| calendar.measures(it.time_ms.saturating_mul(1000)));
         let ledger_seconds = calendar.measured_s() * ledgers().len() as f64;
         let proof_bytes: u64 = ledgers().map(|ledger| ledger.carried.proof_bytes).sum();
         let body_bytes: u64 = ledgers().map(|ledger| ledger.carried.body_bytes).sum();
-        let applied: usize = holdings.lanes().map(|it| holdings.inbox(it).messages.len()).sum();
+        let applied: usize = contents.lanes().map(|it| contents.inbox(it).messages.len()).sum();
         let ratio = |count: usize, over: f64| (over > 0.0).then(|| count as f64 / over);
         Self {
             blocks_per_s: ratio(measured.clone().count(), ledger_seconds),

@@ -3,7 +3,7 @@
 use std::fmt::{Display, Formatter, Result};
 
 use super::Report;
-use crate::figures::{Second, Usage};
+use crate::stats::{Second, Usage};
 
 /// The timeline is shown in at most this many columns.
 const COLUMNS: usize = 15;
@@ -93,7 +93,7 @@ impl Report {
 
     fn attackers(&self, f: &mut Formatter<'_>) -> Result {
         for (name, behaviour) in &self.faults.byzantine {
-            let deeds = self.faults.tallies.get(name).into_iter().flatten();
+            let deeds = self.faults.counters.get(name).into_iter().flatten();
             let deeds = Vec::from_iter(deeds.map(|(deed, count)| format!("{deed} {count}")));
             writeln!(f, "{name:<16}{behaviour:<14}{}", deeds.join(", "))?;
         }
@@ -109,7 +109,7 @@ impl Report {
     }
 }
 
-impl Display for crate::figures::Latency {
+impl Display for crate::stats::Latency {
     fn fmt(&self, f: &mut Formatter<'_>) -> Result {
         let (lane, worst) = self.worst_lane.clone().unzip();
         writeln!(

@@ -17,9 +17,9 @@ use super::catch_up::CatchUp;
 use crate::{
     audit::standings,
     faults::Player,
-    figures::{DiskMeter, Meter, ResourceSample},
     load::{Load, drained},
     scenario::Scenario,
+    stats::{DiskMeter, Meter, ResourceSample},
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -38,13 +38,13 @@ pub(super) struct Watched {
 }
 
 /// Waits until every replica has caught up and every validator answers.
-pub(super) async fn readiness(site: &NetworkDir, player: &Player) -> Result<()> {
+pub(super) async fn readiness(dir: &NetworkDir, player: &Player) -> Result<()> {
     let supervisor = player.supervisor();
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
-    let standings = standings(site, &replicas);
-    let members = &site.network().description().validators;
-    let dial = |it: &tidewater_net::ValidatorEntry| site.dialer().channel(&it.contact());
+    let standings = standings(dir, &replicas);
+    let members = &dir.network().description().validators;
+    let dial = |it: &tidewater_net::ValidatorEntry| dir.dialer().channel(&it.contact());
     let validators = Vec::from_iter(members.iter().map(dial).map(ValidatorClient::new));
     let began = Instant::now();
     loop {
@@ -57,8 +57,8 @@ pub(super) async fn readiness(site: &NetworkDir, player: &Player) -> Result<()> 
         let behind = replicas.iter().filter(|name| !ready.contains_key(name));
         let missing = behind.map(ToString::to_string).chain(silent.map(|it| it.0.name.to_string()));
         let missing = Vec::from_iter(missing).join(", ");
-        match supervisor.unbidden().first() {
-            Some(death) => bail!("the network did not start: {death}"),
+        match supervisor.unexpected_exits().first() {
+            Some(exit) => bail!("the network did not start: {exit}"),
             None if missing.is_empty() => return Ok(()),
             None if began.elapsed() > TO_START => bail!("not ready after {TO_START:?}: {missing}"),
             None => sleep(TICK).await,
@@ -69,7 +69,7 @@ pub(super) async fn readiness(site: &NetworkDir, player: &Player) -> Result<()> 
 /// Follows the phases and the drain, sampling the processes all along.
 pub(super) async fn run(
     scenario: &Scenario,
-    (site, host): (&NetworkDir, &Host),
+    (dir, host): (&NetworkDir, &Host),
     player: &Player,
     honest: &[NodeName],
     load: &Load,
@@ -91,7 +91,7 @@ pub(super) async fn run(
         let settled = || player.open_faults() == 0;
         let expects_evidence = scenario.expects_evidence();
         let captured = player.captured();
-        let drained = drained(load, site, honest, &captured, expects_evidence, settled);
+        let drained = drained(load, dir, honest, &captured, expects_evidence, settled);
         let stop_hostile_users = async {
             while !load.is_complete_except_for(&captured) {
                 sleep(TICK).await;
@@ -106,7 +106,7 @@ pub(super) async fn run(
     };
     let mut catch_up = CatchUp::default();
     let outcome = tokio::select! {
-        never = catch_up.watch(site, player) => match never {},
+        never = catch_up.watch(dir, player) => match never {},
         outcome = draining => outcome,
         never = sample(scenario, player, load, start, &mut watched, say) => match never {},
     };

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use crate::audit::{Archive, Circumstances, judge, replica_names, survey};
-use crate::figures::{Calendar, Latency, Skew, Timings};
 use crate::record::Record;
+use crate::stats::{Calendar, Latency, Skew, Timings};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_net::{Network, NodeName};
@@ -44,8 +44,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let site = args.dir.open()?;
-    let network = site.network();
+    let dir = args.dir.open()?;
+    let network = dir.network();
     let read = |path: &PathBuf| {
         let record =
             Record::load(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -57,11 +57,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
     let mut replicas = replica_names(network);
     replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
-    let archive = Archive::new(network, site.dialer().clone(), Default::default(), 0..0);
-    let holdings = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
+    let archive = Archive::new(network, dir.dialer().clone(), Default::default(), 0..0);
+    let contents = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
     let byzantine = args.byzantine.into_iter().collect();
     let circumstances = Circumstances { byzantine, shared: !args.whole, ..Default::default() };
-    let audit = judge(network, &records, &holdings, &circumstances);
+    let audit = judge(network, &records, &contents, &circumstances);
 
     let journeys = records.iter().zip(&timed).flat_map(|(record, it)| record.journeys(&it.0));
     let latency = Latency::of(journeys, &Calendar::of(&records));

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::audit::{clocks, replica_names};
-use crate::figures::{Calendar, Latency};
 use crate::load::{Load, NextNonces, Options, Share, drained, unix_us};
 use crate::seed::Seed;
+use crate::stats::{Calendar, Latency};
 use anyhow::{Context, Result};
 use serde_json::json;
 use tokio::time::{sleep, timeout_at};
@@ -58,9 +58,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 }
 
 async fn play(args: Args, out: Output) -> Result<ExitCode> {
-    let (scenario, site) = (super::bench::read(&args.file)?, args.dir.open()?);
-    let (network, faucet) = (site.network(), site.faucet()?);
-    let nonces = NextNonces::read(&site).await?;
+    let (scenario, dir) = (super::bench::read(&args.file)?, args.dir.open()?);
+    let (network, faucet) = (dir.network(), dir.faucet()?);
+    let nonces = NextNonces::read(&dir).await?;
     let (seed, now_us) = (args.seed.unwrap_or_else(Seed::fresh), unix_us());
     let wait = args.start_at.map_or(Some(RUN_UP), |time| {
         Duration::from_secs(time.into()).checked_sub(Duration::from_micros(now_us))
@@ -69,7 +69,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let share = Share { index: args.share, of: args.of };
     let options = Options { seed, share, record: true };
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
-    let load = Load::resume(&site, keyring, &scenario, options, start, nonces)?;
+    let load = Load::resume(&dir, keyring, &scenario, options, start, nonces)?;
 
     let replicas = replica_names(network);
     let deadline = start + scenario.length() + scenario.drain_timeout;
@@ -79,7 +79,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
             tracing::info!("{}", load.progress());
         }
     };
-    let (read_clocks, mut readings) = (clocks(&site, &replicas), Vec::new());
+    let (read_clocks, mut readings) = (clocks(&dir, &replicas), Vec::new());
     let reading = async {
         loop {
             sleep(READ_CLOCKS_EVERY).await;
@@ -88,7 +88,7 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     };
     let captured = Default::default();
     let complete = tokio::select! {
-        drain = timeout_at(deadline.into(), drained(&load, &site, &replicas, &captured, false, || true)) => drain.is_ok(),
+        drain = timeout_at(deadline.into(), drained(&load, &dir, &replicas, &captured, false, || true)) => drain.is_ok(),
         _ = tokio::signal::ctrl_c() => false,
         never = showing => never,
         never = reading => never,

@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, sleep_until},
 };
 
-use super::stage::Stage;
+use super::cluster::Cluster;
 use crate::scenario::{Abuse, Action, Episode};
 use tidewater_byzantine::user::{Accounts, HostileUser};
 
@@ -26,18 +26,18 @@ const CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// Plays every such episode until it ends, or until the hostile users are told to stop.
 /// Their accounts are the last ones that are funded, and each episode has its own.
-pub fn play(stage: &Stage, site: &NetworkDir, start: Instant) -> Result<()> {
+pub fn play(cluster: &Cluster, dir: &NetworkDir, start: Instant) -> Result<()> {
     let abuses =
-        stage.episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
+        cluster.episodes.iter().enumerate().filter_map(|(number, episode)| match &episode.action {
             Action::Abuse(abuse) => Some((number, abuse)),
             _ => None,
         });
-    let (network, faucet) = (site.network(), site.faucet()?);
+    let (network, faucet) = (dir.network(), dir.faucet()?);
     let mut end = network.description().ledgers[0].accounts;
     let episodes = Vec::from_iter(abuses.map(|(number, abuse)| {
         end -= abuse.accounts;
         let accounts = Accounts::new(network, &faucet, end..end + abuse.accounts);
-        play_episode(stage, site, start, (number, abuse), accounts)
+        play_episode(cluster, dir, start, (number, abuse), accounts)
     }));
     if !episodes.is_empty() {
         runtime()?.block_on(try_join_all(episodes))?;
@@ -65,17 +65,17 @@ async fn attack_on_own_thread(user: HostileUser, accounts: Arc<Accounts>) -> Res
 }
 
 async fn play_episode(
-    stage: &Stage,
-    site: &NetworkDir,
+    cluster: &Cluster,
+    dir: &NetworkDir,
     start: Instant,
     (number, abuse): (usize, &Abuse),
     accounts: Accounts,
 ) -> Result<()> {
     let (episode, network, accounts) =
-        (&stage.episodes[number], site.network(), Arc::new(accounts));
+        (&cluster.episodes[number], dir.network(), Arc::new(accounts));
     let attack = async {
         sleep_until((start + episode.start).into()).await;
-        stage.began(number);
+        cluster.began(number);
         accounts.deploy(network, &abuse.to, &abuse.behaviours).await;
         let mut users = JoinSet::new();
         for (ledger, &behaviour) in
@@ -84,7 +84,7 @@ async fn play_episode(
             let user = HostileUser {
                 network: network.clone(),
                 destinations: abuse.to.iter().copied().filter(|&it| it != ledger).collect(),
-                tally: stage.attackers.user_tally(NodeName::Replica(ledger, 0), behaviour),
+                counters: cluster.attackers.user_counters(NodeName::Replica(ledger, 0), behaviour),
                 rate: abuse.rate,
                 opened: 0.into(),
                 ledger,
@@ -96,14 +96,14 @@ async fn play_episode(
     };
     tokio::select! {
         failed = attack => failed?,
-        () = ended(stage, episode, start) => stage.released(number, episode.who.len()),
+        () = ended(cluster, episode, start) => cluster.released(number, episode.who.len()),
     }
     Ok(())
 }
 
-async fn ended(stage: &Stage, episode: &Episode, start: Instant) {
-    while !stage.is_closed()
-        && episode.end.map_or(!stage.is_load_done(), |end| start.elapsed() < end)
+async fn ended(cluster: &Cluster, episode: &Episode, start: Instant) {
+    while !cluster.is_closed()
+        && episode.end.map_or(!cluster.is_load_done(), |end| start.elapsed() < end)
     {
         sleep(CHECK_EVERY).await;
     }

@@ -19,7 +19,7 @@ use tidewater_validator::Config;
 use crate::scenario::{Action, Behaviour, Episode};
 
 /// What an attacker did, by the names in its tally file: `sent`, `withheld`, `refused`.
-pub type Tally = BTreeMap<String, u64>;
+pub type Counters = BTreeMap<String, u64>;
 
 pub struct Attackers {
     host: Host,
@@ -40,14 +40,14 @@ impl Attackers {
         let (convened, usurped_ms, launched) = Default::default();
         let attackers =
             Self { host, binary: binary.to_owned(), folder, convened, usurped_ms, launched };
-        let traitors: BTreeSet<_> =
+        let byzantine: BTreeSet<_> =
             episodes.iter().flat_map(Episode::attackers).map(|it| it.0).collect();
-        traitors.into_iter().try_for_each(|name| attackers.hoard_key(name))?;
+        byzantine.into_iter().try_for_each(|name| attackers.copy_vote_key(name))?;
         Ok(attackers)
     }
 
     /// An honest validator erases its key when it retires. One that will turn has kept a copy.
-    fn hoard_key(&self, name: NodeName) -> Result<()> {
+    fn copy_vote_key(&self, name: NodeName) -> Result<()> {
         if let NodeName::Validator(_) = name {
             let honest = Config::load(self.host.config(name))?;
             let vote_key = self.config(name).with_extension("key");
@@ -65,7 +65,7 @@ impl Attackers {
     }
 
     /// Writes down who conspires at `time`, unless a later moment was written already.
-    pub fn convene(&self, episodes: &[Episode], time: Duration) -> Result<()> {
+    pub fn write_colluders(&self, episodes: &[Episode], time: Duration) -> Result<()> {
         let mut convened = self.convened.lock();
         if *convened >= Some(time) {
             return Ok(());
@@ -98,7 +98,7 @@ impl Attackers {
             "--conspiracy".into(),
             self.conspiracy().into(),
             "--tally".into(),
-            self.tally_file(launched.len()).into(),
+            self.counters_file(launched.len()).into(),
         ];
         launched.push((name, behaviour));
         Launch { program: self.binary.clone(), args, log: self.host.log(name) }
@@ -117,7 +117,7 @@ impl Attackers {
             replicas: episode.who.iter().filter(is_ours).map(|&it| self.config(it)).collect(),
             each: length.saturating_sub(episode.start) / u32::try_from(behaviours.len())?,
             steps: (behaviours.iter().zip(launched.len()..))
-                .map(|(&behaviour, launch)| (behaviour, self.tally_file(launch)))
+                .map(|(&behaviour, launch)| (behaviour, self.counters_file(launch)))
                 .collect(),
         };
         launched.extend(behaviours.iter().map(|&behaviour| (name, behaviour)));
@@ -128,19 +128,23 @@ impl Attackers {
     }
 
     /// A tally for hostile users, which goes by the name of the first replica of the ledger that they attack.
-    pub fn user_tally(&self, name: NodeName, behaviour: Behaviour) -> tidewater_byzantine::Tally {
+    pub fn user_counters(
+        &self,
+        name: NodeName,
+        behaviour: Behaviour,
+    ) -> tidewater_byzantine::Counters {
         let mut launched = self.launched.lock();
         launched.push((name, behaviour));
-        tidewater_byzantine::Tally::start(&self.tally_file(launched.len() - 1))
+        tidewater_byzantine::Counters::start(&self.counters_file(launched.len() - 1))
     }
 
     /// What each node has done under each behaviour.
-    pub fn tallies(&self) -> BTreeMap<(NodeName, Behaviour), Tally> {
-        let mut sums: BTreeMap<_, Tally> = BTreeMap::new();
+    pub fn counters(&self) -> BTreeMap<(NodeName, Behaviour), Counters> {
+        let mut sums: BTreeMap<_, Counters> = BTreeMap::new();
         for (launch, &attacker) in self.launched.lock().iter().enumerate() {
             let sum = sums.entry(attacker).or_default();
-            let file = fs::read(self.tally_file(launch)).unwrap_or_default();
-            for (deed, count) in serde_json::from_slice::<Tally>(&file).unwrap_or_default() {
+            let file = fs::read(self.counters_file(launch)).unwrap_or_default();
+            for (deed, count) in serde_json::from_slice::<Counters>(&file).unwrap_or_default() {
                 *sum.entry(deed).or_default() += count;
             }
         }
@@ -151,7 +155,7 @@ impl Attackers {
         self.folder.join("conspiracy.toml")
     }
 
-    fn tally_file(&self, launch: usize) -> PathBuf {
+    fn counters_file(&self, launch: usize) -> PathBuf {
         self.folder.join(format!("tally-{launch}.json"))
     }
 }

@@ -5,9 +5,9 @@ use std::time::Instant;
 
 use tidewater_net::NodeName;
 
-use super::line::Condition;
+use super::cluster::{Cluster, turning_points};
 use super::proxy::{Link, Proxy};
-use super::stage::{Stage, turning_points};
+use super::shaped_link::Condition;
 use super::throttle;
 use crate::scenario::{Action, Episode};
 
@@ -36,29 +36,29 @@ pub fn condition<'a>(in_force: impl IntoIterator<Item = &'a Episode>, link: Link
     condition
 }
 
-pub fn play(stage: &Stage, proxy: &Proxy, start: Instant) {
+pub fn play(cluster: &Cluster, proxy: &Proxy, start: Instant) {
     let on_links = |episode: &Episode| {
         matches!(
             episode.action,
             Action::Partition { .. } | Action::Delay { .. } | Action::Throttle(_)
         )
     };
-    let episodes = || stage.episodes.iter().enumerate().filter(|(_, episode)| on_links(episode));
+    let episodes = || cluster.episodes.iter().enumerate().filter(|(_, episode)| on_links(episode));
     for time in turning_points(episodes().map(|(_, episode)| episode)) {
-        if !stage.wait_until(start + time) {
+        if !cluster.wait_until(start + time) {
             return;
         }
-        let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
+        let in_force: Vec<_> = cluster.episodes.iter().filter(|it| it.covers(time)).collect();
         proxy.set(|link| condition(in_force.iter().copied(), link));
         // A throttle's beginning and end are recorded by its nodes.
         for (number, episode) in
             episodes().filter(|(_, it)| !matches!(it.action, Action::Throttle(_)))
         {
             if episode.start == time {
-                stage.began(number);
+                cluster.began(number);
             }
             if episode.end == Some(time) {
-                stage.released(number, episode.who.len());
+                cluster.released(number, episode.who.len());
             }
         }
     }

@@ -7,14 +7,14 @@
 mod abuse;
 mod allowance;
 mod attackers;
+mod cluster;
 mod disk;
-mod line;
 mod links;
 mod node;
 mod proxy;
 mod report;
 mod rotation;
-mod stage;
+mod shaped_link;
 mod throttle;
 mod tolerance;
 
@@ -30,19 +30,19 @@ use tidewater_deploy::{NetworkDir, Supervisor};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
+use self::cluster::Cluster;
 use self::node::Actor;
 use self::proxy::Proxy;
 pub use self::report::{Played, Report};
 use self::rotation::Rotation;
-use self::stage::Stage;
 use crate::scenario::{Action, Episode, Scenario};
 use crate::seed::Seed;
 
 /// A running network, and the faults that it is to suffer. Dropping it kills every process.
 pub struct Player {
-    stage: Arc<Stage>,
+    cluster: Arc<Cluster>,
     proxy: Arc<Proxy>,
-    site: NetworkDir,
+    dir: NetworkDir,
     rotations: Vec<Rotation>,
     actors: Vec<Arc<Mutex<Actor>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -59,15 +59,15 @@ pub struct Binaries {
 impl Player {
     /// Starts every process of the site's genesis, honest and unhindered.
     pub fn prepare(
-        site: &NetworkDir,
+        dir: &NetworkDir,
         binaries: &Binaries,
         scenario: &Scenario,
         seed: Seed,
     ) -> Result<Self> {
         let episodes = scenario.episodes(seed);
-        let host = site.local()?;
+        let host = dir.local()?;
         let founders = host.nodes();
-        let rotations = rotation::plan(site, &host, &episodes)?;
+        let rotations = rotation::plan(dir, &host, &episodes)?;
         let everyone = host.nodes();
 
         let proxy = Proxy::start(&links::affected(&episodes, &everyone), seed.0)?;
@@ -77,21 +77,22 @@ impl Player {
             }
         }
 
-        let stage = Arc::new(Stage::new(host, binaries, episodes, scenario.length(), founders)?);
+        let cluster =
+            Arc::new(Cluster::new(host, binaries, episodes, scenario.length(), founders)?);
         let mut actors = Vec::new();
         for name in everyone {
             let joins = rotations.iter().find(|rotation| rotation.brings(name));
             let actor =
-                Actor::enter(name, joins.map(|rotation| rotation.start), stage.clone(), seed)?;
+                Actor::enter(name, joins.map(|rotation| rotation.start), cluster.clone(), seed)?;
             actors.push(Arc::new(Mutex::new(actor)));
         }
-        let (proxy, site) = (Arc::new(proxy), site.clone());
-        Ok(Self { stage, proxy, site, rotations, actors, threads: Mutex::default() })
+        let (proxy, dir) = (Arc::new(proxy), dir.clone());
+        Ok(Self { cluster, proxy, dir, rotations, actors, threads: Mutex::default() })
     }
 
     /// The processes.
     pub fn supervisor(&self) -> Arc<Supervisor> {
-        self.stage.supervisor.clone()
+        self.cluster.supervisor.clone()
     }
 
     /// Begins to play, counting from `start`, and returns at once.
@@ -100,27 +101,27 @@ impl Player {
             self.spawn(move |_| actor.lock().play(start));
         }
         let proxy = self.proxy.clone();
-        self.spawn(move |stage| {
-            links::play(stage, &proxy, start);
+        self.spawn(move |cluster| {
+            links::play(cluster, &proxy, start);
             Ok(())
         });
-        let site = self.site.clone();
-        self.spawn(move |stage| abuse::play(stage, &site, start));
-        let (site, rotations) = (self.site.clone(), self.rotations.clone());
-        self.spawn(move |stage| rotation::play(stage, &site, &rotations, start));
+        let dir = self.dir.clone();
+        self.spawn(move |cluster| abuse::play(cluster, &dir, start));
+        let (dir, rotations) = (self.dir.clone(), self.rotations.clone());
+        self.spawn(move |cluster| rotation::play(cluster, &dir, &rotations, start));
     }
 
     /// Ends the abuse that has no end of its own. Until then the lanes cannot come to rest.
     pub fn stop_hostile_users(&self) {
-        self.stage.set_load_done();
+        self.cluster.set_load_done();
     }
 
     /// Pauses the replicas of captured ledgers, which never stop sending. The audit can read
     /// an honest ledger's balances only while none of its lanes moves.
     pub fn pause_captured_ledgers(&self) {
-        let supervisor = &self.stage.supervisor;
+        let supervisor = &self.cluster.supervisor;
         for name in supervisor.pids().into_keys() {
-            if self.stage.episodes.iter().any(|episode| episode.captures(name)) {
+            if self.cluster.episodes.iter().any(|episode| episode.captures(name)) {
                 supervisor.pause(name);
             }
         }
@@ -134,8 +135,8 @@ impl Player {
     /// How many episodes have yet to end: those with an end, and the rotations.
     pub fn open_faults(&self) -> usize {
         let ends = |episode: &Episode| episode.end.is_some() || episode.action == Action::Rotate;
-        let times = self.stage.times();
-        let episodes = self.stage.episodes.iter().zip(times);
+        let times = self.cluster.times();
+        let episodes = self.cluster.episodes.iter().zip(times);
         episodes.filter(|(episode, times)| ends(episode) && times.ended_us.is_none()).count()
     }
 
@@ -143,12 +144,12 @@ impl Player {
     pub fn is_honest(&self, name: NodeName) -> bool {
         let turns =
             |it: &Episode| it.captures(name) || it.attackers().any(|(node, _)| node == name);
-        !self.stage.episodes.iter().any(turns)
+        !self.cluster.episodes.iter().any(turns)
     }
 
     /// Each node that an episode has hit and let go, with the time of that end in Unix microseconds.
     pub fn ended(&self) -> impl Iterator<Item = (NodeName, u64)> {
-        let episodes = self.stage.episodes.iter().zip(self.stage.times());
+        let episodes = self.cluster.episodes.iter().zip(self.cluster.times());
         let ended = episodes
             .filter_map(|(episode, times)| Some((episode, episode.end.and(times.ended_us)?)));
         ended.flat_map(|(episode, ended_us)| episode.who.iter().map(move |&node| (node, ended_us)))
@@ -156,7 +157,7 @@ impl Player {
 
     /// Whether the node is neither down, Byzantine, cut off nor out of the committee now.
     pub fn is_sound(&self, name: NodeName) -> bool {
-        let mut episodes = self.stage.episodes.iter().zip(self.stage.times());
+        let mut episodes = self.cluster.episodes.iter().zip(self.cluster.times());
         !episodes.any(|(episode, times)| {
             let takes_away = episode.disables(name)
                 || matches!(episode.action, Action::Partition { .. } | Action::Rotate)
@@ -169,36 +170,36 @@ impl Player {
 
     /// The ledgers that are captured in this run.
     pub fn captured(&self) -> BTreeSet<LedgerId> {
-        self.stage.captured()
+        self.cluster.captured()
     }
 
     /// Whether the node's process is running now, and not paused.
     pub fn is_up(&self, name: NodeName) -> bool {
-        let supervisor = &self.stage.supervisor;
+        let supervisor = &self.cluster.supervisor;
         supervisor.pids().contains_key(&name) && !supervisor.is_paused(name)
     }
 
     /// What has been played so far.
     pub fn report(&self) -> Report {
-        Report::of(&self.stage, &self.rotations)
+        Report::of(&self.cluster, &self.rotations)
     }
 
     /// Stops playing and lifts every kill, pause, partition and delay. Attackers stay.
     pub fn heal(&self) {
         self.stop_playing();
-        self.proxy.set(|_| line::Condition::default());
+        self.proxy.set(|_| shaped_link::Condition::default());
         for actor in &self.actors {
-            self.stage.note(actor.lock().heal());
+            self.cluster.note(actor.lock().heal());
         }
     }
 
-    fn spawn(&self, part: impl FnOnce(&Stage) -> Result<()> + Send + 'static) {
-        let stage = self.stage.clone();
-        self.threads.lock().push(std::thread::spawn(move || stage.note(part(&stage))));
+    fn spawn(&self, part: impl FnOnce(&Cluster) -> Result<()> + Send + 'static) {
+        let cluster = self.cluster.clone();
+        self.threads.lock().push(std::thread::spawn(move || cluster.note(part(&cluster))));
     }
 
     fn stop_playing(&self) {
-        self.stage.close();
+        self.cluster.close();
         for thread in self.threads.lock().drain(..) {
             let _ = thread.join();
         }
@@ -208,6 +209,6 @@ impl Player {
 impl Drop for Player {
     fn drop(&mut self) {
         self.stop_playing();
-        self.stage.supervisor.stop();
+        self.cluster.supervisor.stop();
     }
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tidewater_net::NodeName;
 
-use super::stage::{Stage, turning_points};
+use super::cluster::{Cluster, turning_points};
 use super::{disk, throttle};
 use crate::scenario::{Action, Behaviour, Disk, Episode, Throttle};
 use crate::seed::Seed;
@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a node's process is to be.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Stance {
+struct NodeState {
     running: bool,
     paused: bool,
     behaviour: Option<Behaviour>,
@@ -34,8 +34,8 @@ pub struct Actor {
     name: NodeName,
     /// When a rotation brings it in, unless it is there from the start.
     joins: Option<Duration>,
-    stage: Arc<Stage>,
-    stance: Stance,
+    cluster: Arc<Cluster>,
+    state: NodeState,
     /// The share of the time in which it may run.
     cpu: f64,
     seed: Seed,
@@ -45,17 +45,17 @@ impl Actor {
     pub fn enter(
         name: NodeName,
         joins: Option<Duration>,
-        stage: Arc<Stage>,
+        cluster: Arc<Cluster>,
         seed: Seed,
     ) -> Result<Self> {
-        let mut actor = Self { name, joins, stage, cpu: 1.0, stance: Stance::default(), seed };
-        actor.take(Stance { running: joins.is_none(), ..Stance::default() })?;
+        let mut actor = Self { name, joins, cluster, cpu: 1.0, state: NodeState::default(), seed };
+        actor.take(NodeState { running: joins.is_none(), ..NodeState::default() })?;
         Ok(actor)
     }
 
     pub fn play(&mut self, start: Instant) -> Result<()> {
-        let stage = self.stage.clone();
-        let episodes = stage.episodes.iter().enumerate();
+        let cluster = self.cluster.clone();
+        let episodes = cluster.episodes.iter().enumerate();
         let own: Vec<_> = episodes
             .filter(|(_, episode)| episode.disables(self.name) || episode.throttles(self.name))
             .collect();
@@ -75,60 +75,60 @@ impl Actor {
     /// Waits until `moment`, and meanwhile keeps the process to its share of the processor.
     /// False if playing has stopped.
     fn wait_until(&self, moment: Instant) -> bool {
-        let (stage, mut period) = (&self.stage, Instant::now());
-        while self.cpu < 1.0 && !self.stance.paused && period < moment && !stage.is_closed() {
-            stage.supervisor.pause(self.name);
-            stage.wait_until(moment.min(period + throttle::PERIOD.mul_f64(1.0 - self.cpu)));
-            stage.supervisor.resume(self.name);
+        let (cluster, mut period) = (&self.cluster, Instant::now());
+        while self.cpu < 1.0 && !self.state.paused && period < moment && !cluster.is_closed() {
+            cluster.supervisor.pause(self.name);
+            cluster.wait_until(moment.min(period + throttle::PERIOD.mul_f64(1.0 - self.cpu)));
+            cluster.supervisor.resume(self.name);
             period += throttle::PERIOD;
-            stage.wait_until(moment.min(period));
+            cluster.wait_until(moment.min(period));
         }
-        stage.wait_until(moment)
+        cluster.wait_until(moment)
     }
 
     fn has_slow_syncs(&self) -> bool {
-        !throttle::of(self.name, &self.stage.episodes).sync.is_zero()
+        !throttle::of(self.name, &self.cluster.episodes).sync.is_zero()
     }
 
     fn slow_down(&mut self, to: Throttle) -> Result<()> {
         self.cpu = to.cpu;
         match self.has_slow_syncs() {
-            true => throttle::set_sync_delay(&self.stage.host, self.name, to.sync),
+            true => throttle::set_sync_delay(&self.cluster.host, self.name, to.sync),
             false => Ok(()),
         }
     }
 
     pub fn heal(&mut self) -> Result<()> {
         self.slow_down(Throttle::NONE)?;
-        self.take(Stance {
-            running: self.has_process(self.stance.capture),
+        self.take(NodeState {
+            running: self.has_process(self.state.capture),
             paused: false,
-            ..self.stance
+            ..self.state
         })
     }
 
     fn turn(&mut self, time: Duration, own: &[(usize, &Episode)]) -> Result<()> {
-        let stage = self.stage.clone();
-        let data = stage.host.data(self.name);
+        let cluster = self.cluster.clone();
+        let data = cluster.host.data(self.name);
         for (number, _) in own.iter().filter(|(_, episode)| copy_time(episode) == Some(time)) {
             disk::copy(&data, &self.stale_copy(*number), || self.hold_still())?;
-            self.take(self.stance)?;
+            self.take(self.state)?;
         }
 
-        let stance = self.stance_at(time, own);
-        if stance.behaviour.is_some() && self.stance.behaviour.is_none() {
+        let state = self.stance_at(time, own);
+        if state.behaviour.is_some() && self.state.behaviour.is_none() {
             self.let_the_reformed_return(time);
         }
-        stage.attackers.convene(&stage.episodes, time)?;
-        self.take(stance)?;
+        cluster.attackers.write_colluders(&cluster.episodes, time)?;
+        self.take(state)?;
         self.slow_down(throttle::of(
             self.name,
-            stage.episodes.iter().filter(|it| it.covers(time)),
+            cluster.episodes.iter().filter(|it| it.covers(time)),
         ))?;
 
         for &(number, episode) in own {
             if episode.start == time {
-                stage.began(number);
+                cluster.began(number);
                 match episode.action {
                     Action::Kill(Disk::Empty) => disk::erase(&data)?,
                     Action::Kill(Disk::Stale(_)) => {
@@ -142,19 +142,19 @@ impl Actor {
                 }
             }
             if episode.end == Some(time) {
-                stage.released(number, 1);
+                cluster.released(number, 1);
             }
         }
         Ok(())
     }
 
-    fn stance_at(&self, time: Duration, own: &[(usize, &Episode)]) -> Stance {
+    fn stance_at(&self, time: Duration, own: &[(usize, &Episode)]) -> NodeState {
         let in_force = || own.iter().map(|(_, episode)| *episode).filter(|it| it.covers(time));
         let killed = in_force().any(|episode| matches!(episode.action, Action::Kill(_)));
         let dealt = in_force().flat_map(Episode::attackers).filter(|(node, _)| *node == self.name);
         let captures = own.iter().filter(|(_, it)| it.covers(time) && it.captures(self.name));
         let capture = captures.map(|&(number, _)| number).next();
-        Stance {
+        NodeState {
             capture,
             running: !killed
                 && self.has_process(capture)
@@ -168,31 +168,31 @@ impl Actor {
         capture.is_none() || matches!(self.name, NodeName::Replica(_, 0))
     }
 
-    fn take(&mut self, new: Stance) -> Result<()> {
+    fn take(&mut self, new: NodeState) -> Result<()> {
         let has_slow_syncs = self.has_slow_syncs();
-        let Self { name, stage, .. } = self;
-        let old = std::mem::replace(&mut self.stance, new);
+        let Self { name, cluster, .. } = self;
+        let old = std::mem::replace(&mut self.state, new);
         if !new.running {
-            stage.supervisor.kill(*name);
+            cluster.supervisor.kill(*name);
         } else if !old.running || (old.behaviour, old.capture) != (new.behaviour, new.capture) {
             let launch = match (new.capture, new.behaviour) {
                 (Some(episode), _) => {
-                    stage.attackers.capture(*name, &stage.episodes[episode], stage.length)?
+                    cluster.attackers.capture(*name, &cluster.episodes[episode], cluster.length)?
                 }
-                (None, Some(behaviour)) => stage.attackers.launch(*name, behaviour),
-                (None, None) => stage.honest_launch(*name),
+                (None, Some(behaviour)) => cluster.attackers.launch(*name, behaviour),
+                (None, None) => cluster.honest_launch(*name),
             };
             let launch = if has_slow_syncs {
-                throttle::with_slow_syncs(&stage.host, *name, launch)?
+                throttle::with_slow_syncs(&cluster.host, *name, launch)?
             } else {
                 launch
             };
-            stage.supervisor.start(*name, launch)?;
+            cluster.supervisor.start(*name, launch)?;
         }
         if new.paused {
-            stage.supervisor.pause(*name)
+            cluster.supervisor.pause(*name)
         } else {
-            stage.supervisor.resume(*name)
+            cluster.supervisor.resume(*name)
         }
         Ok(())
     }
@@ -201,12 +201,12 @@ impl Actor {
     /// would give the network more faults than the scenario asks it to bear.
     fn let_the_reformed_return(&self, time: Duration) {
         let deadline = Instant::now() + PATIENCE;
-        for (number, episode) in self.stage.episodes.iter().enumerate() {
+        for (number, episode) in self.cluster.episodes.iter().enumerate() {
             let just_ended = episode.end.is_some_and(|end| end <= time && time < end + PATIENCE);
             for (reformed, _) in episode.attackers().filter(|_| just_ended) {
-                self.stage.wait_for_end(number, deadline);
-                if self.stage.supervisor.pids().contains_key(&reformed) {
-                    self.stage.wait_for_listener(reformed, deadline);
+                self.cluster.wait_for_end(number, deadline);
+                if self.cluster.supervisor.pids().contains_key(&reformed) {
+                    self.cluster.wait_for_listener(reformed, deadline);
                 }
             }
         }
@@ -214,15 +214,15 @@ impl Actor {
 
     /// Pauses the process, and waits for the writes that its threads are in the middle of.
     fn hold_still(&self) {
-        let (supervisor, deadline) = (&self.stage.supervisor, Instant::now() + PATIENCE);
+        let (supervisor, deadline) = (&self.cluster.supervisor, Instant::now() + PATIENCE);
         supervisor.pause(self.name);
-        while self.stance.running && !supervisor.is_paused(self.name) && Instant::now() < deadline {
+        while self.state.running && !supervisor.is_paused(self.name) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
 
     fn stale_copy(&self, episode: usize) -> PathBuf {
-        self.stage.host.data(self.name).with_extension(format!("stale-{episode}"))
+        self.cluster.host.data(self.name).with_extension(format!("stale-{episode}"))
     }
 }
 

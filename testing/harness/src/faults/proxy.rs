@@ -18,7 +18,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
-use super::line::{Condition, Interface, carry};
+use super::shaped_link::{Condition, Interface, carry};
 
 /// From one node, to another.
 pub type Link = (NodeName, NodeName);

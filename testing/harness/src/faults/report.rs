@@ -8,9 +8,9 @@ use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
 use super::allowance;
-use super::attackers::Tally;
+use super::attackers::Counters;
+use super::cluster::{Cluster, Times};
 use super::rotation::{self, Rotation};
-use super::stage::{Stage, Times};
 use super::tolerance::tolerates;
 use crate::scenario::{Action, Behaviour, Disk, Episode};
 
@@ -42,40 +42,43 @@ pub struct Report {
     /// When each captured ledger was captured.
     pub captured_us: BTreeMap<LedgerId, u64>,
     /// What each attacker counted.
-    pub tallies: BTreeMap<NodeName, Tally>,
+    #[serde(rename = "tallies")]
+    pub counters: BTreeMap<NodeName, Counters>,
     /// What the hostile users counted, by ledger and behaviour.
-    pub hostile_users: BTreeMap<String, Tally>,
+    pub hostile_users: BTreeMap<String, Counters>,
     /// Processes that died unbidden, attackers that did nothing, and faults that could not be played.
     pub violations: Vec<String>,
 }
 
 impl Report {
-    pub(super) fn of(stage: &Stage, rotations: &[Rotation]) -> Self {
-        let times = stage.times();
+    pub(super) fn of(cluster: &Cluster, rotations: &[Rotation]) -> Self {
+        let times = cluster.times();
         let played = |(episode, times): (&Episode, &Times)| {
             let (what, who) = (describe(&episode.action), episode.who.clone());
             Some(Played { what, who, began_us: times.began_us?, ended_us: times.ended_us })
         };
-        let needed = |time| needed(stage, rotations, time);
-        let allowances = allowance::by_second(&stage.episodes, stage.length, needed);
+        let needed = |time| needed(cluster, rotations, time);
+        let allowances = allowance::by_second(&cluster.episodes, cluster.length, needed);
         let mut report = Self {
-            episodes: stage.episodes.iter().zip(&times).filter_map(played).collect(),
-            recoveries_us: recoveries(stage, rotations, &times),
+            episodes: cluster.episodes.iter().zip(&times).filter_map(played).collect(),
+            recoveries_us: recoveries(cluster, rotations, &times),
             allowances_ms: allowances.iter().map(Duration::as_millis).collect(),
-            violations: stage.failures(),
+            violations: cluster.failures(),
             ..Self::default()
         };
-        report.violations.extend(stage.supervisor.unbidden().iter().map(ToString::to_string));
+        report
+            .violations
+            .extend(cluster.supervisor.unexpected_exits().iter().map(ToString::to_string));
 
-        let unfinished = stage.episodes.iter().zip(&times).filter(|(episode, times)| {
+        let unfinished = cluster.episodes.iter().zip(&times).filter(|(episode, times)| {
             episode.action == Action::Rotate && times.began_us.is_some() && times.ended_us.is_none()
         });
         report.violations.extend(unfinished.map(|(Episode { start, .. }, _)| {
             format!("the rotation at {start:?} has no certified handover on some ledger")
         }));
 
-        for ((name, behaviour), tally) in stage.attackers.tallies() {
-            if tally.iter().all(|(deed, &count)| count == 0 || deed == "refused") {
+        for ((name, behaviour), counters) in cluster.attackers.counters() {
+            if counters.iter().all(|(deed, &count)| count == 0 || deed == "refused") {
                 report
                     .violations
                     .push(format!("{name} was to attack ({behaviour}) and did nothing"));
@@ -83,16 +86,16 @@ impl Report {
             if let (NodeName::Replica(ledger, _), true) =
                 (name, Behaviour::OF_USERS.contains(&behaviour))
             {
-                report.hostile_users.insert(format!("ledger/{ledger} {behaviour}"), tally);
+                report.hostile_users.insert(format!("ledger/{ledger} {behaviour}"), counters);
                 continue;
             }
             let ways = report.byzantine.entry(name).or_default();
             *ways += &format!("{}{behaviour}", if ways.is_empty() { "" } else { ", " });
-            for (deed, count) in tally {
-                *report.tallies.entry(name).or_default().entry(deed).or_default() += count;
+            for (deed, count) in counters {
+                *report.counters.entry(name).or_default().entry(deed).or_default() += count;
             }
         }
-        for (episode, times) in stage.episodes.iter().zip(&times) {
+        for (episode, times) in cluster.episodes.iter().zip(&times) {
             let Some(began_us) = times.began_us else { continue };
             episode.captured().for_each(|it| _ = report.captured_us.entry(it).or_insert(began_us));
             for &replica in episode.who.iter().filter(|&&it| episode.captures(it)) {
@@ -105,26 +108,26 @@ impl Report {
 
 /// Tolerance is judged by the script, so that two faults that end together do so exactly; the clock
 /// then starts when the last episode that was to end at that moment really did.
-fn recoveries(stage: &Stage, rotations: &[Rotation], times: &[Times]) -> Vec<u64> {
+fn recoveries(cluster: &Cluster, rotations: &[Rotation], times: &[Times]) -> Vec<u64> {
     let mut ends = BTreeMap::new();
-    for (episode, times) in stage.episodes.iter().zip(times) {
+    for (episode, times) in cluster.episodes.iter().zip(times) {
         if let Some((end, ended_us)) = episode.end.zip(times.ended_us) {
             let latest = ends.entry(end).or_insert(ended_us);
             *latest = ended_us.max(*latest);
         }
     }
     let tolerable = |&time: &_| {
-        let in_force: Vec<_> = stage.episodes.iter().filter(|it| it.covers(time)).collect();
-        tolerates(&needed(stage, rotations, time), &in_force)
+        let in_force: Vec<_> = cluster.episodes.iter().filter(|it| it.covers(time)).collect();
+        tolerates(&needed(cluster, rotations, time), &in_force)
     };
     // A fault that ends beyond tolerance shares the clock of the next one that ends within it.
     ends.into_iter().filter(|(end, _)| tolerable(end)).map(|(_, ended_us)| ended_us).collect()
 }
 
 /// The nodes that the network counts on at `time`. A captured ledger's lanes need not move.
-fn needed(stage: &Stage, rotations: &[Rotation], time: Duration) -> Vec<NodeName> {
-    let mut needed = rotation::sitting(&stage.founders, rotations, time);
-    needed.retain(|&node| !stage.episodes.iter().any(|it| it.covers(time) && it.captures(node)));
+fn needed(cluster: &Cluster, rotations: &[Rotation], time: Duration) -> Vec<NodeName> {
+    let mut needed = rotation::sitting(&cluster.founders, rotations, time);
+    needed.retain(|&node| !cluster.episodes.iter().any(|it| it.covers(time) && it.captures(node)));
     needed
 }
 

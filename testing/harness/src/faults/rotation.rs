@@ -15,7 +15,7 @@ use tidewater_protocol::{ApprovedProposal, Epoch};
 use tidewater_validator::{Config, ProposalFile, ProposalInbox};
 use tokio::time::sleep;
 
-use super::stage::Stage;
+use super::cluster::Cluster;
 use crate::scenario::{Action, Episode};
 
 /// Operators approve a committee once its newcomers run, but do not wait for ever for a dead one.
@@ -35,9 +35,9 @@ pub struct Rotation {
 }
 
 /// Makes every newcomer's keys and configuration, and has every change approved.
-pub fn plan(site: &NetworkDir, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
-    let genesis = site.network().genesis();
-    let (mut members, mut epoch) = (site.network().description().validators.clone(), Epoch(0));
+pub fn plan(dir: &NetworkDir, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
+    let genesis = dir.network().genesis();
+    let (mut members, mut epoch) = (dir.network().description().validators.clone(), Epoch(0));
     let mut number = u16::try_from(members.len())?;
     let mut rotations = Vec::new();
     for (place, episode) in
@@ -84,17 +84,17 @@ pub fn sitting(founders: &[NodeName], rotations: &[Rotation], time: Duration) ->
 
 /// Plays every rotation to its end. A ledger that is away holds up that end, but not the next start.
 pub fn play(
-    stage: &Stage,
-    site: &NetworkDir,
+    cluster: &Cluster,
+    dir: &NetworkDir,
     rotations: &[Rotation],
     start: Instant,
 ) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let (sources, _) = tidewater_connector::connect_all(site.network(), site.dialer(), 0);
-        let all = rotations.iter().map(|rotation| rotation.play(stage, start, &sources));
+        let (sources, _) = tidewater_connector::connect_all(dir.network(), dir.dialer(), 0);
+        let all = rotations.iter().map(|rotation| rotation.play(cluster, start, &sources));
         let closed = async {
-            while !stage.is_closed() {
+            while !cluster.is_closed() {
                 sleep(ASK_EVERY).await;
             }
         };
@@ -108,13 +108,13 @@ impl Rotation {
         self.swaps.iter().any(|&(_, newcomer)| newcomer == name)
     }
 
-    async fn play(&self, stage: &Stage, start: Instant, sources: &[Arc<dyn Source>]) {
+    async fn play(&self, cluster: &Cluster, start: Instant, sources: &[Arc<dyn Source>]) {
         tokio::time::sleep_until((start + self.start).into()).await;
-        stage.began(self.episode);
+        cluster.began(self.episode);
         if let Some((approved, inboxes)) = &self.approved {
             let deadline = Instant::now() + NEWCOMERS_START;
             for &(_, newcomer) in &self.swaps {
-                stage.wait_for_listener(newcomer, deadline);
+                cluster.wait_for_listener(newcomer, deadline);
             }
             // A member that has never run as an honest validator has no inbox.
             inboxes.iter().for_each(|inbox| _ = inbox.put(approved));
@@ -123,10 +123,10 @@ impl Rotation {
                     sleep(ASK_EVERY).await;
                 }
             };
-            let honest = sources.iter().filter(|it| !stage.captured().contains(&it.ledger()));
+            let honest = sources.iter().filter(|it| !cluster.captured().contains(&it.ledger()));
             join_all(honest.map(follow)).await;
         }
-        stage.released(self.episode, stage.episodes[self.episode].who.len());
+        cluster.released(self.episode, cluster.episodes[self.episode].who.len());
     }
 }
 

@@ -6,7 +6,7 @@ use tidewater_ledger_state::home_cost;
 use tidewater_protocol::{Budget, MAX_SHARES, Share};
 
 use super::compose::{ORDER_OVERHEAD, batch, mean_fuel, mean_size};
-use super::{Options, audience::Audience};
+use super::{Options, traffic_matrix::TrafficMatrix};
 use crate::scenario::{Scenario, Traffic};
 
 /// A budget is so many times the honest peak, so that a lane soon catches up after a fault.
@@ -33,9 +33,11 @@ impl Provisions {
         let is_abused = !scenario.hostile_accounts().is_empty();
         let headroom = if is_abused { HEADROOM_UNDER_ABUSE } else { HEADROOM };
         let mut budget = Budget::default();
-        for (phase, audience) in scenario.phases.iter().zip(Audience::by_phase(scenario, options)) {
+        for (phase, matrix) in
+            scenario.phases.iter().zip(TrafficMatrix::by_phase(scenario, options))
+        {
             let (rate, traffic) = (headroom * phase.rate.max(phase.ramp_to), &phase.traffic);
-            let (source, lane) = audience.busiest();
+            let (source, lane) = matrix.busiest();
             let bytes = f64::max(source * bytes_at_home(traffic), lane * bytes_on_lane(traffic));
             budget.bytes_per_s = budget.bytes_per_s.max((rate * bytes) as u64);
             budget.fuel_per_s = budget.fuel_per_s.max((rate * lane * mean_fuel(traffic)) as u64);

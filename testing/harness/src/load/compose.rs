@@ -12,7 +12,7 @@ use tidewater_ledger_state::{
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
 
-use super::{Draft, Options, audience::Audience};
+use super::{Draft, Options, traffic_matrix::TrafficMatrix};
 use crate::{
     record::{Fingerprint, Intent, Tracking},
     scenario::{self, Scenario, Traffic},
@@ -49,7 +49,7 @@ pub struct Composer {
     assets: u16,
     /// By ledger: the example contract, which follows the funded accounts.
     contracts: Vec<AccountId>,
-    phases: Vec<(Traffic, Audience)>,
+    phases: Vec<(Traffic, TrafficMatrix)>,
     keyring: Keyring,
     kept: Vec<Vec<OnceLock<Box<FastSigningKey>>>>,
 }
@@ -88,7 +88,7 @@ impl Composer {
             network: network.id(),
             assets: description.parameters.assets,
             contracts: description.ledgers.iter().map(|it| AccountId(it.accounts)).collect(),
-            phases: traffic.zip(Audience::by_phase(scenario, options)).collect(),
+            phases: traffic.zip(TrafficMatrix::by_phase(scenario, options)).collect(),
             keyring,
             kept: network.ledgers().map(|_| vec![OnceLock::new(); KEPT_KEYS]).collect(),
         }
@@ -127,8 +127,8 @@ impl Composer {
         room: &mut usize,
         draws: &mut Stream,
     ) -> (SendRequest, Option<MessageError>) {
-        let (traffic, audience) = &self.phases[draft.phase];
-        let destination = LedgerId(audience.destination(draft.source, draws));
+        let (traffic, matrix) = &self.phases[draft.phase];
+        let destination = LedgerId(matrix.destination(draft.source, draws));
         let data = data(traffic.payload, room, draws);
         let refused = draws.random_bool(traffic.refused);
         let kind = draws.random::<f64>();
@@ -137,7 +137,7 @@ impl Composer {
         let person = if refused {
             (NOBODY, Some(MessageError::UnknownRecipient))
         } else {
-            (AccountId(audience.recipient(draws)), None)
+            (AccountId(matrix.recipient(draws)), None)
         };
         let ((to, intended), payload) = if draft.intent == Intent::Overdraft {
             (person, Payload::Transfer { asset, amount: u64::MAX / 2, memo: data })

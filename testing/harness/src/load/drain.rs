@@ -20,13 +20,13 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// Nothing is expected of the `captured` ledgers, or of the lanes to and from them.
 pub async fn drained(
     load: &Load,
-    site: &NetworkDir,
+    dir: &NetworkDir,
     replicas: &[NodeName],
     captured: &BTreeSet<LedgerId>,
     until_frozen: bool,
     settled: impl Fn() -> bool,
 ) {
-    let standings = standings(site, replicas);
+    let standings = standings(dir, replicas);
     let mut looks = 0;
     while looks < 2 {
         sleep(BETWEEN_LOOKS).await;
@@ -37,7 +37,7 @@ pub async fn drained(
         let mut standings = Vec::from_iter(standings().await.into_values());
         standings.sort_by_key(|(header, _)| header.height);
         let newest = BTreeMap::from_iter(standings.into_iter().map(|it| (it.0.ledger, it)));
-        let ledgers = Vec::from_iter(site.network().ledgers().filter(|it| !captured.contains(it)));
+        let ledgers = Vec::from_iter(dir.network().ledgers().filter(|it| !captured.contains(it)));
         let done = is_at_rest(&ledgers, &newest, &progress)
             && (!until_frozen || newest.values().any(|(_, frozen)| !frozen.is_empty()));
         looks = if done { looks + 1 } else { 0 };

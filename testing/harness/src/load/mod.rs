@@ -4,15 +4,15 @@
 //! those before it. Outcomes are learned through the client's [`Session`], which checks their
 //! proofs. Assumes that nobody else uses the same accounts and nonces meanwhile.
 
-mod audience;
 mod budget;
 mod compose;
 mod drain;
-mod pace;
+mod pacing;
 mod polls;
 mod recorder;
 mod schedule;
 mod state;
+mod traffic_matrix;
 
 use std::{
     collections::BTreeSet,
@@ -37,10 +37,10 @@ pub use schedule::{Draft, Schedule};
 pub use state::Progress;
 
 use crate::{
-    figures::Spread,
     record::Record,
     scenario::{Phase, Scenario},
     seed::Seed,
+    stats::Distribution,
 };
 use state::{State, listen};
 
@@ -75,8 +75,8 @@ pub struct NextNonces(Vec<Vec<u64>>);
 
 impl NextNonces {
     /// Asks the ledgers about their funded accounts.
-    pub async fn read(site: &NetworkDir) -> anyhow::Result<Self> {
-        let (network, client) = (site.network(), Client::new(site.network(), site.dialer()));
+    pub async fn read(dir: &NetworkDir) -> anyhow::Result<Self> {
+        let (network, client) = (dir.network(), Client::new(dir.network(), dir.dialer()));
         let ledgers = network.ledgers().zip(&network.description().ledgers);
         let asked =
             ledgers.map(|(ledger, info)| client.next_nonces(ledger, info.accounts as usize));
@@ -114,52 +114,52 @@ impl Load {
     /// Starts the load, inside a tokio runtime. The first phase begins at `start`, which should
     /// be a second ahead, so that there are connections and signed transactions by then.
     pub fn start(
-        site: &NetworkDir,
+        dir: &NetworkDir,
         keyring: Keyring,
         scenario: &Scenario,
         options: Options,
         start: Instant,
     ) -> anyhow::Result<Self> {
-        Self::resume(site, keyring, scenario, options, start, NextNonces::default())
+        Self::resume(dir, keyring, scenario, options, start, NextNonces::default())
     }
 
     /// The same, on a network whose accounts may have sent before.
     pub fn resume(
-        site: &NetworkDir,
+        dir: &NetworkDir,
         keyring: Keyring,
         scenario: &Scenario,
         options: Options,
         start: Instant,
         nonces: NextNonces,
     ) -> anyhow::Result<Self> {
-        let network = site.network();
+        let network = dir.network();
         check_fit(network, scenario, options.share)?;
         ensure!(start >= Instant::now(), "the time to start at has passed");
         let mut limits = SessionOptions::default();
         if options.record {
             limits.max_pending = RECORDED_BACKLOG;
         }
-        let (session, events) = Session::start(network, site.dialer(), limits);
+        let (session, events) = Session::start(network, dir.dialer(), limits);
         let start_us =
             unix_us() + start.saturating_duration_since(Instant::now()).as_micros() as u64;
         let record = options.record.then(|| Record::blank(network.id(), scenario, start_us));
         let state = State { recorder: record.map(Recorder::new), ..State::default() };
         let state = Arc::new(Mutex::new(state));
-        let polls = polls::Polls::new(network, site.dialer());
+        let polls = polls::Polls::new(network, dir.dialer());
         let listener = listen(events, state.clone(), (start, start_us), polls, scenario.clone());
         let listener = tokio::spawn(listener);
         let load = Self { session: session.clone(), state: state.clone(), listener };
 
-        let (slices_in, slices) = sync_channel(pace::SLICES_AHEAD);
+        let (slices_in, slices) = sync_channel(pacing::SLICES_AHEAD);
         let schedule = Schedule::new(scenario, &options).after(nonces.0);
         let composer = Composer::new(network, keyring, scenario, &options);
         let signers = rayon::ThreadPoolBuilder::new().num_threads(signers(scenario, options.share));
         let signers = Arc::new(signers.thread_name(|_| "load-signer".into()).build()?);
         let its_signers = signers.clone();
-        let plan = move || pace::sign(schedule, Arc::new(composer), &its_signers, &slices_in);
+        let plan = move || pacing::sign(schedule, Arc::new(composer), &its_signers, &slices_in);
         thread::Builder::new().name("load-planner".into()).spawn(plan)?;
         thread::Builder::new().name("load-sender".into()).spawn(move || {
-            pace::send(slices, start, &signers, &session, &state);
+            pacing::send(slices, start, &signers, &session, &state);
             state.lock().progress.all_sent = true;
         })?;
         Ok(load)
@@ -193,12 +193,12 @@ impl Load {
     }
 
     /// How long after their scheduled times transactions have left.
-    pub fn lateness(&self) -> Option<Spread> {
+    pub fn lateness(&self) -> Option<Distribution> {
         self.state.lock().lateness.spread()
     }
 
     /// How long after their scheduled times the measured transactions were answered, if a record is kept.
-    pub fn answer_times(&self) -> Option<Spread> {
+    pub fn answer_times(&self) -> Option<Distribution> {
         self.state.lock().recorder.as_ref()?.answer_times()
     }
 

@@ -9,8 +9,8 @@ use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 use super::Composed;
 use crate::{
-    figures::{Spread, Times},
     record::{Answer, Record, Sending},
+    stats::{Distribution, Times},
 };
 
 const PAGE: u64 = 1024;
@@ -103,7 +103,7 @@ impl Recorder {
     }
 
     /// From their scheduled times until their sources' answers, for the measured phases' transactions.
-    pub fn answer_times(&self) -> Option<Spread> {
+    pub fn answer_times(&self) -> Option<Distribution> {
         self.answers.spread()
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand_distr::Exp1;
 
-use super::{Options, audience::Audience, compose::batch};
+use super::{Options, compose::batch, traffic_matrix::TrafficMatrix};
 use crate::{
     record::Intent,
     scenario::{Phase, Scenario},
@@ -43,7 +43,7 @@ pub struct Draft {
 
 /// All the drafts of a load, in the order of their times.
 pub struct Schedule {
-    phases: Vec<(Phase, Audience)>,
+    phases: Vec<(Phase, TrafficMatrix)>,
     draws: Stream,
     phase: usize,
     phase_start: Duration,
@@ -58,14 +58,14 @@ pub struct Schedule {
 impl Schedule {
     /// The schedule of this load's share of `scenario`.
     pub fn new(scenario: &Scenario, options: &Options) -> Self {
-        let audiences = Audience::by_phase(scenario, options);
+        let matrices = TrafficMatrix::by_phase(scenario, options);
         let accounts = scenario.accounts_per_ledger() as usize;
         let part = |phase: &Phase| {
             let shares = f64::from(options.share.of);
             Phase { rate: phase.rate / shares, ramp_to: phase.ramp_to / shares, ..phase.clone() }
         };
         Self {
-            phases: scenario.phases.iter().map(part).zip(audiences).collect(),
+            phases: scenario.phases.iter().map(part).zip(matrices).collect(),
             draws: options.seed.stream("schedule", options.share.index.into()),
             phase: 0,
             phase_start: Duration::ZERO,
@@ -116,9 +116,9 @@ impl Iterator for Schedule {
             return Some(extra);
         }
         let due = self.next_arrival()?;
-        let (Phase { traffic, .. }, audience) = &self.phases[self.phase];
-        let source = audience.source(&mut self.draws);
-        let account = audience.sender(&mut self.draws);
+        let (Phase { traffic, .. }, matrix) = &self.phases[self.phase];
+        let source = matrix.source(&mut self.draws);
+        let account = matrix.sender(&mut self.draws);
         let used = &mut self.nonces_used[usize::from(source)][account as usize];
         let draft = Draft {
             due,

@@ -14,7 +14,7 @@ use tidewater_protocol::{Height, Lane, LedgerId};
 use tokio::sync::mpsc;
 
 use super::{Composed, Recorder, polls::Polls};
-use crate::{figures::Times, scenario::Scenario};
+use crate::{scenario::Scenario, stats::Times};
 
 /// How far a load has come.
 #[derive(Clone, Debug, Default, Serialize)]

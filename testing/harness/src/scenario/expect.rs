@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::keys::{Flaw, bounded};
+use super::spanned::{SpannedError, bounded};
 
 const KEYS: [&str; 16] = [
     "p50_ms",
@@ -68,20 +68,23 @@ impl std::fmt::Display for Bound {
 pub(super) struct ExpectKeys(BTreeMap<String, Spanned<f64>>);
 
 impl ExpectKeys {
-    pub(super) fn check(&self) -> Result<Vec<Expectation>, Flaw> {
+    pub(super) fn check(&self) -> Result<Vec<Expectation>, SpannedError> {
         self.0.iter().map(|(name, value)| expectation(name, value)).collect()
     }
 }
 
-fn expectation(name: &str, value: &Spanned<f64>) -> Result<Expectation, Flaw> {
+fn expectation(name: &str, value: &Spanned<f64>) -> Result<Expectation, SpannedError> {
     let Some(key) = KEYS.into_iter().find(|&key| key == name) else {
         let problem = format!("unknown field `{name}`, expected one of {}", KEYS.join(", "));
-        return Err(Flaw::at(value.span(), problem));
+        return Err(SpannedError::at(value.span(), problem));
     };
     let limit = bounded(value, 0.0..=1e12)?;
     let bound = match key {
         "evidence" if limit.fract() != 0.0 => {
-            return Err(Flaw::at(value.span(), "`evidence` is a whole number of conflicts"));
+            return Err(SpannedError::at(
+                value.span(),
+                "`evidence` is a whole number of conflicts",
+            ));
         }
         "evidence" if limit > 0.0 => Bound::AtLeast(limit),
         "rate" => Bound::AtLeast(limit),

@@ -10,7 +10,7 @@ use toml::Spanned;
 
 use super::{
     Size,
-    keys::{Flaw, Key, bounded, moment, or, seconds},
+    spanned::{Key, SpannedError, bounded, moment, or, seconds},
 };
 
 /// More repetitions than this are taken for a slip of the pen.
@@ -180,7 +180,11 @@ pub(super) struct FaultKeys {
 }
 
 /// Checks the faults. They may name the validators that a rotation brings in.
-pub(super) fn faults(keys: &[FaultKeys], size: Size, length: Duration) -> Result<Vec<Fault>, Flaw> {
+pub(super) fn faults(
+    keys: &[FaultKeys],
+    size: Size,
+    length: Duration,
+) -> Result<Vec<Fault>, SpannedError> {
     let mut grown = size;
     for rotation in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Rotate) {
         let fault = rotation.check(Size { validators: u16::MAX, ..size }, length)?;
@@ -191,7 +195,7 @@ pub(super) fn faults(keys: &[FaultKeys], size: Size, length: Duration) -> Result
 }
 
 impl FaultKeys {
-    fn check(&self, size: Size, length: Duration) -> Result<Fault, Flaw> {
+    fn check(&self, size: Size, length: Duration) -> Result<Fault, SpannedError> {
         self.refuse_strays()?;
         let who = size.resolve(&self.who)?;
         let whole_ledgers = matches!(self.verb.get_ref(), Verb::Capture | Verb::Abuse);
@@ -200,7 +204,7 @@ impl FaultKeys {
             matches!(nodes[0], NodeName::Replica(..)) && nodes.len() == usize::from(size.replicas)
         };
         if whole_ledgers && !targets.iter().all(is_ledger) {
-            return Err(Flaw::at(self.who.span(), "this fault is aimed at whole ledgers"));
+            return Err(SpannedError::at(self.who.span(), "this fault is aimed at whole ledgers"));
         }
         let pick = or(&self.pick, targets.len(), 1..=targets.len())?;
         let fault = Fault {
@@ -212,19 +216,19 @@ impl FaultKeys {
             pick,
         };
         match &self.every {
-            Some(every) if fault.starts(length).nth(MAX_REPETITIONS).is_some() => {
-                Err(Flaw::at(every.span(), format!("more than {MAX_REPETITIONS} repetitions")))
-            }
+            Some(every) if fault.starts(length).nth(MAX_REPETITIONS).is_some() => Err(
+                SpannedError::at(every.span(), format!("more than {MAX_REPETITIONS} repetitions")),
+            ),
             _ => Ok(fault),
         }
     }
 
     /// A key that means nothing for this verb is a mistake, not something to ignore.
-    fn refuse_strays(&self) -> Result<(), Flaw> {
-        fn stray<T>(key: &Key<T>, belongs: bool, home: &str) -> Result<(), Flaw> {
+    fn refuse_strays(&self) -> Result<(), SpannedError> {
+        fn stray<T>(key: &Key<T>, belongs: bool, home: &str) -> Result<(), SpannedError> {
             match key {
                 Some(key) if !belongs => {
-                    Err(Flaw::at(key.span(), format!("this key goes only with {home}")))
+                    Err(SpannedError::at(key.span(), format!("this key goes only with {home}")))
                 }
                 _ => Ok(()),
             }
@@ -251,7 +255,7 @@ impl FaultKeys {
         stray(&self.seconds, !matches!(verb, Verb::Rotate | Verb::Capture), "a fault that can end")
     }
 
-    fn action(&self, size: Size, who: &[NodeName], pick: usize) -> Result<Action, Flaw> {
+    fn action(&self, size: Size, who: &[NodeName], pick: usize) -> Result<Action, SpannedError> {
         let from = self.from.as_ref().map(|names| size.resolve(names)).transpose()?;
         let millis = |key| or(key, 0.0, 0.0..=600e3).map(|ms| Duration::from_secs_f64(ms / 1e3));
         Ok(match self.verb.get_ref() {
@@ -262,7 +266,7 @@ impl FaultKeys {
                 Action::Partition { from, one_way }
             }
             Verb::Delay if self.ms.is_none() && self.jitter_ms.is_none() => {
-                return Err(Flaw::at(self.verb.span(), "`delay` needs `ms`"));
+                return Err(SpannedError::at(self.verb.span(), "`delay` needs `ms`"));
             }
             Verb::Delay => {
                 Action::Delay { from, by: millis(&self.ms)?, jitter: millis(&self.jitter_ms)? }
@@ -270,7 +274,7 @@ impl FaultKeys {
             Verb::Throttle
                 if [&self.cpu, &self.sync_ms, &self.mbit].iter().all(|it| it.is_none()) =>
             {
-                return Err(Flaw::at(
+                return Err(SpannedError::at(
                     self.verb.span(),
                     "`throttle` needs `cpu`, `sync_ms` or `mbit`",
                 ));
@@ -289,21 +293,23 @@ impl FaultKeys {
             Verb::Rotate if who.iter().all(|node| matches!(node, NodeName::Validator(_))) => {
                 Action::Rotate
             }
-            Verb::Rotate => return Err(Flaw::at(self.who.span(), "only validators rotate")),
+            Verb::Rotate => {
+                return Err(SpannedError::at(self.who.span(), "only validators rotate"));
+            }
         })
     }
 
-    fn abuse(&self, size: Size, who: &[NodeName]) -> Result<Abuse, Flaw> {
+    fn abuse(&self, size: Size, who: &[NodeName]) -> Result<Abuse, SpannedError> {
         let rate = self
             .rate
             .as_ref()
-            .ok_or_else(|| Flaw::at(self.verb.span(), "`abuse` needs a `rate`"))?;
+            .ok_or_else(|| SpannedError::at(self.verb.span(), "`abuse` needs a `rate`"))?;
         let mut to = Vec::from_iter((0..size.ledgers).map(LedgerId));
         if let Some(key) = &self.to {
             let ledger = |it| bounded(it, 0..=size.ledgers - 1).map(LedgerId);
             to = key.get_ref().iter().map(ledger).collect::<Result<_, _>>()?;
             if who.iter().any(|node| to.iter().all(|&it| *node == NodeName::Replica(it, 0))) {
-                return Err(Flaw::at(
+                return Err(SpannedError::at(
                     key.span(),
                     "each attacked ledger needs another ledger to send to",
                 ));
@@ -317,7 +323,7 @@ impl FaultKeys {
         })
     }
 
-    fn disk(&self) -> Result<Disk, Flaw> {
+    fn disk(&self) -> Result<Disk, SpannedError> {
         let age = self.stale_s.as_ref().map_or(Ok(Duration::from_secs(5)), moment)?;
         Ok(match self.disk.as_ref().map(Spanned::get_ref) {
             None | Some(DiskKey::Kept) => Disk::Kept,
@@ -327,20 +333,22 @@ impl FaultKeys {
         })
     }
 
-    fn behaviour_key(&self) -> Result<&Spanned<Vec<Behaviour>>, Flaw> {
+    fn behaviour_key(&self) -> Result<&Spanned<Vec<Behaviour>>, SpannedError> {
         let key = self.behaviour.as_ref().filter(|key| !key.get_ref().is_empty());
-        key.ok_or_else(|| Flaw::at(self.verb.span(), "this fault needs a `behaviour` list"))
+        key.ok_or_else(|| SpannedError::at(self.verb.span(), "this fault needs a `behaviour` list"))
     }
 
-    fn behaviours_among(&self, known: &[Behaviour]) -> Result<Vec<Behaviour>, Flaw> {
+    fn behaviours_among(&self, known: &[Behaviour]) -> Result<Vec<Behaviour>, SpannedError> {
         let key = self.behaviour_key()?;
         match key.get_ref().iter().find(|it| !known.contains(it)) {
-            Some(odd) => Err(Flaw::at(key.span(), format!("this fault has no behaviour `{odd}`"))),
+            Some(odd) => {
+                Err(SpannedError::at(key.span(), format!("this fault has no behaviour `{odd}`")))
+            }
             None => Ok(key.get_ref().clone()),
         }
     }
 
-    fn behaviours(&self, who: &[NodeName], pick: usize) -> Result<Vec<Behaviour>, Flaw> {
+    fn behaviours(&self, who: &[NodeName], pick: usize) -> Result<Vec<Behaviour>, SpannedError> {
         let key = self.behaviour_key()?;
         let listed = key.get_ref();
         for (turn, &node) in who.iter().enumerate() {
@@ -348,7 +356,10 @@ impl FaultKeys {
             let possible =
                 if pick < who.len() { listed } else { &listed[turn % listed.len()..][..1] };
             if let Some(odd) = possible.iter().find(|it| !Behaviour::open_to(node).contains(it)) {
-                return Err(Flaw::at(key.span(), format!("{node} has no behaviour `{odd}`")));
+                return Err(SpannedError::at(
+                    key.span(),
+                    format!("{node} has no behaviour `{odd}`"),
+                ));
             }
         }
         Ok(listed.clone())

@@ -6,9 +6,9 @@
 mod episode;
 mod expect;
 mod fault;
-mod keys;
 mod names;
 mod random;
+mod spanned;
 mod traffic;
 
 use std::{num::NonZeroU64, ops::Range, str::FromStr, time::Duration};
@@ -18,13 +18,13 @@ use serde::Deserialize;
 pub use episode::Episode;
 pub use expect::{Bound, Expectation};
 pub use fault::{Abuse, Action, Disk, Fault, Throttle};
-pub use keys::Mistake;
 pub use names::Size;
 pub use random::{Scale, random};
+pub use spanned::ScenarioError;
 pub use tidewater_byzantine::Behaviour;
 pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
 
-use keys::{Flaw, Key, seconds};
+use spanned::{Key, SpannedError, seconds};
 
 /// One file's content, with the defaults filled in.
 #[derive(Clone, Debug)]
@@ -91,11 +91,11 @@ impl Scenario {
 }
 
 impl FromStr for Scenario {
-    type Err = Mistake;
+    type Err = ScenarioError;
 
-    fn from_str(text: &str) -> Result<Self, Mistake> {
+    fn from_str(text: &str) -> Result<Self, ScenarioError> {
         toml::from_str::<File>(text)
-            .map_err(Flaw::from)
+            .map_err(SpannedError::from)
             .and_then(File::check)
             .map_err(|flaw| flaw.within(text))
     }
@@ -120,11 +120,11 @@ struct File {
 }
 
 impl File {
-    fn check(self) -> Result<Scenario, Flaw> {
+    fn check(self) -> Result<Scenario, SpannedError> {
         let network = self.network.check()?;
         let phases = traffic::phases(&self.traffic, &self.phase, network)?;
         let length = phases.iter().map(|phase| phase.length).sum();
-        let retention = |it| keys::bounded(it, 1..=1 << 32);
+        let retention = |it| spanned::bounded(it, 1..=1 << 32);
         Ok(Scenario {
             about: self.about,
             drain_timeout: seconds(&self.drain_timeout_s)?.unwrap_or(Duration::from_secs(120)),

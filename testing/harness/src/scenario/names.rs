@@ -7,7 +7,7 @@ use tidewater_deploy::Names;
 use tidewater_net::NodeName;
 use toml::Spanned;
 
-use super::keys::{Flaw, Key, or};
+use super::spanned::{Key, SpannedError, or};
 
 /// How many nodes of each kind a network has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub(super) struct SizeKeys {
 }
 
 impl SizeKeys {
-    pub(super) fn check(&self) -> Result<Size, Flaw> {
+    pub(super) fn check(&self) -> Result<Size, SpannedError> {
         Ok(Size {
             ledgers: or(&self.ledgers, 6, 2..=256)?,
             replicas: or(&self.replicas, 4, 1..=64)?,
@@ -50,10 +50,11 @@ impl Size {
     pub(super) fn resolve(
         self,
         names: &Spanned<Vec<Spanned<String>>>,
-    ) -> Result<Vec<NodeName>, Flaw> {
+    ) -> Result<Vec<NodeName>, SpannedError> {
         let mut nodes = Vec::new();
         for name in names.get_ref() {
-            let named = self.named(name.get_ref()).map_err(|why| Flaw::at(name.span(), why))?;
+            let named =
+                self.named(name.get_ref()).map_err(|why| SpannedError::at(name.span(), why))?;
             for node in named {
                 if !nodes.contains(&node) {
                     nodes.push(node);
@@ -61,7 +62,7 @@ impl Size {
             }
         }
         if nodes.is_empty() {
-            return Err(Flaw::at(names.span(), "this list names nobody"));
+            return Err(SpannedError::at(names.span(), "this list names nobody"));
         }
         Ok(nodes)
     }

@@ -68,7 +68,7 @@ impl Scale {
 /// The text of the scenario that `seed` stands for.
 pub fn random(seed: Seed, scale: Scale) -> String {
     let draws = seed.stream("scenario", 0);
-    let mut author = Author { scale, draws, text: String::new(), length: 0 };
+    let mut author = Generator { scale, draws, text: String::new(), length: 0 };
     let Scale { ledgers, validators, accounts, .. } = scale;
     author.line(format_args!("about = \"Composed at random from seed {seed}.\""));
     author.line(format_args!("\n[network]\nledgers = {ledgers}\nvalidators = {validators}"));
@@ -95,7 +95,7 @@ pub fn random(seed: Seed, scale: Scale) -> String {
     author.text
 }
 
-struct Author {
+struct Generator {
     scale: Scale,
     draws: Stream,
     text: String,
@@ -103,7 +103,7 @@ struct Author {
     length: u32,
 }
 
-impl Author {
+impl Generator {
     fn line(&mut self, line: impl std::fmt::Display) {
         writeln!(self.text, "{line}").expect("a string takes any text");
     }

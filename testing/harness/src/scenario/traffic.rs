@@ -7,7 +7,7 @@ use toml::Spanned;
 
 use super::{
     Size,
-    keys::{Flaw, Key, bounded, or, stretch},
+    spanned::{Key, SpannedError, bounded, or, stretch},
 };
 
 /// The largest payload: 1 MiB.
@@ -149,7 +149,7 @@ macro_rules! with_traffic_keys {
         }
 
         impl $table {
-            fn over(&self, base: &Traffic, size: Size) -> Result<Traffic, Flaw> {
+            fn over(&self, base: &Traffic, size: Size) -> Result<Traffic, SpannedError> {
                 Ok(Traffic {
                     account_skew: or(&self.account_skew, base.account_skew, 0.0..=100.0)?,
                     lane_skew: or(&self.lane_skew, base.lane_skew, 0.0..=100.0)?,
@@ -179,7 +179,7 @@ with_traffic_keys!(PhaseKeys {
 });
 
 impl TrafficKeys {
-    pub(super) fn accounts(&self, size: Size) -> Result<u64, Flaw> {
+    pub(super) fn accounts(&self, size: Size) -> Result<u64, SpannedError> {
         or(&self.accounts, 2_000_000, u64::from(size.ledgers)..=1_000_000_000)
     }
 }
@@ -188,9 +188,9 @@ pub(super) fn phases(
     traffic: &TrafficKeys,
     phases: &[Spanned<PhaseKeys>],
     size: Size,
-) -> Result<Vec<Phase>, Flaw> {
+) -> Result<Vec<Phase>, SpannedError> {
     if phases.is_empty() {
-        return Err(Flaw::at(0..0, "a scenario needs at least one [[phase]]"));
+        return Err(SpannedError::at(0..0, "a scenario needs at least one [[phase]]"));
     }
     let base = traffic.over(&Traffic::ordinary(size.ledgers), size)?;
     let check = |(index, table): (usize, &Spanned<PhaseKeys>)| {
@@ -207,23 +207,26 @@ pub(super) fn phases(
         if phase.traffic.lanes().next().is_none() {
             let cause = [&keys.to, &keys.from, &traffic.to].into_iter().flatten().next();
             let span = cause.map_or(table.span(), Spanned::span);
-            return Err(Flaw::at(span, "`from` and `to` leave no lane between two ledgers"));
+            return Err(SpannedError::at(
+                span,
+                "`from` and `to` leave no lane between two ledgers",
+            ));
         }
         Ok(phase)
     };
     phases.iter().enumerate().map(check).collect()
 }
 
-fn mix(key: &Spanned<Mix>) -> Result<Mix, Flaw> {
+fn mix(key: &Spanned<Mix>) -> Result<Mix, SpannedError> {
     let Mix { transfer, notice, call } = *key.get_ref();
     let sum = transfer + notice + call;
     if transfer.min(notice).min(call) >= 0.0 && (0.98..=1.02).contains(&sum) {
         return Ok(Mix { transfer: transfer / sum, notice: notice / sum, call: call / sum });
     }
-    Err(Flaw::at(key.span(), "the shares must add up to 1, and none may be negative"))
+    Err(SpannedError::at(key.span(), "the shares must add up to 1, and none may be negative"))
 }
 
-fn payload(key: &Key<PayloadKeys>, base: Payload) -> Result<Payload, Flaw> {
+fn payload(key: &Key<PayloadKeys>, base: Payload) -> Result<Payload, SpannedError> {
     let Some(keys) = key.as_ref().map(Spanned::get_ref) else { return Ok(base) };
     let median = or(&keys.median, base.median, 0..=MAX_PAYLOAD)?;
     Ok(Payload {
@@ -233,13 +236,16 @@ fn payload(key: &Key<PayloadKeys>, base: Payload) -> Result<Payload, Flaw> {
     })
 }
 
-fn ledgers(key: &Key<Vec<u16>>, base: &[u16], size: Size) -> Result<Vec<u16>, Flaw> {
+fn ledgers(key: &Key<Vec<u16>>, base: &[u16], size: Size) -> Result<Vec<u16>, SpannedError> {
     let Some(key) = key else { return Ok(base.to_vec()) };
     let mut listed = key.get_ref().clone();
     listed.sort_unstable();
     listed.dedup();
     match listed.last() {
         Some(&last) if last < size.ledgers => Ok(listed),
-        _ => Err(Flaw::at(key.span(), format!("list ledgers from 0 to {}", size.ledgers - 1))),
+        _ => Err(SpannedError::at(
+            key.span(),
+            format!("list ledgers from 0 to {}", size.ledgers - 1),
+        )),
     }
 }

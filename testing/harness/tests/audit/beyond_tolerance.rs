@@ -1,33 +1,33 @@
 //! What is excused when more validators lie than the committee tolerates, and what never is.
 
-use tidewater_harness::audit::{Holdings, Kind, Promise::*};
+use tidewater_harness::audit::{Kind, LedgerContents, Promise::*};
 use tidewater_net::NodeName;
 use tidewater_protocol::{Checkpoint, Digest, Evidence, testing, testing::certify_by};
 
-use crate::miniature::Miniature;
+use crate::in_memory_run::InMemoryRun;
 
 /// Seats 0 to 4 certify ledger 0's first checkpoint, and seats 2 to 6 another: 2, 3 and 4 are guilty.
-fn convict(run: &Miniature, holdings: &mut Holdings) {
+fn convict(run: &InMemoryRun, contents: &mut LedgerContents) {
     let genesis = run.network.genesis();
-    let own = holdings.ledgers[0].headers[0].checkpoint();
+    let own = contents.ledgers[0].headers[0].checkpoint();
     let other = Checkpoint { block: Digest::default(), ..own.clone() };
     let [own, other] =
         [(own, 0..5), (other, 2..7)].map(|(it, by)| certify_by(&it, &genesis.committee, by));
     let (evidence, _) = Evidence::find(genesis, own, other, Some(&genesis.committee), &[]).unwrap();
-    holdings.evidence.insert(evidence.id(), evidence);
+    contents.evidence.insert(evidence.id(), evidence);
 }
 
-fn with_liars(mut run: Miniature, liars: std::ops::Range<u16>) -> Miniature {
+fn with_liars(mut run: InMemoryRun, liars: std::ops::Range<u16>) -> InMemoryRun {
     run.circumstances.byzantine = liars.map(NodeName::Validator).collect();
     run
 }
 
 #[test]
 fn evidence_is_counted_and_may_name_only_the_guilty() {
-    let run = with_liars(Miniature::played(), 2..5);
-    let mut holdings = run.holdings().unwrap();
-    convict(&run, &mut holdings);
-    let audit = run.audit(&holdings);
+    let run = with_liars(InMemoryRun::played(), 2..5);
+    let mut contents = run.contents().unwrap();
+    convict(&run, &mut contents);
+    let audit = run.audit(&contents);
     assert_eq!((audit.violations, audit.conflicts, audit.convicted.len()), (vec![], 1, 3));
 
     let run = with_liars(run, 3..7);
@@ -36,7 +36,7 @@ fn evidence_is_counted_and_may_name_only_the_guilty() {
 
 #[test]
 fn a_dispute_against_a_committee_that_never_sat_is_caught() {
-    let (run, invented) = (Miniature::played(), testing::committee(100..104));
+    let (run, invented) = (InMemoryRun::played(), testing::committee(100..104));
     let broken = run.broken(|_, held| {
         let header = &held.ledgers[0].headers[0];
         let lie = Checkpoint { committee: invented.digest(), ..header.checkpoint() };
@@ -49,7 +49,7 @@ fn a_dispute_against_a_committee_that_never_sat_is_caught() {
 
 #[test]
 fn evidence_that_proves_nothing_is_caught_and_so_is_a_freeze_without_any() {
-    let run = with_liars(Miniature::played(), 0..7);
+    let run = with_liars(InMemoryRun::played(), 0..7);
     let broken = run.broken(|_, held| {
         convict(&run, held);
         held.evidence.values_mut().for_each(|evidence| evidence.second = evidence.first.clone());
@@ -60,12 +60,12 @@ fn evidence_that_proves_nothing_is_caught_and_so_is_a_freeze_without_any() {
 
 #[test]
 fn a_frozen_source_excuses_its_own_lanes_and_only_if_evidence_was_expected() {
-    let mut run = with_liars(Miniature::played_for(1), 0..7);
-    let undelivered = |run: &Miniature| {
-        let mut holdings = run.holdings().unwrap();
-        convict(run, &mut holdings);
-        holdings.ledgers[1..].iter_mut().for_each(|ledger| ledger.inboxes[0].frozen = true);
-        let audit = run.audit(&holdings);
+    let mut run = with_liars(InMemoryRun::played_for(1), 0..7);
+    let undelivered = |run: &InMemoryRun| {
+        let mut contents = run.contents().unwrap();
+        convict(run, &mut contents);
+        contents.ledgers[1..].iter_mut().for_each(|ledger| ledger.inboxes[0].frozen = true);
+        let audit = run.audit(&contents);
         Vec::from_iter(audit.violations.iter().map(|it| (it.promise, it.count)))
     };
     assert_eq!(undelivered(&run), [(Delivered, 6)]);
@@ -76,9 +76,9 @@ fn a_frozen_source_excuses_its_own_lanes_and_only_if_evidence_was_expected() {
 #[test]
 fn a_forged_message_is_reported_and_excused_only_if_too_many_validators_lied() {
     let audit = |liars| {
-        let run = with_liars(Miniature::played(), liars);
-        let mut holdings = run.holdings().unwrap();
-        let ledger = &mut holdings.ledgers[1];
+        let run = with_liars(InMemoryRun::played(), liars);
+        let mut contents = run.contents().unwrap();
+        let ledger = &mut contents.ledgers[1];
         let mut messages = ledger.inboxes[0].messages.iter_mut();
         let gist =
             messages.find(|it| it.kind == Kind::Transfer && it.to < 20 && it.asset.0 == 0).unwrap();
@@ -86,7 +86,7 @@ fn a_forged_message_is_reported_and_excused_only_if_too_many_validators_lied() {
         for witness in &mut ledger.witnesses {
             witness.balances.as_mut().unwrap()[gist.to as usize * 4] += 500;
         }
-        run.audit(&holdings)
+        run.audit(&contents)
     };
     let lost = audit(0..3);
     assert_eq!(

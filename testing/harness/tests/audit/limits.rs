@@ -1,20 +1,20 @@
 //! The audit works positions out for itself, and counts the suspense accounts.
 
-use tidewater_harness::audit::{Gist, Holdings, Kind, Promise::*};
+use tidewater_harness::audit::{Kind, LedgerContents, MessageSummary, Promise::*};
 use tidewater_ledger_state::{MessageError, Refused};
 use tidewater_net::{InitialLimits, Network};
 use tidewater_protocol::{Budget, Height, LedgerId, LimitChange, Sequence};
 
-use crate::miniature::Miniature;
+use crate::in_memory_run::InMemoryRun;
 
 /// The same run, judged as if the network file had named other limits than the ledgers enforced.
 fn judged_under(change: fn(&mut InitialLimits)) -> Vec<tidewater_harness::audit::Promise> {
-    let mut run = Miniature::played();
-    let holdings = run.holdings().unwrap();
+    let mut run = InMemoryRun::played();
+    let contents = run.contents().unwrap();
     let mut description = run.network.description().clone();
     change(&mut description.parameters.limits);
     run.network = Network::new(description).unwrap();
-    run.audit(&holdings).violations.iter().map(|violation| violation.promise).collect()
+    run.audit(&contents).violations.iter().map(|violation| violation.promise).collect()
 }
 
 #[test]
@@ -28,9 +28,9 @@ fn a_source_that_sends_more_than_its_budget_and_a_burst_fails_the_run() {
     for (cost, due) in
         [([20 << 20, 0], &[][..]), ([22 << 20, 0], &[Limited]), ([0, 57_000_000], &[Limited])]
     {
-        let broken = Miniature::played().broken(|_, holdings| {
-            holdings.ledgers[0].outboxes[1][0].cost = cost;
-            holdings.ledgers[1].inboxes[0].messages[0].cost = cost;
+        let broken = InMemoryRun::played().broken(|_, contents| {
+            contents.ledgers[0].outboxes[1][0].cost = cost;
+            contents.ledgers[1].inboxes[0].messages[0].cost = cost;
         });
         assert_eq!(broken, due, "{cost:?}");
     }
@@ -38,16 +38,16 @@ fn a_source_that_sends_more_than_its_budget_and_a_burst_fails_the_run() {
 
 #[test]
 fn an_order_without_its_announcement_fails_the_run() {
-    let broken = Miniature::played().broken(|_, holdings| {
+    let broken = InMemoryRun::played().broken(|_, contents| {
         let order = (Height(1), LimitChange::SetBudget(Budget::default()));
-        holdings.ledgers[1].inboxes[0].orders.push(order);
+        contents.ledgers[1].inboxes[0].orders.push(order);
     });
     assert_eq!(broken, [Intact]);
 }
 
 /// Rewrites ledger 1's entry for a refund from ledger 0, as if that had gone to suspense.
-fn suspend_a_refund(holdings: &mut Holdings) -> Gist {
-    let inbox = &mut holdings.ledgers[1].inboxes[0];
+fn suspend_a_refund(contents: &mut LedgerContents) -> MessageSummary {
+    let inbox = &mut contents.ledgers[1].inboxes[0];
     let place = inbox.messages.iter().position(|it| it.kind == Kind::Refund).unwrap();
     let sequence = Sequence(place as u64);
     let entry = inbox.entries.iter_mut().find(|it| it.1.sequences.contains(&sequence)).unwrap();
@@ -57,8 +57,13 @@ fn suspend_a_refund(holdings: &mut Holdings) -> Gist {
 }
 
 /// Changes what ledger 1's replicas state: the refund's value in its recipient's balance, and in suspense.
-fn restate(holdings: &mut Holdings, refund: Gist, is_credited: bool, is_in_suspense: bool) {
-    for witness in &mut holdings.ledgers[1].witnesses {
+fn restate(
+    contents: &mut LedgerContents,
+    refund: MessageSummary,
+    is_credited: bool,
+    is_in_suspense: bool,
+) {
+    for witness in &mut contents.ledgers[1].witnesses {
         let (balances, asset) = (witness.balances.as_mut().unwrap(), refund.asset.index());
         balances[refund.to as usize * 4 + asset] -= refund.amount * u64::from(!is_credited);
         witness.limits[0].assets[asset].suspense +=
@@ -68,9 +73,9 @@ fn restate(holdings: &mut Holdings, refund: Gist, is_credited: bool, is_in_suspe
 
 #[test]
 fn an_honest_refund_in_suspense_fails_the_run_though_the_sums_add_up() {
-    let broken = Miniature::played().broken(|_, holdings| {
-        let refund = suspend_a_refund(holdings);
-        restate(holdings, refund, false, true);
+    let broken = InMemoryRun::played().broken(|_, contents| {
+        let refund = suspend_a_refund(contents);
+        restate(contents, refund, false, true);
     });
     assert_eq!(broken, [Intended]);
 }
@@ -78,15 +83,15 @@ fn an_honest_refund_in_suspense_fails_the_run_though_the_sums_add_up() {
 /// Ledger 0 is captured, so its refunds may meet the cap, and only the sums can show a fault.
 #[test]
 fn a_suspended_refund_is_in_suspense_alone_until_a_pay_out_moves_it_to_a_balance() {
-    let mut run = Miniature::played();
+    let mut run = InMemoryRun::played();
     run.circumstances.captured.insert(LedgerId(0));
     for case in 0..8 {
         let [is_paid_out, is_credited, is_in_suspense] = [1, 2, 4].map(|bit| case & bit != 0);
-        let broken = run.broken(|_, holdings| {
-            let refund @ Gist { to, asset, amount, .. } = suspend_a_refund(holdings);
-            restate(holdings, refund, is_credited, is_in_suspense);
+        let broken = run.broken(|_, contents| {
+            let refund @ MessageSummary { to, asset, amount, .. } = suspend_a_refund(contents);
+            restate(contents, refund, is_credited, is_in_suspense);
             let pay_out = LimitChange::PayOut { asset: asset.0, to: to.into(), amount };
-            holdings.ledgers[1].inboxes[0]
+            contents.ledgers[1].inboxes[0]
                 .orders
                 .extend(is_paid_out.then_some((Height(3), pay_out)));
         });

@@ -2,8 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod beyond_tolerance;
-mod doctored_blocks;
-mod doctored_records;
+mod in_memory_run;
 mod limits;
-mod miniature;
 mod recovery;
+mod tampered_blocks;
+mod tampered_records;

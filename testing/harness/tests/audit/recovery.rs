@@ -1,6 +1,6 @@
 //! A destination adopts a recovery whose committee no handover names.
 
-use tidewater_harness::audit::{Examiner, Findings, Ledger};
+use tidewater_harness::audit::{BlockVerifier, Findings, Ledger};
 use tidewater_ledger_rpc::pb::FinalBlock;
 use tidewater_ledger_state::{Block, Item, UncachedVerifier};
 use tidewater_protocol::{
@@ -8,7 +8,7 @@ use tidewater_protocol::{
     testing::{Testnet, adoption, committee, finalize},
 };
 
-use crate::miniature::{books, network};
+use crate::in_memory_run::{books, network};
 
 #[test]
 fn a_message_under_an_adopted_committee_is_proven() {
@@ -30,7 +30,7 @@ fn a_message_under_an_adopted_committee_is_proven() {
         block: block.to_bytes(),
     };
 
-    let examiner = Examiner::new(network.genesis().clone(), Vec::new());
+    let examiner = BlockVerifier::new(network.genesis().clone(), Vec::new());
     let (mut ledger, mut flaws) = (Ledger::new(to, 3), Findings::default());
     examiner.learn_committees(&served);
     ledger.append(examiner.examine(to, &served).unwrap(), &mut flaws).unwrap();

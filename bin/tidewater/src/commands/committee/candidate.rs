@@ -34,20 +34,20 @@ fn placement(address: &str) -> Result<Placement, &'static str> {
     Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics })
 }
 
-pub fn make(args: Args, site: &NetworkDir, out: Output) -> Result<()> {
+pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
     let NodeName::Validator(number) = args.name else {
         bail!("only a validator can have a seat: name one like validator/40");
     };
-    let host = site.own_host_or_new()?;
+    let host = dir.own_host_or_new()?;
     let member = match &args.address {
-        Some(place) => host.add_validator_at(number, place)?,
+        Some(placement) => host.add_validator_at(number, placement)?,
         None => host.add_validator(number)?,
     };
     let path = args.out.unwrap_or_else(|| format!("validator-{number}.member").into());
     let (file, config) = (path.display(), host.config(args.name));
     std::fs::write(&path, versioned_toml::to_string(&member)?)
         .with_context(|| format!("cannot write {file}"))?;
-    let start = match host.is_occupied() {
+    let start = match host.is_running() {
         true => "`tidewater up` starts it in a moment.".to_owned(),
         false => format!("Start it now: tidewater validator --config {}", config.display()),
     };

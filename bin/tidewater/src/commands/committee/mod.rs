@@ -20,27 +20,27 @@ use tidewater_validator::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::change::{Change, Wish};
-use crate::ledgers::{Ledgers, Patience};
-use crate::online::with_client;
-use crate::place::Place;
+use crate::committee_change::{ChangeArgs, CommitteeDiff};
+use crate::connection::with_client;
+use crate::governance::{GovernanceClient, TimeoutArg};
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
 /// How often the validators are asked whether they have decided, and how long each time they get to answer.
-const ASK_EVERY: Duration = Duration::from_millis(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    task: Task,
+    subcommand: Subcommand,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(clap::Subcommand)]
-enum Task {
+enum Subcommand {
     /// Show the sitting committee and how far each ledger has followed it, or else a proposal
     Show {
         /// A proposal, to see what it would change and who has approved
@@ -53,7 +53,7 @@ enum Task {
         /// The file to make
         proposal: PathBuf,
         #[command(flatten)]
-        wish: Wish,
+        change_args: ChangeArgs,
         /// For how many seconds from now its approvals count [default: a week]
         #[arg(long, value_name = "SECONDS", default_value = "604800", hide_default_value = true)]
         expires_in: u32,
@@ -66,31 +66,31 @@ enum Task {
         #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
         key: Vec<PathBuf>,
         #[command(flatten)]
-        patience: Patience,
+        wait: TimeoutArg,
     },
 }
 
-pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    with_client(&place, async |site, client| {
-        let ledgers = &Ledgers::of(site);
+pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    with_client(&dir_arg, async |dir, client| {
+        let ledgers = &GovernanceClient::of(dir);
         let genesis = &ledgers.genesis;
         let chain = async {
-            ledgers.rosters().await;
+            ledgers.histories().await;
             ledgers.chain().await
         };
-        match task {
-            Task::Candidate(args) => candidate::make(args, site, out),
-            Task::Show { proposal: None } => show::sitting(ledgers, client, out).await,
-            Task::Show { proposal: Some(file) } => {
+        match subcommand {
+            Subcommand::Candidate(args) => candidate::make(args, dir, out),
+            Subcommand::Show { proposal: None } => show::sitting(ledgers, client, out).await,
+            Subcommand::Show { proposal: Some(file) } => {
                 let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
-                pending(&proposal, &file, &chain, &place, out)
+                pending(&proposal, &file, &chain, &dir_arg, out)
             }
-            Task::Propose { proposal: file, wish, expires_in } => {
+            Subcommand::Propose { proposal: file, change_args, expires_in } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
                 let chain = chain.await?;
                 let sitting = chain.validators(chain.epoch());
-                let (next, most) = (wish.applied_to(&sitting)?, largest_proposal(genesis));
+                let (next, most) = (change_args.apply_to(&sitting)?, largest_proposal(genesis));
                 ensure!(next != sitting, "that changes nothing: say whom to --remove, or to --add");
                 ensure!(
                     next.len() <= most,
@@ -100,16 +100,16 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
                 let proposal = ProposalFile::new(genesis.network, chain.epoch(), expires_ms, next);
                 proposal.proposal(genesis, chain.sitting())?;
                 proposal.save(&file)?;
-                pending(&proposal, &file, &chain, &place, out)
+                pending(&proposal, &file, &chain, &dir_arg, out)
             }
-            Task::Approve { proposal: file, key, patience } => {
+            Subcommand::Approve { proposal: file, key, wait } => {
                 let chain = chain.await?;
                 let proposal = approve(&file, &key, genesis, &chain)?;
                 let is_over = chain.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= chain.sitting().quorum() {
-                    enact(&proposal, &key, genesis, chain, patience, &place, out).await
+                    submit_and_wait(&proposal, &key, genesis, chain, wait, &dir_arg, out).await
                 } else {
-                    pending(&proposal, &file, &chain, &place, out)
+                    pending(&proposal, &file, &chain, &dir_arg, out)
                 }
             }
         }
@@ -154,12 +154,12 @@ fn pending(
     proposal: &ProposalFile,
     file: &Path,
     chain: &CommitteeChain,
-    place: &Place,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let sitting = chain.sitting();
     let members = chain.validators(chain.epoch());
-    let change = Change::between(&members, &proposal.members);
+    let change = CommitteeDiff::between(&members, &proposal.members);
     let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
@@ -168,7 +168,7 @@ fn pending(
         proposal.epoch,
         approvers.len(),
         HumanDuration(time_left(proposal)?),
-        place.suggest(&format!("committee approve {} --key VOTE_KEY", file.display())),
+        dir_arg.suggest(&format!("committee approve {} --key VOTE_KEY", file.display())),
     );
     let result = json!({
         "file": file, "change": change, "approved_by": approvers, "needed": needed,
@@ -195,38 +195,37 @@ fn hand_to_validators(
 }
 
 /// Hands an approved proposal to the validators of `keys`, and waits for a decision, for it or for a rival.
-async fn enact(
+async fn submit_and_wait(
     proposal: &ProposalFile,
     keys: &[PathBuf],
     genesis: &Genesis,
     mut chain: CommitteeChain,
-    patience: Patience,
-    place: &Place,
+    wait: TimeoutArg,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
         hand_to_validators(&proposal.approved(genesis, chain.sitting())?, keys, genesis)?;
-        let (dialer, deadline) =
-            (place.site()?.dialer().clone(), Instant::now() + patience.timeout);
+        let (dialer, deadline) = (dir_arg.open()?.dialer().clone(), Instant::now() + wait.timeout);
         while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(
                 Instant::now() < deadline,
                 "the validators have not decided yet: yours and {} in all must be running. Any member can safely repeat this command",
                 chain.sitting().quorum()
             );
-            sleep(ASK_EVERY).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
     ensure!(
         chain.validators(epoch) == proposal.members,
         "another proposal ended epoch {ended} first, so this one never can: make a new one"
     );
-    let change = Change::between(&chain.validators(ended), &proposal.members);
+    let change = CommitteeDiff::between(&chain.validators(ended), &proposal.members);
     let text = format!(
         "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it by itself.\n\n{change}\n\
          Those who leave must run until every ledger has handed over, which this shows:\n  {}",
-        place.suggest("committee show"),
+        dir_arg.suggest("committee show"),
     );
     out.result(&json!({ "change": change, "epoch": epoch, "in_effect": true }), text)
 }

@@ -9,14 +9,14 @@ use tidewater_ledger_client::Client;
 use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
 use tidewater_validator::CommitteeHistory;
 
-use crate::ledgers::Ledgers;
-use crate::online::IS_IT_UP;
-use crate::table::{Table, listed};
+use crate::connection::NETWORK_DOWN_HINT;
+use crate::governance::GovernanceClient;
+use crate::table::{Table, comma_separated};
 use tidewater_cli::Output;
 
 /// One ledger, as a source.
 #[derive(Serialize)]
-struct Standing {
+struct LedgerProgress {
     ledger: LedgerId,
     epoch: Option<Epoch>,
     committee: Option<Digest>,
@@ -24,29 +24,29 @@ struct Standing {
     outstanding: Vec<String>,
 }
 
-impl Standing {
+impl LedgerProgress {
     fn of(
-        roster: &CommitteeHistory,
+        history: &CommitteeHistory,
         sitting: &Committee,
         inbound: &[(LedgerId, Vec<InboundLane>)],
     ) -> Self {
-        let (ledger, epoch) = (roster.source(), roster.epoch());
+        let (ledger, epoch) = (history.source(), history.epoch());
         let destinations = |words: &str, test: &dyn Fn(&InboundLane) -> bool| {
             let ours = |lane: &InboundLane| lane.source == ledger && test(lane);
             let found = inbound.iter().filter(|(_, lanes)| lanes.iter().any(ours));
-            let found = listed(found.map(|(destination, _)| destination));
+            let found = comma_separated(found.map(|(destination, _)| destination));
             (!found.is_empty()).then(|| format!("{words} ledger {found}"))
         };
         let outstanding = [
-            (roster.sitting() != sitting).then(|| "has another committee".to_owned()),
-            roster.awaited().next().map(|_| "awaits its handover's certificate".to_owned()),
+            (history.sitting() != sitting).then(|| "has another committee".to_owned()),
+            history.awaited().next().map(|_| "awaits its handover's certificate".to_owned()),
             destinations("frozen on", &|lane| lane.frozen),
             destinations("not yet followed by", &|lane| {
-                !lane.frozen && (lane.era, lane.epoch) != (roster.era(), epoch)
+                !lane.frozen && (lane.era, lane.epoch) != (history.era(), epoch)
             }),
         ];
         let (committee, outstanding) =
-            (roster.sitting().digest(), outstanding.into_iter().flatten());
+            (history.sitting().digest(), outstanding.into_iter().flatten());
         Self {
             ledger,
             epoch: Some(epoch),
@@ -60,17 +60,18 @@ impl Standing {
     }
 }
 
-pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<()> {
+pub async fn sitting(ledgers: &GovernanceClient, client: &Client, out: Output) -> Result<()> {
     let ids = || ledgers.genesis.ledger_ids();
     let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
-    let (rosters, inbound) = join(ledgers.rosters(), join_all(inbound)).await;
-    ensure!(rosters.iter().any(Option::is_some), "no ledger answers. {IS_IT_UP}");
+    let (histories, inbound) = join(ledgers.histories(), join_all(inbound)).await;
+    ensure!(histories.iter().any(Option::is_some), "no ledger answers. {NETWORK_DOWN_HINT}");
     let chain = ledgers.chain().await?;
     let (committee, epoch) = (chain.sitting(), chain.epoch());
-    let standings = Vec::from_iter(ids().zip(&rosters).map(|(ledger, roster)| match roster {
-        Some(roster) => Standing::of(roster, committee, &inbound),
-        None => Standing::silent(ledger),
-    }));
+    let ledger_progress =
+        Vec::from_iter(ids().zip(&histories).map(|(ledger, history)| match history {
+            Some(history) => LedgerProgress::of(history, committee, &inbound),
+            None => LedgerProgress::silent(ledger),
+        }));
 
     let mut members = Table::new(["seat", "name", "key", "address"]).left_aligned();
     for (seat, it) in committee.indices().zip(chain.validators(epoch)) {
@@ -82,7 +83,7 @@ pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<
         ]);
     }
     let mut progress = Table::new(["ledger", "epoch", "state"]).left_aligned();
-    for Standing { ledger, epoch, outstanding, .. } in &standings {
+    for LedgerProgress { ledger, epoch, outstanding, .. } in &ledger_progress {
         let state = if outstanding.is_empty() { "settled".into() } else { outstanding.join("; ") };
         progress.row([ledger.to_string(), epoch.map_or("?".into(), |it| it.to_string()), state]);
     }
@@ -95,8 +96,8 @@ pub async fn sitting(ledgers: &Ledgers, client: &Client, out: Output) -> Result<
         "committee": committee.digest(),
         "members": chain.validators(epoch),
         "quorum": quorum,
-        "ledgers": standings,
-        "settled": standings.iter().all(|it| it.outstanding.is_empty()),
+        "ledgers": ledger_progress,
+        "settled": ledger_progress.iter().all(|it| it.outstanding.is_empty()),
     });
     out.result(&result, text)
 }

@@ -10,17 +10,17 @@ use tidewater_protocol::{Budget, Lane, LedgerId, LimitChange, Share};
 
 use self::order::Signing;
 use crate::address::Address;
-use crate::place::Place;
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
 pub struct Args {
     #[command(subcommand)]
-    task: Option<Task>,
+    subcommand: Option<Subcommand>,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
@@ -28,7 +28,7 @@ orders about it. Give --key once for each governor who is present. If that is to
 --order FILE, and pass the file on to the next, who runs `tidewater limits approve FILE --key KEY`.";
 
 #[derive(clap::Subcommand)]
-enum Task {
+enum Subcommand {
     /// Show positions, caps, suspense accounts and budgets. This is the default
     Show {
         /// Only those of this destination
@@ -117,25 +117,25 @@ fn lane(text: &str) -> Result<Lane, &'static str> {
         .ok_or("a lane is written SOURCE/DESTINATION, like 0/1")
 }
 
-pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    let give = |target, change| order::give(target, change, &place, out);
-    match task.unwrap_or(Task::Show { ledger: None }) {
-        Task::Show { ledger } => show::limits(ledger.map(LedgerId), &place, out),
-        Task::Set { target, asset, cap } => give(target, LimitChange::SetCap { asset, cap }),
-        Task::Budget { target, bytes_per_s, fuel_per_s } => {
+pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    let give = |target, change| order::give(target, change, &dir_arg, out);
+    match subcommand.unwrap_or(Subcommand::Show { ledger: None }) {
+        Subcommand::Show { ledger } => show::limits(ledger.map(LedgerId), &dir_arg, out),
+        Subcommand::Set { target, asset, cap } => give(target, LimitChange::SetCap { asset, cap }),
+        Subcommand::Budget { target, bytes_per_s, fuel_per_s } => {
             give(target, LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s }))
         }
-        Task::Share { sponsor, weight, quota, order, signing } => {
+        Subcommand::Share { sponsor, weight, quota, order, signing } => {
             let lane = Lane { source: sponsor.ledger, destination: sponsor.ledger };
             let shares = vec![Share { sponsor: sponsor.account.0, weight, quota }];
             give(Target { lane, order, signing }, LimitChange::SetShares { shares })
         }
-        Task::Pause(target) => give(target, LimitChange::Pause),
-        Task::Resume(target) => give(target, LimitChange::Resume),
-        Task::PayOut { target, asset, to, amount } => {
+        Subcommand::Pause(target) => give(target, LimitChange::Pause),
+        Subcommand::Resume(target) => give(target, LimitChange::Resume),
+        Subcommand::PayOut { target, asset, to, amount } => {
             give(target, LimitChange::PayOut { asset, to, amount })
         }
-        Task::Approve { file, signing } => order::approve(&file, &signing, &place, out),
+        Subcommand::Approve { file, signing } => order::approve(&file, &signing, &dir_arg, out),
     }?;
     Ok(ExitCode::SUCCESS)
 }

@@ -9,11 +9,11 @@ use tidewater_net::{Network, keyfile};
 use tidewater_protocol::{Decode, Encode, Genesis, LimitChange, LimitOrder, Share, Submission};
 
 use super::Target;
-use super::show::grouped;
-use crate::ledgers::{Ledgers, Patience};
-use crate::online::{persist, with_client};
-use crate::place::{Place, check_ledger};
-use crate::sender::may_pass;
+use super::show::with_separators;
+use crate::connection::{retry, with_client};
+use crate::governance::{GovernanceClient, TimeoutArg};
+use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::sender::is_transient;
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
@@ -22,34 +22,34 @@ pub struct Signing {
     #[arg(long = "key", value_name = "FILE", required = true)]
     keys: Vec<PathBuf>,
     #[command(flatten)]
-    patience: Patience,
+    wait: TimeoutArg,
 }
 
 /// Begins the lane's next order.
 pub(super) fn give(
     Target { lane, order: file, signing }: Target,
     change: LimitChange,
-    place: &Place,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     if let Some(file) = &file {
         ensure!(!file.exists(), "{} exists: name a new file, or `approve` it", file.display());
     }
-    with_client(place, async |site, client| {
-        check_ledger(site.network(), lane.source)?;
+    with_client(dir_arg, async |dir, client| {
+        check_ledger(dir.network(), lane.source)?;
         let ask = async || client.limits(lane.destination).await;
-        let lanes = persist(signing.patience.timeout, may_pass, ask).await?;
+        let lanes = retry(signing.wait.timeout, is_transient, ask).await?;
         let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
         let order = LimitOrder::new(lane, now.next_order, change);
-        sign(order, file.as_deref(), &signing, site.network(), place, out).await
+        sign(order, file.as_deref(), &signing, dir.network(), dir_arg, out).await
     })
 }
 
-pub fn approve(file: &Path, signing: &Signing, place: &Place, out: Output) -> Result<()> {
+pub fn approve(file: &Path, signing: &Signing, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
     let order = read().with_context(|| format!("cannot read an order from {}", file.display()))?;
-    with_client(place, async |site, _| {
-        sign(order, Some(file), signing, site.network(), place, out).await
+    with_client(dir_arg, async |dir, _| {
+        sign(order, Some(file), signing, dir.network(), dir_arg, out).await
     })
 }
 
@@ -58,7 +58,7 @@ async fn sign(
     file: Option<&Path>,
     signing: &Signing,
     network: &Network,
-    place: &Place,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let (genesis, ledger) = (network.genesis(), order.lane.destination);
@@ -75,13 +75,14 @@ async fn sign(
         let file = file.with_context(|| {
             format!("the order needs {needed} governors: give more keys, or add --order FILE")
         })?;
-        let next = place.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()));
+        let next =
+            dir_arg.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()));
         text += &format!(
             "It has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
         );
     } else {
-        Ledgers::of(&place.site()?)
-            .insist(ledger, Submission::LimitOrder(order), signing.patience)
+        GovernanceClient::of(&dir_arg.open()?)
+            .submit_until_executed(ledger, Submission::LimitOrder(order), signing.wait)
             .await?;
         text += &format!("Ledger {ledger} has executed it.");
     }
@@ -104,16 +105,19 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
 
 fn describe(change: &LimitChange) -> String {
     match *change {
-        LimitChange::SetCap { asset, cap } => format!("cap asset {asset} at {}", grouped(cap)),
+        LimitChange::SetCap { asset, cap } => {
+            format!("cap asset {asset} at {}", with_separators(cap))
+        }
         LimitChange::SetBudget(budget) => {
-            let (bytes, fuel) = (grouped(budget.bytes_per_s), grouped(budget.fuel_per_s));
+            let (bytes, fuel) =
+                (with_separators(budget.bytes_per_s), with_separators(budget.fuel_per_s));
             format!("take {bytes} bytes and {fuel} fuel a second")
         }
         LimitChange::SetShares { ref shares } => {
             let each = shares.iter().map(|Share { sponsor, weight, quota }| {
                 format!(
                     "account {sponsor} a weight of {weight} and a quota of {} bytes",
-                    grouped(quota)
+                    with_separators(quota)
                 )
             });
             format!("give {}", Vec::from_iter(each).join(", "))
@@ -123,7 +127,7 @@ fn describe(change: &LimitChange) -> String {
         LimitChange::PayOut { asset, to, amount } => {
             format!(
                 "pay {} of asset {asset} from the suspense account to account {to}",
-                grouped(amount)
+                with_separators(amount)
             )
         }
     }

@@ -4,21 +4,24 @@ use anyhow::{Result, ensure};
 use tidewater_gateway::{LaneLimits, Limits};
 use tidewater_protocol::LedgerId;
 
-use crate::online::{IS_IT_UP, with_observer};
-use crate::place::{Place, check_ledger};
-use crate::table::{Table, listed};
+use crate::connection::{NETWORK_DOWN_HINT, with_observer};
+use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::table::{Table, comma_separated};
 use tidewater_cli::Output;
 
-pub fn limits(only: Option<LedgerId>, place: &Place, out: Output) -> Result<()> {
-    with_observer(place, async |network, observer| {
+pub fn limits(only: Option<LedgerId>, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
+    with_observer(dir_arg, async |network, observer| {
         only.map_or(Ok(()), |ledger| check_ledger(network, ledger))?;
         let is_wanted = |ledger: u16| only.is_none_or(|only| only.0 == ledger);
         let mut limits = Limits::clone(&*observer.limits().await);
         limits.lanes.retain(|lane| is_wanted(lane.destination));
         limits.users.retain(|lane| is_wanted(lane.destination));
         limits.silent.retain(|&ledger| is_wanted(ledger));
-        let silent = format!("No answer from ledger {}.", listed(&limits.silent));
-        ensure!(limits.silent.is_empty() || !limits.lanes.is_empty(), "{silent} {IS_IT_UP}");
+        let silent = format!("No answer from ledger {}.", comma_separated(&limits.silent));
+        ensure!(
+            limits.silent.is_empty() || !limits.lanes.is_empty(),
+            "{silent} {NETWORK_DOWN_HINT}"
+        );
 
         let mut lines = vec![format!("{}\n\n{}", table(&limits.lanes), budgets(&limits))];
         lines.extend(limits.lanes.iter().filter_map(|lane| {
@@ -38,10 +41,10 @@ fn table(lanes: &[LaneLimits]) -> Table {
             table.row([
                 format!("{}/{}", lane.source, lane.destination),
                 asset.to_string(),
-                grouped(it.position),
-                grouped(it.cap),
-                grouped(it.suspense),
-                grouped(it.reverse_room),
+                with_separators(it.position),
+                with_separators(it.cap),
+                with_separators(it.suspense),
+                with_separators(it.reverse_room),
             ]);
         }
     }
@@ -55,17 +58,17 @@ fn budgets(limits: &Limits) -> Table {
             true => format!("the users of ledger {}", lane.source),
             false => format!("lane {}/{}", lane.source, lane.destination),
         };
-        table.row([name, grouped(lane.bytes_per_s), grouped(lane.fuel_per_s)]);
+        table.row([name, with_separators(lane.bytes_per_s), with_separators(lane.fuel_per_s)]);
     }
     table
 }
 
 /// `-1,234,567`, for integers of any width.
-pub fn grouped(number: impl ToString) -> String {
+pub fn with_separators(number: impl ToString) -> String {
     let mut text = number.to_string();
     let sign = usize::from(text.starts_with('-'));
-    for place in (sign + 1..text.len().saturating_sub(2)).rev().step_by(3) {
-        text.insert(place, ',');
+    for index in (sign + 1..text.len().saturating_sub(2)).rev().step_by(3) {
+        text.insert(index, ',');
     }
     text
 }
@@ -74,7 +77,7 @@ pub fn grouped(number: impl ToString) -> String {
 mod tests {
     #[test]
     fn digits_are_grouped_in_threes() {
-        let grouped = [0, -999, 1000, -123_456, 1_234_567].map(super::grouped);
-        assert_eq!(grouped, ["0", "-999", "1,000", "-123,456", "1,234,567"]);
+        let with_separators = [0, -999, 1000, -123_456, 1_234_567].map(super::with_separators);
+        assert_eq!(with_separators, ["0", "-999", "1,000", "-123,456", "1,234,567"]);
     }
 }

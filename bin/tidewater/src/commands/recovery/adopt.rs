@@ -15,7 +15,7 @@ use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
 use super::Signing;
 use super::plan::Plan;
 use super::report::Report;
-use crate::ledgers::Ledgers;
+use crate::governance::GovernanceClient;
 use tidewater_cli::Output;
 
 #[derive(Serialize)]
@@ -40,7 +40,7 @@ enum Stage {
 pub async fn run(
     signing: &Signing,
     from: &[LedgerId],
-    ledgers: &Ledgers,
+    ledgers: &GovernanceClient,
     client: &Client,
     out: Output,
 ) -> Result<()> {
@@ -74,7 +74,7 @@ pub async fn run(
         } else {
             for resumption in pages {
                 let page = Submission::Adoption(Adoption { resumption, ..adoption.clone() });
-                ledgers.insist(destination, page, signing.patience).await?;
+                ledgers.submit_until_executed(destination, page, signing.wait).await?;
             }
             Stage::Adopted
         };
@@ -92,10 +92,10 @@ pub async fn run(
 }
 
 /// The unsigned adoption that `lane` awaits, or why there is nothing to sign.
-async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &Ledgers) -> Result<Adoption, Stage> {
-    let roster = ledgers.roster(lane.source).await;
-    let roster = roster.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
-    let proof = plan.recovery_in(&roster).ok_or(Stage::Unrecovered)?;
+async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &GovernanceClient) -> Result<Adoption, Stage> {
+    let history = ledgers.history(lane.source).await;
+    let history = history.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
+    let proof = plan.recovery_in(&history).ok_or(Stage::Unrecovered)?;
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
     // A ledger that has adopted a recovery says so before it looks for signatures.
     match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {

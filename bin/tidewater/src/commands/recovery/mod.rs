@@ -24,24 +24,24 @@ use tidewater_protocol::{Genesis, LedgerId};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
-use crate::change::{Change, Wish};
-use crate::ledgers::{Ledgers, Patience};
-use crate::online::with_client;
-use crate::place::{Place, check_ledger};
-use crate::table::listed;
+use crate::committee_change::{ChangeArgs, CommitteeDiff};
+use crate::connection::with_client;
+use crate::governance::{GovernanceClient, TimeoutArg};
+use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::table::comma_separated;
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    task: Task,
+    subcommand: Subcommand,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 }
 
 #[derive(clap::Subcommand)]
-enum Task {
+enum Subcommand {
     /// Show which messages a ledger applied that their source never sent, and what they were worth
     Examine {
         /// The ledger that may have been deceived
@@ -55,7 +55,7 @@ enum Task {
         /// The file to make
         plan: PathBuf,
         #[command(flatten)]
-        wish: Wish,
+        change_args: ChangeArgs,
     },
     /// As a governor, sign that your ledger begins a new era with the plan's committee
     Order(Signing),
@@ -82,7 +82,7 @@ struct Signing {
     #[arg(long)]
     ledger: Option<u16>,
     #[command(flatten)]
-    patience: Patience,
+    wait: TimeoutArg,
 }
 
 impl Signing {
@@ -92,19 +92,23 @@ impl Signing {
     }
 }
 
-pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
-    with_client(&place, async |site, client| {
-        let ledgers = &Ledgers::of(site);
-        match task {
-            Task::Examine { ledger, from } => {
-                check_ledger(site.network(), LedgerId(ledger))?;
-                examine(LedgerId(ledger), &sources(site, &from)?, client, out).await
+pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    with_client(&dir_arg, async |dir, client| {
+        let ledgers = &GovernanceClient::of(dir);
+        match subcommand {
+            Subcommand::Examine { ledger, from } => {
+                check_ledger(dir.network(), LedgerId(ledger))?;
+                examine(LedgerId(ledger), &sources(dir, &from)?, client, out).await
             }
-            Task::Propose { plan, wish } => propose(&plan, &wish, ledgers, &place, out).await,
-            Task::Trust(args) => trust::run(&args, site, out),
-            Task::Order(signing) => order::run(&signing, ledgers, client, &place, out).await,
-            Task::Adopt { signing, from } => {
-                adopt::run(&signing, &sources(site, &from)?, ledgers, client, out).await
+            Subcommand::Propose { plan, change_args } => {
+                propose(&plan, &change_args, ledgers, &dir_arg, out).await
+            }
+            Subcommand::Trust(args) => trust::run(&args, dir, out),
+            Subcommand::Order(signing) => {
+                order::run(&signing, ledgers, client, &dir_arg, out).await
+            }
+            Subcommand::Adopt { signing, from } => {
+                adopt::run(&signing, &sources(dir, &from)?, ledgers, client, out).await
             }
         }
     })?;
@@ -112,9 +116,9 @@ pub fn run(Args { task, place }: Args, out: Output) -> Result<ExitCode> {
 }
 
 /// The ledgers that `--from` names, in order, or else all.
-fn sources(site: &NetworkDir, from: &[u16]) -> Result<Vec<LedgerId>> {
-    from.iter().try_for_each(|it| check_ledger(site.network(), LedgerId(*it)))?;
-    Ok(site.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
+fn sources(dir: &NetworkDir, from: &[u16]) -> Result<Vec<LedgerId>> {
+    from.iter().try_for_each(|it| check_ledger(dir.network(), LedgerId(*it)))?;
+    Ok(dir.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
 }
 
 async fn examine(
@@ -132,33 +136,33 @@ async fn examine(
 
 async fn propose(
     file: &Path,
-    wish: &Wish,
-    ledgers: &Ledgers,
-    place: &Place,
+    change_args: &ChangeArgs,
+    ledgers: &GovernanceClient,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    ledgers.rosters().await;
+    ledgers.histories().await;
     let chain = ledgers.chain().await?;
     let sitting = chain.validators(chain.epoch());
-    let next = wish.applied_to(&sitting)?;
+    let next = change_args.apply_to(&sitting)?;
     let (committee, _) = ValidatorEntry::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
-    let unchecked = check_innocence(&next, &place.site()?).await?;
+    let unchecked = check_not_convicted(&next, &dir_arg.open()?).await?;
     // One epoch has one committee, so another committee takes the next epoch.
     let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
-    let change = Change::between(&sitting, &next);
-    let order = place.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
+    let change = CommitteeDiff::between(&sitting, &next);
+    let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
     let mut text = format!(
         "{change}\nThe governors of each ledger that is to be recovered now sign, one after another:\n  {order}"
     );
     if epoch != chain.epoch() {
-        let trust = place.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
+        let trust = dir_arg.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
         text += &format!("\nIts members serve it only once their own operators say so:\n  {trust}");
     }
     if unchecked > 0 {
-        let list = place.suggest("evidence list");
+        let list = dir_arg.suggest("evidence list");
         text += &format!(
             "\nSome evidence could not be checked in time, and may name these members. Look first:\n  {list}"
         );
@@ -169,12 +173,12 @@ async fn propose(
 }
 
 /// Fails if evidence names one of `members`. Returns how many pieces could not be checked.
-async fn check_innocence(members: &[ValidatorEntry], site: &NetworkDir) -> Result<usize> {
-    let record = Observer::new(site.network(), site.dialer()).evidence().await?;
-    let culprits = || record.summaries.iter().flat_map(|charge| &charge.validators);
+async fn check_not_convicted(members: &[ValidatorEntry], dir: &NetworkDir) -> Result<usize> {
+    let record = Observer::new(dir.network(), dir.dialer()).evidence().await?;
+    let offenders = || record.summaries.iter().flat_map(|summary| &summary.validators);
     let guilty =
-        members.iter().filter(|it| culprits().any(|named| named.key == it.member.key.to_string()));
-    let guilty = listed(guilty.map(|member| &member.name));
+        members.iter().filter(|it| offenders().any(|named| named.key == it.member.key.to_string()));
+    let guilty = comma_separated(guilty.map(|member| &member.name));
     ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
     Ok(record.unchecked.len())
 }

@@ -8,17 +8,17 @@ use tidewater_ledger_state::ScheduledRecovery;
 use tidewater_protocol::{Recovery, Submission};
 
 use super::Signing;
-use crate::change::Change;
-use crate::ledgers::Ledgers;
-use crate::online::persist;
-use crate::place::Place;
+use crate::committee_change::CommitteeDiff;
+use crate::connection::retry;
+use crate::governance::GovernanceClient;
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
 pub async fn run(
     signing: &Signing,
-    ledgers: &Ledgers,
+    ledgers: &GovernanceClient,
     client: &Client,
-    place: &Place,
+    dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let (file, genesis) = (&signing.plan, &ledgers.genesis);
@@ -27,14 +27,14 @@ pub async fn run(
     committee.check_size(genesis.min_committee)?;
 
     // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
-    let (current, scheduled, lost, mut text) = match ledgers.roster(source).await {
-        Ok(roster) => {
-            let change = Change::between(&roster.sitting_validators(), &plan.members);
-            (roster.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
+    let (current, scheduled, lost, mut text) = match ledgers.history(source).await {
+        Ok(history) => {
+            let change = CommitteeDiff::between(&history.sitting_validators(), &plan.members);
+            (history.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
         }
         Err(error) => {
             let lost =
-                Observer::new(place.site()?.network(), &ledgers.dialer).lost_header(source).await;
+                Observer::new(dir_arg.open()?.network(), &ledgers.dialer).lost_header(source).await;
             let lost = lost.ok_or(error)?.proof().clone();
             let text = format!(
                 "Ledger {source} has lost its blocks up to height {}. This gives them up for good.\n",
@@ -63,18 +63,18 @@ pub async fn run(
             return out.result(&result, text);
         }
         let order = Submission::Recovery { recovery: recovery.clone(), lost };
-        ledgers.insist(source, order, signing.patience).await?;
+        ledgers.submit_until_executed(source, order, signing.wait).await?;
     }
 
     let outcome = async || due_ms(&recovery, client).await;
-    let due_ms = persist(signing.patience.timeout, |_| true, outcome).await?;
+    let due_ms = retry(signing.wait.timeout, |_| true, outcome).await?;
     text += &match due_ms {
         Some(due_ms) => format!(
             "The order is pending, and `tidewater health` shows everybody when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {source}. Then"
         ),
         None => format!("Ledger {source} has begun era {era}. Now"),
     };
-    let adopt = place
+    let adopt = dir_arg
         .suggest(&format!("recovery adopt {} --from {source} --key GOVERNOR_KEY", file.display()));
     text += &format!(
         " its messages wait until each other ledger's governors have adopted that:\n  {adopt}"

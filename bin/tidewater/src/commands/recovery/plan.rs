@@ -43,7 +43,7 @@ pub struct Governor {
     pub quorum: usize,
     index: u16,
     key: SigningKey,
-    colleagues: Vec<VerifyingKey>,
+    governors: Vec<VerifyingKey>,
 }
 
 impl Governor {
@@ -51,15 +51,15 @@ impl Governor {
     pub fn load(file: &Path, ledger: Option<LedgerId>, genesis: &Genesis) -> Result<Self> {
         let key = keyfile::read_signing_key(file)?;
         let wanted = genesis.ledger_ids().filter(|id| ledger.is_none_or(|ledger| ledger == *id));
-        let mut offices = wanted.filter_map(|ledger| {
+        let mut matches = wanted.filter_map(|ledger| {
             let keys = &genesis.ledgers[ledger.index()];
             let index = keys.governors.iter().position(|known| *known == key.verifying_key())?;
-            let (quorum, colleagues) = (keys.governor_quorum.into(), keys.governors.clone());
-            Some(Self { ledger, quorum, index: index as u16, key: key.clone(), colleagues })
+            let (quorum, governors) = (keys.governor_quorum.into(), keys.governors.clone());
+            Some(Self { ledger, quorum, index: index as u16, key: key.clone(), governors })
         });
-        let (office, file) = (offices.next(), file.display());
-        ensure!(offices.next().is_none(), "{file} governs several ledgers: name one with --ledger");
-        office.with_context(|| format!("{file} is not a governor's key"))
+        let (governor, file) = (matches.next(), file.display());
+        ensure!(matches.next().is_none(), "{file} governs several ledgers: name one with --ledger");
+        governor.with_context(|| format!("{file} is not a governor's key"))
     }
 }
 
@@ -99,8 +99,8 @@ impl Plan {
     }
 
     /// A ledger's last recovery, if it seated this plan's committee.
-    pub fn recovery_in<'a>(&self, roster: &'a CommitteeHistory) -> Option<&'a RecoveryProof> {
-        roster.recovery().filter(|RecoveryProof { recovery, .. }| {
+    pub fn recovery_in<'a>(&self, history: &'a CommitteeHistory) -> Option<&'a RecoveryProof> {
+        history.recovery().filter(|RecoveryProof { recovery, .. }| {
             let members = self.members.iter().map(|it| &it.member);
             recovery.epoch == self.epoch && recovery.committee.members().iter().eq(members)
         })
@@ -114,7 +114,7 @@ impl Plan {
             self.signatures.push(own);
         }
         let approvals = self.signatures.iter().filter(|signed| {
-            let key = by.colleagues.get(usize::from(signed.governor));
+            let key = by.governors.get(usize::from(signed.governor));
             signed.ledger == by.ledger
                 && key.is_some_and(|key| key.verify_raw(&order.0, &signed.signature).is_ok())
         });

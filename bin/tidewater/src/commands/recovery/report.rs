@@ -9,7 +9,7 @@ use tidewater_ledger_client::{Difference, Examination};
 use tidewater_ledger_state::{Body, Content};
 use tidewater_protocol::{Bytes, Height, Lane, MessageId};
 
-use crate::contents::described;
+use crate::message_text::describe_message;
 use crate::table::Table;
 
 #[derive(Serialize)]
@@ -19,7 +19,7 @@ pub struct Report {
     compared: u64,
     differences: Vec<Row>,
     /// By asset.
-    worth: BTreeMap<u16, Worth>,
+    worth: BTreeMap<u16, Totals>,
 }
 
 #[derive(Serialize)]
@@ -36,7 +36,7 @@ struct Row {
 
 /// A forger's amounts can add up to more than any balance holds, so JSON has them as text.
 #[derive(Default, Serialize)]
-struct Worth {
+struct Totals {
     /// Made from nothing, on the destination or by its refund.
     #[serde(serialize_with = "as_text")]
     forged: u128,
@@ -51,7 +51,7 @@ fn as_text<S: serde::Serializer>(amount: &u128, serializer: S) -> Result<S::Ok, 
 
 impl Report {
     pub fn of(&Examination { lane, applied, compared, ref differences, .. }: &Examination) -> Self {
-        let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, Worth>::new());
+        let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, Totals>::new());
         for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
             let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());
             if let Some((asset, amount)) = value(forged).filter(|_| made_value) {
@@ -97,7 +97,7 @@ impl fmt::Display for Report {
         }
         differences.iter().try_for_each(|row| row.fmt(f))?;
         let mut table = Table::new(["asset", "forged", "displaced"]);
-        for (asset, Worth { forged, displaced }) in worth {
+        for (asset, Totals { forged, displaced }) in worth {
             table.row([u128::from(*asset), *forged, *displaced]);
         }
         if !worth.is_empty() {
@@ -116,7 +116,7 @@ impl fmt::Display for Report {
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { height, forged, refused, refund, displaced } = self;
-        let words = |it: &Contents| described(it.message, it.body.as_ref());
+        let words = |it: &Contents| describe_message(it.message, it.body.as_ref());
         writeln!(f, "\n{}, applied at height {height}", forged.message)?;
         writeln!(f, "  forged:    {}", words(forged))?;
         match (refused, refund) {

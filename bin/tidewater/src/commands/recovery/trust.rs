@@ -23,16 +23,16 @@ pub struct Args {
     key: Vec<PathBuf>,
 }
 
-pub fn run(Args { plan, key: keys }: &Args, site: &NetworkDir, out: Output) -> Result<()> {
-    let genesis = site.network().genesis();
+pub fn run(Args { plan, key: keys }: &Args, dir: &NetworkDir, out: Output) -> Result<()> {
+    let genesis = dir.network().genesis();
     let plan = Plan::load(plan, genesis)?;
     let (committee, addresses) = plan.committee()?;
     committee.check_size(genesis.min_committee)?;
     let anchor = TrustAnchor { epoch: plan.epoch, committee, addresses };
     keys.iter().try_for_each(|key| keyfile::read_vote_key(key).map(drop))?;
     // A local network's relayers read the network file in their host's folder.
-    let host = site.local().ok().map(|host| NetworkDir::open(host.folder())).transpose()?;
-    let folders = host.iter().chain([site]).filter_map(|it| it.network().anchor_path());
+    let host = dir.local().ok().map(|host| NetworkDir::open(host.folder())).transpose()?;
+    let folders = host.iter().chain([dir]).filter_map(|it| it.network().anchor_path());
     for path in keys.iter().map(|key| TrustAnchor::path_beside(key)).chain(folders) {
         anchor
             .save(&path, genesis.network)

@@ -4,33 +4,33 @@
 //! ends, the nodes end with it.
 
 mod load;
-mod sizes;
-mod view;
+mod local_network;
+mod status_display;
 
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::json;
-use tidewater_deploy::{Keeper, NetworkDir};
+use tidewater_deploy::{HostRunner, NetworkDir};
 use tidewater_gateway::{Lanes, Observer};
 use tidewater_protocol::LedgerId;
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
 
-use self::sizes::Sizes;
-use self::view::View;
-use crate::gateway::Gateway;
-use crate::lanes::answering;
-use crate::place::Place;
+use self::local_network::LocalNetworkArgs;
+use self::status_display::StatusDisplay;
+use crate::http_listener::HttpArg;
+use crate::lane_tables::answering;
+use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 use tidewater_cli::{block_on_threads, shutdown_signal};
 
 /// Enough to follow the receipts of a full load.
 const THREADS: usize = 2;
-const TEND_EVERY: Duration = Duration::from_millis(200);
-const SURVEY_EVERY: Duration = Duration::from_secs(1);
-const SURVEY_WHILE_STARTING: Duration = Duration::from_millis(100);
+const RECONCILE_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,7 +39,7 @@ pub struct Args {
     load: Option<u32>,
 
     /// Run this host of a network that `tidewater init` made, in place of a local network
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["Sizes", "fresh", "load"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["LocalNetworkArgs", "fresh", "load"])]
     host: Option<String>,
 
     /// Erase the local network in the folder, keys and all, and make a new one
@@ -47,100 +47,101 @@ pub struct Args {
     fresh: bool,
 
     #[command(flatten)]
-    gateway: Gateway,
+    gateway: HttpArg,
 
     #[command(flatten)]
-    place: Place,
+    dir_arg: NetworkDirArg,
 
     #[command(flatten, next_help_heading = "A new local network")]
-    sizes: Sizes,
+    local: LocalNetworkArgs,
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let began = Instant::now();
-    let view = View::new(out);
-    let (site, host) = match &args.host {
+    let display = StatusDisplay::new(out);
+    let (dir, host) = match &args.host {
         Some(name) => {
-            let site = args.place.site()?;
-            let host = site.host(name)?;
-            (site, host)
+            let dir = args.dir_arg.open()?;
+            let host = dir.host(name)?;
+            (dir, host)
         }
-        None => args.sizes.local_network(&args.place, args.fresh, &view)?,
+        None => args.local.local_network(&args.dir_arg, args.fresh, &display)?,
     };
-    let keeper = Keeper::start(host, &std::env::current_exe()?)?;
-    let mut up = Up { args, site, keeper, view, out, began };
+    let runner = HostRunner::start(host, &std::env::current_exe()?)?;
+    let mut up = Up { args, dir, runner, display, out, began };
     let ended = block_on_threads(THREADS, async {
         let interrupted = shutdown_signal([SignalKind::interrupt(), SignalKind::terminate()])?;
         tokio::select! {
-            failed = up.keep() => failed,
+            failed = up.supervise() => failed,
             () = interrupted => Ok(()),
         }
     });
-    drop(up.keeper);
+    drop(up.runner);
     ended?;
-    up.view.say("Stopped. The same command goes on from here.");
+    up.display.finish("Stopped. The same command goes on from here.");
     Ok(ExitCode::SUCCESS)
 }
 
 struct Up {
     args: Args,
-    site: NetworkDir,
-    keeper: Keeper,
-    view: View,
+    dir: NetworkDir,
+    runner: HostRunner,
+    display: StatusDisplay,
     out: Output,
     began: Instant,
 }
 
 impl Up {
     /// Returns only if it fails.
-    async fn keep(&mut self) -> Result<()> {
+    async fn supervise(&mut self) -> Result<()> {
         let (listener, url) = self.args.gateway.listen().await?;
-        let faucet = self.args.host.is_none().then(|| self.site.faucet()).transpose()?;
+        let faucet = self.args.host.is_none().then(|| self.dir.faucet()).transpose()?;
         tokio::spawn(tidewater_gateway::serve(
             listener,
-            self.site.network().clone(),
-            self.site.dialer().clone(),
+            self.dir.network().clone(),
+            self.dir.dialer().clone(),
             faucet,
         ));
-        let mut surveys = survey(self.site.clone());
+        let mut lanes = poll_lanes(self.dir.clone());
         // One host of many cannot wait for the ledgers: the other hosts may start much later.
         if self.args.host.is_none() {
-            self.wait_for_ledgers(&surveys).await?;
+            self.wait_for_ledgers(&lanes).await?;
         }
         if let Some(rate) = self.args.load {
-            load::start(&self.site, rate).await?;
+            load::start(&self.dir, rate).await?;
         }
         self.announce(&url)?;
         loop {
-            for death in self.keeper.tend()? {
-                self.view.died(&death);
+            for exit in self.runner.reconcile()? {
+                self.display.report_exit(&exit);
             }
-            if surveys.has_changed()? {
-                self.view.show(&surveys.borrow_and_update(), &self.keeper);
+            if lanes.has_changed()? {
+                self.display.show(&lanes.borrow_and_update(), &self.runner);
             }
-            tokio::time::sleep(TEND_EVERY).await;
+            tokio::time::sleep(RECONCILE_INTERVAL).await;
         }
     }
 
-    async fn wait_for_ledgers(&mut self, surveys: &watch::Receiver<Lanes>) -> Result<()> {
-        let (nodes, ledgers) = (self.keeper.pids().len(), self.site.network().ledgers().len());
+    async fn wait_for_ledgers(&mut self, lanes: &watch::Receiver<Lanes>) -> Result<()> {
+        let (nodes, ledgers) = (self.runner.pids().len(), self.dir.network().ledgers().len());
         loop {
-            if let Some(death) = self.keeper.tend()?.first() {
-                let log = self.keeper.host().log(death.name);
-                bail!("{death}\nThe whole log is {}", log.display());
+            if let Some(exit) = self.runner.reconcile()?.first() {
+                let log = self.runner.host().log(exit.name);
+                bail!("{exit}\nThe whole log is {}", log.display());
             }
-            let answering = answering(&surveys.borrow());
+            let answering = answering(&lanes.borrow());
             if answering == ledgers {
                 return Ok(());
             }
-            self.view
-                .busy(format!("Started {nodes} nodes; {answering} of {ledgers} ledgers answer"));
-            tokio::time::sleep(SURVEY_WHILE_STARTING).await;
+            self.display.progress(format!(
+                "Started {nodes} nodes; {answering} of {ledgers} ledgers answer"
+            ));
+            tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
         }
     }
 
     fn announce(&self, url: &str) -> Result<()> {
-        let (network, host, pids) = (self.site.network(), self.keeper.host(), self.keeper.pids());
+        let (network, host, pids) = (self.dir.network(), self.runner.host(), self.runner.pids());
         let (id, logs) = (network.id(), host.folder().join("logs"));
         let mut text = format!(
             "Network {id:.16} is up: {} nodes here, after {:.1} s. Their logs are in {}\n\
@@ -163,27 +164,27 @@ impl Up {
             ],
         };
         text += "In another terminal, try:\n";
-        text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.place.suggest(tip))));
+        text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.dir_arg.suggest(tip))));
         text += "Ctrl-C stops every node.";
-        let result = json!({ "network": id, "dir": self.site.folder(), "logs": logs, "pids": pids, "http": url });
-        self.view.aside(|| self.out.result(&result, text))
+        let result = json!({ "network": id, "dir": self.dir.folder(), "logs": logs, "pids": pids, "http": url });
+        self.display.print_above(|| self.out.result(&result, text))
     }
 }
 
 /// The lanes, kept fresh in the background so that a silent one delays nothing else.
-fn survey(site: NetworkDir) -> watch::Receiver<Lanes> {
-    let (latest, surveys) = watch::channel(Lanes::default());
+fn poll_lanes(dir: NetworkDir) -> watch::Receiver<Lanes> {
+    let (latest, lanes) = watch::channel(Lanes::default());
     tokio::spawn(async move {
-        let observer = Observer::new(site.network(), site.dialer());
-        let mut pause = SURVEY_WHILE_STARTING;
+        let observer = Observer::new(dir.network(), dir.dialer());
+        let mut pause = STARTUP_POLL_INTERVAL;
         loop {
             let lanes = observer.lanes().await;
             if answering(&lanes) > 0 {
-                pause = SURVEY_EVERY;
+                pause = POLL_INTERVAL;
             }
             latest.send_replace(lanes);
             tokio::time::sleep(pause).await;
         }
     });
-    surveys
+    lanes
 }

@@ -16,7 +16,7 @@ const FIRST_PORT: u16 = 7100;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct TopologyKeys {
+struct TopologyFile {
     accounts: Option<u64>,
     retention_s: Option<u64>,
     proof_retention_s: Option<u64>,
@@ -24,14 +24,14 @@ struct TopologyKeys {
     timings: bool,
     #[serde(default)]
     parameters: Parameters,
-    host: Vec<HostKeys>,
+    host: Vec<HostSection>,
     #[serde(default)]
     ledger: BTreeMap<u16, LedgerPlan>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct HostKeys {
+struct HostSection {
     name: String,
     address: String,
     listen: Option<IpAddr>,
@@ -44,17 +44,17 @@ struct HostKeys {
 impl Topology {
     /// Reads and checks a topology file.
     pub fn read(path: &Path) -> Result<Self> {
-        let keys: TopologyKeys = read_toml(path)?;
-        let flaw = |flaw: String| Error::File { path: path.into(), cause: flaw.into() };
+        let keys: TopologyFile = read_toml(path)?;
+        let invalid = |invalid: String| Error::File { path: path.into(), cause: invalid.into() };
         let beside = |file: &PathBuf| path.parent().unwrap_or(path).join(file);
 
         let mut hosts = Vec::new();
         for host in &keys.host {
             let public_keys = host.public_keys.as_ref().map(|file| read_toml(&beside(file)));
-            let (name, nodes) = (host.name.clone(), host.place().map_err(flaw)?);
+            let (name, nodes) = (host.name.clone(), host.placement().map_err(invalid)?);
             hosts.push(HostPlan { name, nodes, public_keys: public_keys.transpose()? });
         }
-        check_distinct(&hosts).map_err(flaw)?;
+        check_distinct(&hosts).map_err(invalid)?;
 
         let ledgers = keys.ledger.into_iter().map(|(id, plan)| {
             let account_keys = plan.account_keys.as_ref().map(beside);
@@ -70,14 +70,14 @@ impl Topology {
             listed: Vec::new(),
             timings: keys.timings,
         };
-        topology.check().map_err(flaw)?;
+        topology.check().map_err(invalid)?;
         Ok(topology)
     }
 }
 
-impl HostKeys {
+impl HostSection {
     /// Each node takes two ports, in the order written: its own, and the next for its metrics.
-    fn place(&self) -> std::result::Result<BTreeMap<NodeName, Placement>, String> {
+    fn placement(&self) -> std::result::Result<BTreeMap<NodeName, Placement>, String> {
         let name = &self.name;
         let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
         if name.is_empty() || name.starts_with('.') || !name.chars().all(plain) {
@@ -98,12 +98,12 @@ impl HostKeys {
             let Some((port, metrics)) = ports.next().zip(ports.next()) else {
                 return Err(format!("{name} runs out of ports: lower its `first_port`"));
             };
-            let place = Placement {
+            let placement = Placement {
                 address: format!("{machine}:{port}"),
                 listen: (self.listen.unwrap_or(anywhere), port).into(),
                 metrics: (self.metrics.unwrap_or(Ipv4Addr::LOCALHOST.into()), metrics).into(),
             };
-            if nodes.insert(node, place).is_some() {
+            if nodes.insert(node, placement).is_some() {
                 return Err(format!("{name} lists {node} twice"));
             }
         }

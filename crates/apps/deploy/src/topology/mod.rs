@@ -122,13 +122,17 @@ impl Topology {
             listed: Vec::new(),
             timings: false,
         };
-        topology.check().map_err(Error::Impossible)?;
+        topology.check().map_err(Error::Invalid)?;
         Ok(topology)
     }
 
     /// Every node with its place, in order.
     pub fn nodes(&self) -> BTreeMap<NodeName, &Placement> {
-        self.hosts.iter().flat_map(|host| &host.nodes).map(|(&name, place)| (name, place)).collect()
+        self.hosts
+            .iter()
+            .flat_map(|host| &host.nodes)
+            .map(|(&name, placement)| (name, placement))
+            .collect()
     }
 
     /// The ledgers' ids, in order.
@@ -169,11 +173,11 @@ impl Placement {
     /// Places for `count` nodes on this machine.
     pub(crate) fn free(ip: IpAddr, count: usize) -> Result<Vec<Self>> {
         let reachable = if ip.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { ip };
-        let place = |&[port, metrics]: &[u16; 2]| Self {
+        let placement = |&[port, metrics]: &[u16; 2]| Self {
             address: SocketAddr::new(reachable, port).to_string(),
             listen: (ip, port).into(),
             metrics: (ip, metrics).into(),
         };
-        Ok(ports::reserve_any(ip, 2 * count)?.as_chunks().0.iter().map(place).collect())
+        Ok(ports::reserve_any(ip, 2 * count)?.as_chunks().0.iter().map(placement).collect())
     }
 }

@@ -3,8 +3,8 @@
 //! It tells the truth now and then, so that it cannot be told from an honest replica by its first
 //! word. It votes honestly: a liar that the ledger depends on is asked more than one that is gone.
 
+mod to_clients;
 mod to_peers;
-mod to_the_world;
 
 use std::sync::Arc;
 
@@ -19,8 +19,8 @@ use tidewater_protocol::{
     SigningKey,
 };
 
-use super::booth::{Clerk, Frames};
-use crate::{Tally, forgery};
+use super::ledger_service::{Frames, ServiceBehaviour};
+use crate::{Counters, forgery};
 
 const SHARE_OF_LIES: f64 = 0.75;
 
@@ -32,7 +32,7 @@ pub trait Falsify {
 #[derive(Clone)]
 pub struct Liar {
     key: Arc<SigningKey>,
-    tally: Tally,
+    counters: Counters,
 }
 
 impl IoHooks for Liar {
@@ -41,25 +41,25 @@ impl IoHooks for Liar {
     }
 
     fn routes(&self, replica: Replica) -> Routes {
-        Clerk::Liar(self.clone()).serving(replica)
+        ServiceBehaviour::Liar(self.clone()).serving(replica)
     }
 }
 
 impl Liar {
-    pub fn new(key: SigningKey, tally: Tally) -> Self {
-        Self { key: Arc::new(key), tally }
+    pub fn new(key: SigningKey, counters: Counters) -> Self {
+        Self { key: Arc::new(key), counters }
     }
 
     pub fn retell(&self, truth: &mut impl Falsify) {
         if rand::random_bool(SHARE_OF_LIES) {
             truth.falsify(self);
-            self.tally.sent(1);
+            self.counters.sent(1);
         }
     }
 
     /// Tells each sender that its transaction can never be final.
     pub fn decline_all(&self, batches: Streaming<pb::Transactions>) -> Frames<pb::Declines> {
-        let tally = self.tally.clone();
+        let counters = self.counters.clone();
         let decline = |transaction: &Bytes| pb::Decline {
             retry_after_ms: 0,
             id: Digest::of(transaction).to_bytes(),
@@ -67,7 +67,7 @@ impl Liar {
             detail: "there is no such account".into(),
         };
         Box::pin(batches.map_ok(move |batch| {
-            tally.sent(batch.transactions.len() as u64);
+            counters.sent(batch.transactions.len() as u64);
             pb::Declines { declines: batch.transactions.iter().map(decline).collect() }
         }))
     }

@@ -1,0 +1,155 @@
+//! The flags that shape a local network. They take effect when it is made, and must agree with it later.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::num::NonZeroU64;
+
+use anyhow::{Context, Result, bail};
+use clap::value_parser;
+use indicatif::HumanCount;
+use tidewater_deploy::{Host, NetworkDir, Shape, Topology};
+use tidewater_net::NodeName;
+
+use super::status_display::StatusDisplay;
+use crate::network_dir::NetworkDirArg;
+
+#[derive(clap::Args)]
+pub struct LocalNetworkArgs {
+    /// How many ledgers [default: 6]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=256))]
+    ledgers: Option<u16>,
+
+    /// How many replicas in each ledger [default: 4]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    replicas: Option<u16>,
+
+    /// How many validators [default: 40]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
+    validators: Option<u16>,
+
+    /// How many relayers [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=256))]
+    relayers: Option<u16>,
+
+    /// How many funded accounts, spread over the ledgers [default: 2000000]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
+    accounts: Option<u64>,
+
+    /// The time between checkpoints [default: 40, or longer on a machine with fewer than 20 cores]
+    #[arg(long, value_name = "MS")]
+    checkpoint_ms: Option<NonZeroU64>,
+
+    /// How long a recovery is pending on a ledger that no evidence has frozen [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    recovery_delay: Option<u32>,
+
+    /// How long a validator that has lost its seat keeps its key for a ledger that is away [default: 604800]
+    #[arg(long, value_name = "SECONDS")]
+    handover_deadline: Option<u32>,
+
+    /// The address of this machine that the nodes listen on [default: 127.0.0.1]
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
+}
+
+/// About what a checkpoint of every ledger costs a network of the default size, in processor time.
+const ROUND_CPU_MS: u64 = 300;
+
+/// The shortest checkpoint interval at which checkpoints take only three eighths of this machine.
+fn shortest_interval_ms() -> NonZeroU64 {
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    NonZeroU64::new(ROUND_CPU_MS * 8 / 3 / cores).unwrap_or(NonZeroU64::MIN)
+}
+
+impl LocalNetworkArgs {
+    /// The local network in `place`, which is made first if there is none.
+    pub fn local_network(
+        &self,
+        dir_arg: &NetworkDirArg,
+        fresh: bool,
+        display: &StatusDisplay,
+    ) -> Result<(NetworkDir, Host)> {
+        if NetworkDir::exists(&dir_arg.dir) {
+            let dir = dir_arg.open()?;
+            let host = dir.local().ok().with_context(|| {
+                format!(
+                    "{} holds no local network: say which host this is with --host",
+                    dir_arg.dir.display()
+                )
+            })?;
+            if !fresh {
+                self.check(&dir, &host)?;
+                return Ok((dir, host));
+            }
+            dir.erase()?;
+        }
+        let shape = self.over(Shape::default());
+        display.progress(format!("Making the keys of {} accounts", HumanCount(shape.accounts)));
+        let mut topology =
+            Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
+        let parameters = &mut topology.parameters;
+        parameters.checkpoint_ms =
+            self.checkpoint_ms.unwrap_or(parameters.checkpoint_ms.max(shortest_interval_ms()));
+        parameters.recovery_delay_ms =
+            self.recovery_delay_ms().unwrap_or(parameters.recovery_delay_ms);
+        parameters.handover_deadline_ms =
+            self.handover_deadline_ms().unwrap_or(parameters.handover_deadline_ms);
+        let dir = tidewater_deploy::init(&topology, &dir_arg.dir)?;
+        let host = dir.local()?;
+        Ok((dir, host))
+    }
+
+    fn recovery_delay_ms(&self) -> Option<u64> {
+        self.recovery_delay.map(|seconds| 1000 * u64::from(seconds))
+    }
+
+    fn handover_deadline_ms(&self) -> Option<u64> {
+        self.handover_deadline.map(|seconds| 1000 * u64::from(seconds))
+    }
+
+    fn over(&self, base: Shape) -> Shape {
+        Shape {
+            ledgers: self.ledgers.unwrap_or(base.ledgers),
+            replicas: self.replicas.unwrap_or(base.replicas),
+            validators: self.validators.unwrap_or(base.validators),
+            relayers: self.relayers.unwrap_or(base.relayers),
+            accounts: self.accounts.unwrap_or(base.accounts),
+        }
+    }
+
+    fn check(&self, dir: &NetworkDir, host: &Host) -> Result<()> {
+        let description = dir.network().description();
+        let nodes = host.nodes();
+        let found = Shape {
+            ledgers: description.ledgers.len().try_into()?,
+            replicas: description.ledgers[0].replicas.len().try_into()?,
+            validators: description.validators.len().try_into()?,
+            relayers: nodes
+                .iter()
+                .filter(|it| matches!(it, NodeName::Relayer(_)))
+                .count()
+                .try_into()?,
+            accounts: description.ledgers.iter().map(|ledger| ledger.accounts).sum(),
+        };
+        let mut asked = self.over(found);
+        asked.accounts = asked.accounts.next_multiple_of(found.ledgers.into());
+        let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
+        let delay_ms = description.parameters.recovery_delay_ms;
+        if asked != found
+            || self.checkpoint_ms.is_some_and(|ms| ms != description.parameters.checkpoint_ms)
+            || self.recovery_delay_ms().is_some_and(|ms| ms != delay_ms)
+            || self
+                .handover_deadline_ms()
+                .is_some_and(|ms| ms != description.parameters.handover_deadline_ms)
+            || self.listen.is_some_and(|listen| Some(listen) != ip)
+        {
+            let Shape { ledgers, replicas, validators, relayers, accounts } = found;
+            bail!(
+                "the network in {} was made with other flags ({ledgers} ledgers of {replicas} replicas, \
+                 {validators} validators, {relayers} relayers, {accounts} accounts). Leave them out to \
+                 resume it, add --fresh to replace it, or choose another --dir",
+                dir.folder().display(),
+            );
+        }
+        Ok(())
+    }
+}

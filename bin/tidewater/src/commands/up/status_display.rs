@@ -1,0 +1,89 @@
+//! What `up` shows while it runs: a live table on a terminal, and an occasional log line elsewhere.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tidewater_deploy::{Exit, HostRunner, role};
+use tidewater_gateway::Lanes;
+
+use crate::lane_tables::{matrix, summary};
+use tidewater_cli::Output;
+
+const SPINNER_INTERVAL: Duration = Duration::from_millis(120);
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct StatusDisplay {
+    screen: ProgressBar,
+    logged: (Instant, String),
+}
+
+impl StatusDisplay {
+    pub fn new(out: Output) -> Self {
+        let screen = if out.json { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
+        let screen = screen.with_finish(ProgressFinish::AndClear);
+        Self { screen, logged: (Instant::now(), String::new()) }
+    }
+
+    /// Says what is being waited for.
+    pub fn progress(&self, doing: String) {
+        if self.screen.message() == doing {
+            return;
+        }
+        if self.screen.is_hidden() {
+            tracing::info!("{doing}");
+        } else {
+            self.screen.enable_steady_tick(SPINNER_INTERVAL);
+        }
+        self.screen.set_message(doing);
+    }
+
+    /// Lets `print` write above the live part.
+    pub fn print_above<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.screen.suspend(print)
+    }
+
+    /// Takes the live part away, and leaves these words.
+    pub fn finish(&self, words: &str) {
+        if self.screen.is_hidden() {
+            tracing::info!("{words}");
+        } else {
+            self.screen.finish_and_clear();
+            eprintln!("\n{words}");
+        }
+    }
+
+    pub fn report_exit(&self, exit: &Exit) {
+        self.print_above(|| tracing::warn!("{exit}\nIt will be started again."));
+    }
+
+    pub fn show(&mut self, lanes: &Lanes, runner: &HostRunner) {
+        let nodes = running_counts(runner);
+        if !self.screen.is_hidden() {
+            self.screen.disable_steady_tick();
+            if let Ok(plain) = ProgressStyle::with_template("{msg}") {
+                self.screen.set_style(plain);
+            }
+            self.screen.set_message(format!(" \n{}\n{}\n{nodes}", matrix(lanes), summary(lanes)));
+        } else if self.logged.0.elapsed() >= LOG_INTERVAL {
+            let line = format!("{} {nodes}", summary(lanes));
+            if line != self.logged.1 {
+                tracing::info!("{line}");
+                self.logged = (Instant::now(), line);
+            }
+        }
+    }
+}
+
+/// How many nodes of each role are running.
+fn running_counts(runner: &HostRunner) -> String {
+    let pids = runner.pids();
+    let mut roles: BTreeMap<_, (usize, usize)> = BTreeMap::new();
+    for name in runner.host().nodes() {
+        let (running, all) = roles.entry(role(name)).or_default();
+        *running += usize::from(pids.contains_key(&name));
+        *all += 1;
+    }
+    let counts = roles.iter().map(|(role, (running, all))| format!("{running} of {all} {role}s"));
+    format!("Running: {}.", counts.collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,90 @@
+//! A change of the committee's members: how it is asked for, and how it is shown to those who sign.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tidewater_deploy::Names;
+use tidewater_net::{ValidatorEntry, versioned_toml};
+use tidewater_protocol::{ValidatorInfo, faults, quorum};
+
+use crate::table::Table;
+
+#[derive(clap::Args)]
+pub struct ChangeArgs {
+    /// Who leaves, like validator/7 or validator/0..12; a..b includes both ends
+    #[arg(long, value_name = "NAMES", num_args = 1..)]
+    remove: Vec<Names>,
+
+    /// Who joins: the files that `tidewater committee candidate` wrote
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add: Vec<PathBuf>,
+}
+
+impl ChangeArgs {
+    /// Newcomers take the leavers' seats first, so that the others keep theirs.
+    pub fn apply_to(&self, sitting: &[ValidatorEntry]) -> Result<Vec<ValidatorEntry>> {
+        let removed = Vec::from_iter(self.remove.iter().flat_map(|it| &it.0));
+        for name in &removed {
+            let sits = sitting.iter().any(|it| it.name == **name);
+            ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
+        }
+        let read = |file: &PathBuf| -> Result<ValidatorEntry> {
+            let parse = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
+            parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
+        };
+        let mut added = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
+        let seat = |it: &ValidatorEntry| match removed.contains(&&it.name) {
+            true => added.next(),
+            false => Some(it.clone()),
+        };
+        let mut members = Vec::from_iter(sitting.iter().filter_map(seat));
+        members.extend(added);
+        ValidatorEntry::split(&members).context("that would be no committee")?;
+        Ok(members)
+    }
+}
+
+/// All that differs between two committees. A member with another key or address leaves and joins.
+#[derive(Serialize)]
+pub struct CommitteeDiff {
+    leave: Vec<ValidatorEntry>,
+    join: Vec<ValidatorEntry>,
+    members: usize,
+    quorum: usize,
+    #[serde(skip)]
+    faults: [usize; 2],
+}
+
+impl CommitteeDiff {
+    pub fn between(old: &[ValidatorEntry], new: &[ValidatorEntry]) -> Self {
+        let only_in = |one: &[ValidatorEntry], other: &[ValidatorEntry]| {
+            one.iter().filter(|it| !other.contains(it)).cloned().collect()
+        };
+        Self {
+            leave: only_in(old, new),
+            join: only_in(new, old),
+            members: new.len(),
+            quorum: quorum(new.len()),
+            faults: [faults(old.len()), faults(new.len())],
+        }
+    }
+}
+
+impl fmt::Display for CommitteeDiff {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { leave, join, members, quorum, faults: [before, after] } = self;
+        let mut table = Table::new(["", "name", "address", "key"]).left_aligned();
+        for (verb, members) in [("leaves", leave), ("joins", join)] {
+            for ValidatorEntry { name, member: ValidatorInfo { key, .. }, address } in members {
+                table.row([verb, &name.to_string(), address, &key.to_string()]);
+            }
+        }
+        write!(f, "{table}\nThat makes {members} members, of whom {quorum} must sign")?;
+        match before == after {
+            true => write!(f, " and {after} may be faulty."),
+            false => write!(f, " and {after} may be faulty, where {before} may be now."),
+        }
+    }
+}

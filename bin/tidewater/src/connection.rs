@@ -1,0 +1,72 @@
+//! What the commands that talk to a running network have in common: a client, and a deadline.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use tidewater_connector::LedgerError;
+use tidewater_deploy::NetworkDir;
+use tidewater_gateway::Observer;
+use tidewater_ledger_client::{Client, Error};
+use tidewater_net::Network;
+use tokio::time::{Instant, sleep};
+
+use crate::network_dir::NetworkDirArg;
+use tidewater_cli::block_on;
+
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";
+
+/// Runs `work` against the network in `place`.
+pub fn with_client<T>(
+    dir_arg: &NetworkDirArg,
+    work: impl AsyncFnOnce(&NetworkDir, &Client) -> Result<T>,
+) -> Result<T> {
+    let dir = dir_arg.open()?;
+    block_on(async {
+        let client = Client::new(dir.network(), dir.dialer());
+        work(&dir, &client).await.map_err(add_hint)
+    })
+}
+
+/// The same, for a command that only looks.
+pub fn with_observer<T>(
+    dir_arg: &NetworkDirArg,
+    work: impl AsyncFnOnce(&Network, &Observer) -> Result<T>,
+) -> Result<T> {
+    let dir = dir_arg.open()?;
+    block_on(async {
+        work(dir.network(), &Observer::new(dir.network(), dir.dialer())).await.map_err(add_hint)
+    })
+}
+
+fn add_hint(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Error::Unanswered(LedgerError::Unavailable(_))) => {
+            anyhow!("{error:#}. {NETWORK_DOWN_HINT}")
+        }
+        _ => error,
+    }
+}
+
+/// Reads a flag's number of seconds.
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
+    seconds.ok_or("expected a number of seconds, like 30 or 0.5")
+}
+
+/// Asks again while `is_transient` says that the failure may pass, for as long as `patience` lasts.
+pub async fn retry<T, E>(
+    timeout: Duration,
+    is_transient: impl Fn(&E) -> bool,
+    ask: impl AsyncFn() -> Result<T, E>,
+) -> Result<T, E> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match ask().await {
+            Err(error) if is_transient(&error) && Instant::now() < deadline => {
+                sleep(POLL_INTERVAL).await
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Where the explorer and the HTTP API listen.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use anyhow::Result;
+use tidewater_net::listen;
+use tokio::net::TcpListener;
+
+const DEFAULT_PORT: u16 = 7480;
+
+#[derive(clap::Args)]
+pub struct HttpArg {
+    /// Where to serve the explorer and the HTTP API [default: 127.0.0.1:7480, or else a free port]
+    #[arg(long, value_name = "ADDRESS")]
+    http: Option<SocketAddr>,
+}
+
+impl HttpArg {
+    /// The socket, and its URL.
+    pub async fn listen(&self) -> Result<(TcpListener, String)> {
+        // This listener's backlog has room for thousands of clients that connect at once.
+        let listener = match self.http {
+            Some(address) => listen(address)?,
+            None => listen((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into())
+                .or_else(|_| listen((Ipv4Addr::LOCALHOST, 0).into()))?,
+        };
+        let url = format!("http://{}", listener.local_addr()?);
+        Ok((listener, url))
+    }
+}

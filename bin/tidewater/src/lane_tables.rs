@@ -1,0 +1,99 @@
+//! The lanes in words and tables. What a silent ledger would have said shows as `?`, never a guess.
+
+use indicatif::HumanCount;
+use tidewater_gateway::{LaneHealth, Lanes};
+
+use crate::table::{Table, comma_separated};
+
+/// With more ledgers than this, a column for each would not fit on a terminal.
+const MAX_MATRIX_LEDGERS: usize = 8;
+
+/// How many ledgers answered.
+pub fn answering(lanes: &Lanes) -> usize {
+    lanes.ledgers.iter().filter(|ledger| ledger.height.is_some()).count()
+}
+
+/// A line for each lane.
+pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
+    let mut table = Table::new([
+        "lane",
+        "sent",
+        "applied",
+        "acknowledged",
+        "waiting",
+        "a second",
+        "oldest",
+        "",
+    ]);
+    for lane in lanes {
+        let figures = [lane.sent, lane.applied, lane.acknowledged, lane.backlog, rate(lane)];
+        let oldest = lane.oldest_ms.map(|ms| format!("{} ms", HumanCount(ms)));
+        let notes = [oldest.unwrap_or_default(), comma_separated(remarks(lane))];
+        let name = format!("{}/{}", lane.source, lane.destination);
+        table.row([name].into_iter().chain(figures.map(count)).chain(notes));
+    }
+    table
+}
+
+fn remarks(lane: &LaneHealth) -> impl Iterator<Item = String> {
+    let offence = lane.freeze.as_ref().map(|freeze| format!("frozen: {}", freeze.offence));
+    let frozen = offence.or(lane.frozen.then(|| "frozen".into()));
+    let states = [frozen, lane.paused.as_ref().map(|_| "paused".into())];
+    states.into_iter().flatten()
+}
+
+/// A line for each source, and while they fit, a column for each destination.
+pub fn matrix(Lanes { ledgers, lanes }: &Lanes) -> Table {
+    let columns =
+        || ledgers.iter().map(|it| it.ledger).filter(|_| ledgers.len() <= MAX_MATRIX_LEDGERS);
+    let heading = ["from", "height", "waiting", "applied/s"].map(String::from);
+    let destinations = columns().map(|to| format!("{:>7}", format!("to {to}")));
+    let mut table = Table::new(heading.into_iter().chain(destinations));
+    for source in ledgers {
+        let own = || lanes.iter().filter(|lane| lane.source == source.ledger);
+        let rate_to = |to| match own().find(|lane| lane.destination == to) {
+            None => String::new(),
+            Some(LaneHealth { frozen: true, .. }) => "frozen".into(),
+            Some(LaneHealth { paused: Some(_), .. }) => "paused".into(),
+            Some(lane) => count(rate(lane)),
+        };
+        let totals = [
+            format!("ledger {}", source.ledger),
+            count(source.height),
+            total(own().map(|lane| lane.backlog)),
+            total(own().map(rate)),
+        ];
+        table.row(totals.into_iter().chain(columns().map(rate_to)));
+    }
+    table
+}
+
+/// The totals, and whatever is wrong.
+pub fn summary(Lanes { ledgers, lanes }: &Lanes) -> String {
+    let all = |figure: fn(&LaneHealth) -> Option<u64>| total(lanes.iter().map(figure));
+    let (applied, rate, backlog) =
+        (all(|it| it.applied.or(it.acknowledged)), all(rate), all(|it| it.backlog));
+    let mut words = format!("Messages: {applied} applied, {rate} a second, {backlog} waiting.");
+    let silent =
+        comma_separated(ledgers.iter().filter(|it| it.height.is_none()).map(|it| it.ledger));
+    if !silent.is_empty() {
+        words += &format!(" No answer from ledger {silent}.");
+    }
+    match lanes.iter().filter(|lane| lane.frozen).count() {
+        0 => words,
+        frozen => format!("{words} Lanes frozen by evidence: {frozen}."),
+    }
+}
+
+fn rate(lane: &LaneHealth) -> Option<u64> {
+    lane.rate.map(|rate| rate.round() as u64)
+}
+
+/// The sum of the figures that are known, if any is.
+fn total(figures: impl Iterator<Item = Option<u64>>) -> String {
+    count(figures.flatten().reduce(u64::saturating_add))
+}
+
+fn count(figure: Option<u64>) -> String {
+    figure.map_or("?".into(), |figure| HumanCount(figure).to_string())
+}

@@ -1,0 +1,50 @@
+//! What a message says, in words.
+//!
+//! Its sender chose the bytes, so none of them reaches a terminal unescaped.
+
+use tidewater_gateway::{Kind, MessageBody};
+use tidewater_protocol::MessageId;
+
+/// Like `a transfer of 5 of asset 0 from 0/1 to 2/3: "rent"`.
+pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&MessageBody>) -> String {
+    let Some(MessageBody { kind, from, to, asset, amount, of, data, .. }) = body else {
+        return "bytes that no ledger can read".into();
+    };
+    let mut words = String::from(match kind {
+        Kind::Transfer => "a transfer",
+        Kind::Notice => "a notice",
+        Kind::Call => "a call",
+        Kind::Refund => "a refund",
+        Kind::Reply => "a reply",
+        Kind::Announcement => return "an announcement of a new limit".into(),
+    });
+    words
+        .extend(amount.zip(*asset).map(|(amount, asset)| format!(" of {amount} of asset {asset}")));
+    words.extend(of.map(|id| format!(" for {id}")));
+    words += &format!(" from {}/{from} to {}/{to}", lane.source, lane.destination);
+    if data.is_empty() { words } else { format!("{words}: {}", quoted(data)) }
+}
+
+/// The bytes, if they are text.
+pub fn text(data: &[u8]) -> Option<&str> {
+    let is_text = |text: &&str| !text.contains(|c: char| c.is_control() && !c.is_whitespace());
+    str::from_utf8(data).ok().filter(is_text)
+}
+
+/// Text in quotes, or else hex.
+pub fn quoted(data: &[u8]) -> String {
+    text(data).map_or_else(|| format!("0x{}", hex::encode(data)), |text| format!("{text:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_notice_cannot_move_the_cursor_or_forge_a_line() {
+        for text in ["\x1b[2J", "paid\n0/1/6  transfer", "\u{202e}001"] {
+            let shown = quoted(text.as_bytes());
+            assert!(shown.chars().all(|c| c == ' ' || c.is_ascii_graphic()), "{shown}");
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Keeps a host's nodes running: all of them but those that the operator has stopped.
+//!
+//! A node that dies is started again after a second, however often it has died: a backoff would
+//! prolong the outage after its cause, such as a full disk, is gone. The keeper and the operator's
+//! other commands meet in the host's `run` folder, and nowhere else.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use tidewater_net::NodeName;
+
+use crate::error::{At, Result};
+use crate::host::{Host, HostLock, file_stem};
+use crate::supervisor::{Exit, Supervisor};
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// A host that is running. Dropping it kills its processes.
+pub struct HostRunner {
+    host: Host,
+    binary: PathBuf,
+    supervisor: Supervisor,
+    /// When each node that has died may be started again.
+    restart_at: BTreeMap<NodeName, Instant>,
+    published: BTreeMap<NodeName, u32>,
+    _lock: HostLock,
+}
+
+impl HostRunner {
+    /// Starts all the host's nodes, as `binary`'s roles.
+    pub fn start(host: Host, binary: &Path) -> Result<Self> {
+        let _lock = host.lock()?;
+        let run = host.run_folder();
+        if run.exists() {
+            fs::remove_dir_all(&run).at(&run)?;
+        }
+        fs::create_dir(&run).at(&run)?;
+        let (supervisor, binary) = (Supervisor::new()?, binary.to_owned());
+        let (restart_at, published) = Default::default();
+        let mut runner = Self { host, binary, supervisor, restart_at, published, _lock };
+        runner.reconcile()?;
+        Ok(runner)
+    }
+
+    /// Starts and stops whatever is due, new nodes included, and says who died since the last call.
+    pub fn reconcile(&mut self) -> Result<Vec<Exit>> {
+        // In this order, a node that dies in between is not started again before its delay.
+        let running = self.supervisor.pids();
+        let exits = self.supervisor.take_unexpected_exits();
+        let now = Instant::now();
+        self.restart_at.retain(|_, at| *at > now);
+        self.restart_at.extend(exits.iter().map(|exit| (exit.name, now + RESTART_DELAY)));
+        for name in self.host.nodes() {
+            if self.host.is_stopped(name) {
+                self.supervisor.kill(name);
+            } else if !running.contains_key(&name) && !self.restart_at.contains_key(&name) {
+                self.supervisor.start(name, self.host.launch(name, &self.binary))?;
+            }
+        }
+        let pids = self.supervisor.pids();
+        // A full disk must not take down the nodes that can still run: this is tried again.
+        if pids != self.published && self.publish(&pids).is_ok() {
+            self.published = pids;
+        }
+        Ok(exits)
+    }
+
+    /// The host.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// The processes that are alive.
+    pub fn pids(&self) -> BTreeMap<NodeName, u32> {
+        self.supervisor.pids()
+    }
+
+    fn publish(&self, pids: &BTreeMap<NodeName, u32>) -> Result<()> {
+        let path = self.host.pids_file();
+        let draft = path.with_extension("draft");
+        fs::write(&draft, toml::to_string(pids).at(&path)?).at(&draft)?;
+        fs::rename(draft, &path).at(path)
+    }
+}
+
+impl Host {
+    /// The processes that this host's keeper runs, unless it has none.
+    pub fn pids(&self) -> Option<BTreeMap<NodeName, u32>> {
+        self.is_running().then(|| crate::files::read_toml(&self.pids_file()).unwrap_or_default())
+    }
+
+    /// Asks the keeper to kill a node and leave it down, or to run it again.
+    pub fn set_stopped(&self, name: NodeName, stopped: bool) -> Result<()> {
+        let marker = self.stop_marker(name);
+        match (self.is_stopped(name), stopped) {
+            (false, true) => fs::write(&marker, "").at(&marker),
+            (true, false) => fs::remove_file(&marker).at(&marker),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the operator has stopped a node.
+    pub fn is_stopped(&self, name: NodeName) -> bool {
+        self.stop_marker(name).exists()
+    }
+
+    fn run_folder(&self) -> PathBuf {
+        self.folder().join("run")
+    }
+
+    fn pids_file(&self) -> PathBuf {
+        self.run_folder().join("pids.toml")
+    }
+
+    fn stop_marker(&self, name: NodeName) -> PathBuf {
+        self.run_folder().join(file_stem(name) + ".stopped")
+    }
+}

@@ -1,0 +1,122 @@
+//! A network's folder, as [`init`](crate::init()) leaves it.
+//!
+//! ```text
+//! network.toml  accounts-0.keys ..    public
+//! faucet/    the seed of the genesis accounts, and the governors' keys
+//! hosts/NAME/    one for each machine
+//! ```
+//! Only `network.toml` must be there, so a host's folder or a user's is a site too.
+
+use std::path::{Path, PathBuf};
+
+use tidewater_net::{Dialer, Network, keyfile};
+use tidewater_protocol::LedgerId;
+
+use crate::error::{At, Error, Result};
+use crate::faucet::Faucet;
+use crate::host::Host;
+use crate::topology::LOCAL;
+
+pub const NETWORK_FILE: &str = "network.toml";
+pub const FAUCET_FOLDER: &str = "faucet";
+const CLIENT_KEY: &str = "client.key";
+pub const HOSTS_FOLDER: &str = "hosts";
+
+/// A folder with a network's description in it.
+#[derive(Clone)]
+pub struct NetworkDir {
+    folder: PathBuf,
+    network: Network,
+    dialer: Dialer,
+}
+
+impl NetworkDir {
+    /// Whether a network was made in `folder`, to the end.
+    pub fn exists(folder: &Path) -> bool {
+        folder.join(NETWORK_FILE).exists()
+    }
+
+    /// Reads and checks the description in `folder`.
+    pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
+        let folder = folder.as_ref();
+        if !Self::exists(folder) {
+            return Err(Error::NoNetwork(folder.into()));
+        }
+        let network = Network::load(folder.join(NETWORK_FILE))?;
+        let key = match folder.join(CLIENT_KEY) {
+            own if own.exists() => Some(keyfile::read_signing_key(&own)?),
+            _ => Faucet::open(&folder.join(FAUCET_FOLDER)).ok().map(|faucet| faucet.client()),
+        };
+        let dialer = key.as_ref().map(Dialer::new).unwrap_or_default();
+        Ok(Self { folder: std::path::absolute(folder).at(folder)?, network, dialer })
+    }
+
+    /// Calls nodes with the folder's `client.key`, or else the faucet's, or else as one of the public.
+    pub fn dialer(&self) -> &Dialer {
+        &self.dialer
+    }
+
+    /// The folder itself.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// The public description.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Its file.
+    pub fn network_path(&self) -> PathBuf {
+        self.folder.join(NETWORK_FILE)
+    }
+
+    /// The keys of the genesis accounts.
+    pub fn faucet(&self) -> Result<Faucet> {
+        Faucet::open(&self.folder.join(FAUCET_FOLDER))
+    }
+
+    /// The folder of the host `name`: one under `hosts`, or this one if it is a copy of that.
+    pub fn host(&self, name: &str) -> Result<Host> {
+        let label = |folder: &PathBuf| std::fs::read_to_string(folder.join(HOST_NAME_FILE));
+        [self.folder.join(HOSTS_FOLDER).join(name), self.folder.clone()]
+            .into_iter()
+            .find(|folder| label(folder).is_ok_and(|label| label.trim() == name))
+            .map(Host::at)
+            .ok_or_else(|| Error::NoHost { folder: self.folder.clone(), name: name.into() })
+    }
+
+    /// The host that this folder is a copy of, or else a local network's one.
+    pub fn own_host(&self) -> Result<Host> {
+        let is_host = self.folder.join(HOST_NAME_FILE).exists();
+        if is_host { Ok(Host::at(self.folder.clone())) } else { self.local() }
+    }
+
+    /// This folder's own host. One that holds only the description becomes a host, named `local`.
+    pub fn own_host_or_new(&self) -> Result<Host> {
+        if [HOST_NAME_FILE, HOSTS_FOLDER].iter().all(|name| !self.folder.join(name).exists()) {
+            crate::files::write(&self.folder.join(HOST_NAME_FILE), LOCAL)?;
+        }
+        self.own_host()
+    }
+
+    /// Removes a local network that is not running: its keys, its data, and nothing else.
+    pub fn erase(self) -> Result<()> {
+        if self.local()?.is_running() {
+            return Err(Error::Running(self.folder));
+        }
+        crate::init::erase(&self.folder, &self.network)
+    }
+
+    /// A local network's one host.
+    pub fn local(&self) -> Result<Host> {
+        self.host(LOCAL)
+    }
+}
+
+/// The file by which a host's folder knows its name, wherever it is copied.
+pub const HOST_NAME_FILE: &str = "host";
+
+pub fn governor_key(dir: &Path, ledger: LedgerId, index: u16) -> PathBuf {
+    dir.join(FAUCET_FOLDER).join(format!("governor-{}-{index}.key", ledger.0))
+}

@@ -1,0 +1,46 @@
+//! The TOML file that each role runs from. Its paths are relative, so a host's folder can be moved.
+
+use tidewater_net::{NodeName, versioned_toml};
+
+use crate::host::{data_folder, file_stem, role, timings_file};
+use crate::network_dir::NETWORK_FILE;
+use crate::node_keys::{identity_file, vote_file};
+use crate::topology::Placement;
+
+/// What a topology may set for every replica.
+#[derive(Clone, Copy, Default)]
+pub struct ReplicaSettings {
+    pub retention_s: Option<u64>,
+    pub proof_retention_s: Option<u64>,
+    pub timings: bool,
+}
+
+pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) -> String {
+    let quoted = |key: &str, value: &dyn std::fmt::Display| format!("{key} = \"{value}\"");
+    let mut lines = vec![
+        format!("# {name}: tidewater {} --config {}.toml", role(name), file_stem(name)),
+        format!("version = {}", versioned_toml::VERSION),
+        quoted("network", &NETWORK_FILE),
+        quoted("data", &data_folder(name)),
+    ];
+    match name {
+        NodeName::Replica(ledger, _) => {
+            lines.extend([
+                format!("ledger = {}", ledger.0),
+                quoted("key", &identity_file(name)),
+                quoted("listen", &placement.listen),
+            ]);
+            lines.extend(settings.retention_s.map(|seconds| format!("retention_s = {seconds}")));
+            lines.extend(settings.proof_retention_s.map(|it| format!("proof_retention_s = {it}")));
+            lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
+        }
+        NodeName::Validator(_) => lines.extend([
+            quoted("identity_key", &identity_file(name)),
+            quoted("vote_key", &vote_file(name)),
+            quoted("listen", &placement.listen),
+        ]),
+        NodeName::Relayer(_) => lines.push(quoted("identity_key", &identity_file(name))),
+    }
+    lines.push(quoted("metrics", &placement.metrics));
+    lines.join("\n") + "\n"
+}

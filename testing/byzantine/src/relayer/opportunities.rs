@@ -1,0 +1,146 @@
+//! The moments at which an honest relayer would deliver, which are the moments to do something else:
+//! when a certificate covers new messages, and whenever the cursor of a backlog moves.
+//! It collects votes itself, so it is as quick as an honest one.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream, SelectAll},
+};
+use tidewater_connector::{CheckpointUpdate, Inbound};
+use tidewater_protocol::{BatchWithProof, Lane, LedgerId, TreeHead, VerifiedCertificate};
+use tidewater_validator::{Finding, Follower, follow};
+
+use super::ByzantineRelayer;
+
+/// With more messages than this waiting, a lane has a backlog.
+pub(super) const BACKLOG: u64 = 4096;
+/// How many of the newest excerpts are kept, of all lanes together.
+const AT_HAND: usize = 512;
+
+/// A lane that has something to deliver.
+#[derive(Clone)]
+pub(super) struct Opportunity {
+    pub lane: Lane,
+    pub certified: VerifiedCertificate,
+    pub head: TreeHead,
+    /// The messages that the destination should get next. Never empty.
+    pub next: Range<u64>,
+    /// The messages that the certificate's checkpoint added.
+    pub at_hand: Option<BatchWithProof>,
+}
+
+enum News {
+    Finalized(CheckpointUpdate),
+    Inbound(LedgerId, Inbound),
+}
+
+#[derive(Default)]
+struct Seen {
+    certified: Option<VerifiedCertificate>,
+    cursor: u64,
+    opened: Option<Instant>,
+}
+
+pub(super) struct Opportunities {
+    follower: Follower,
+    news: SelectAll<BoxStream<'static, News>>,
+    /// The least time between two openings of one lane.
+    pause: Duration,
+    lanes: BTreeMap<Lane, Seen>,
+    excerpts: VecDeque<BatchWithProof>,
+    ready: VecDeque<Opportunity>,
+}
+
+impl Opportunities {
+    pub fn watch(relayer: &ByzantineRelayer, pause: Duration) -> Self {
+        let ByzantineRelayer { network, dialer, sources, destinations, .. } = relayer;
+        let checkpoints =
+            sources.iter().map(|it| it.checkpoints(true).map(News::Finalized).boxed());
+        let inbound = destinations.iter().map(|destination| {
+            let ledger = destination.ledger();
+            destination.inbound(&[]).map(move |news| News::Inbound(ledger, news)).boxed()
+        });
+        Self {
+            follower: follow(network.genesis().clone(), dialer.clone(), sources.to_vec()),
+            news: stream::select_all(checkpoints.chain(inbound)),
+            pause,
+            lanes: BTreeMap::new(),
+            excerpts: VecDeque::new(),
+            ready: VecDeque::new(),
+        }
+    }
+
+    pub async fn next(&mut self) -> Option<Opportunity> {
+        while self.ready.is_empty() {
+            tokio::select! {
+                biased;
+                news = self.news.next() => self.on_news(news?),
+                finding = self.follower.next() => if let Finding::Certified(certified) = finding? {
+                    self.on_certified(&certified);
+                }
+            }
+        }
+        self.ready.pop_front()
+    }
+
+    fn on_news(&mut self, news: News) {
+        match news {
+            News::Finalized(finalized) => {
+                finalized.excerpts.into_iter().for_each(|it| self.excerpts.push_front(it));
+                self.excerpts.truncate(AT_HAND);
+            }
+            News::Inbound(destination, Inbound::Lane(standing)) => {
+                let lane = Lane { source: standing.source, destination };
+                self.lanes.entry(lane).or_default().cursor = standing.cursor.0;
+                let backlog =
+                    self.opportunity(lane).filter(|it| it.head.size - it.next.start > BACKLOG);
+                self.offer(backlog);
+            }
+            News::Inbound(..) => {}
+        }
+    }
+
+    fn on_certified(&mut self, certified: &VerifiedCertificate) {
+        let checkpoint = certified.checkpoint();
+        let heads = (0..=u16::MAX).map(LedgerId).zip(&checkpoint.outbound);
+        for (destination, head) in heads.filter(|(to, _)| *to != checkpoint.source) {
+            let lane = Lane { source: checkpoint.source, destination };
+            let before = self.lanes.entry(lane).or_default().certified.replace(certified.clone());
+            if before.is_none_or(|it| it.checkpoint().lane(destination) != Some(head)) {
+                self.offer(self.opportunity(lane));
+            }
+        }
+    }
+
+    fn opportunity(&self, lane: Lane) -> Option<Opportunity> {
+        let seen = self.lanes.get(&lane)?;
+        let certified = seen.certified.clone()?;
+        let head = *certified.checkpoint().lane(lane.destination)?;
+        let ends_the_lane =
+            |it: &&BatchWithProof| (it.messages.lane(), it.messages.end().0) == (lane, head.size);
+        let at_hand = self.excerpts.iter().find(ends_the_lane).cloned();
+        let first = match &at_hand {
+            Some(newest) if head.size <= seen.cursor.saturating_add(BACKLOG) => {
+                newest.messages.first().0
+            }
+            _ => seen.cursor,
+        };
+        let next = first..head.size.min(first.saturating_add(BACKLOG / 8));
+        (!next.is_empty()).then_some(Opportunity { lane, certified, head, next, at_hand })
+    }
+
+    fn offer(&mut self, opportunity: Option<Opportunity>) {
+        let Some(opportunity) = opportunity else { return };
+        let opened = &mut self.lanes.entry(opportunity.lane).or_default().opened;
+        if opened.is_none_or(|at| at.elapsed() >= self.pause) {
+            *opened = Some(Instant::now());
+            self.ready.push_back(opportunity);
+        }
+    }
+}

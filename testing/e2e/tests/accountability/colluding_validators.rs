@@ -1,0 +1,168 @@
+//! Validators 0, 1 and 2, a quorum of four, who have copied their keys and carry their own messages.
+
+use std::sync::Arc;
+
+use tidewater_byzantine::forgery;
+use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
+use tidewater_net::{Network, keyfile};
+use tidewater_protocol::*;
+use tokio::runtime::Runtime;
+
+use crate::driver::{Workspace, eventually};
+use crate::vote_key;
+
+pub struct ColludingValidators {
+    network: Network,
+    keys: [VoteKey; 3],
+    sources: Vec<Arc<dyn Source>>,
+    destinations: Vec<Arc<dyn Destination>>,
+    runtime: Runtime,
+}
+
+impl ColludingValidators {
+    pub fn of(workspace: &Workspace) -> Self {
+        let network = workspace.network_dir().network().clone();
+        let keys = Self::keys(workspace);
+        let runtime = Runtime::new().unwrap();
+        let (sources, destinations) =
+            runtime.block_on(async { connect_all(&network, workspace.network_dir().dialer(), 0) });
+        Self { network, keys, sources, destinations, runtime }
+    }
+
+    pub fn keys(workspace: &Workspace) -> [VoteKey; 3] {
+        [0, 1, 2].map(|it| keyfile::read_vote_key(&workspace.path(vote_key(it))).unwrap())
+    }
+
+    /// Ledger 0 as it stands.
+    pub fn truth(&self) -> Checkpoint {
+        self.header().checkpoint()
+    }
+
+    /// Ledger 0's newest header.
+    pub fn header(&self) -> Header {
+        self.header_of(0)
+    }
+
+    /// Any ledger's.
+    pub fn header_of(&self, ledger: usize) -> Header {
+        self.runtime.block_on(self.sources[ledger].newest()).unwrap().header().clone()
+    }
+
+    /// The certificates that ledger 1 relies on.
+    pub fn trusted(&self) -> Vec<Certificate> {
+        self.runtime
+            .block_on(self.destinations[1].trusted_certificates(LedgerId(0), 0..1))
+            .unwrap_or_default()
+    }
+
+    /// The header that ledger 0 finalized at `height`.
+    pub fn final_at(&self, height: Height) -> SignedHeader {
+        self.runtime.block_on(self.sources[0].final_at(height)).unwrap().proof().clone()
+    }
+
+    /// The proof of ledger 0's newest recovery.
+    pub fn recovery(&self) -> Option<RecoveryProof> {
+        self.runtime.block_on(self.sources[0].handovers(Epoch(0))).ok()?.recoveries.pop()
+    }
+
+    /// A million from nowhere for account 1/0, as the message after the last of `truth`. The other
+    /// lanes are left true, so that no later head gives it away to a replica.
+    pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {
+        let (checkpoint, excerpt) = self.continuation(truth);
+        self.delivery(&checkpoint, excerpt)
+    }
+
+    /// The checkpoint and the message of that delivery, for others to sign.
+    pub fn continuation(&self, truth: &Checkpoint) -> (Checkpoint, BatchWithProof) {
+        self.continuation_to(LedgerId(1), truth)
+    }
+
+    /// The same, for any ledger.
+    pub fn continuation_to(
+        &self,
+        ledger: LedgerId,
+        truth: &Checkpoint,
+    ) -> (Checkpoint, BatchWithProof) {
+        self.runtime.block_on(forgery::continuation(&*self.sources[0], truth, ledger)).unwrap()
+    }
+
+    /// The last message to ledger 1 under `truth`.
+    pub fn true_delivery(&self, truth: &Checkpoint) -> Submission {
+        let head = truth.outbound[1];
+        let last = Sequence(head.size - 1)..Sequence(head.size);
+        let excerpt = self.runtime.block_on(self.sources[0].read(LedgerId(1), last, head, 0));
+        self.delivery(truth, excerpt.unwrap())
+    }
+
+    /// Ledger 0's word that it has applied one more of ledger 1's messages than it has.
+    pub fn forged_acknowledgement(&self, truth: &Checkpoint) -> Submission {
+        let mut forged = truth.clone();
+        forged.applied[1] += 1;
+        Submission::Acknowledgement(self.certify(&forged))
+    }
+
+    /// Evidence against validator 0 alone.
+    pub fn one_equivocates(&self, truth: &Checkpoint) -> Submission {
+        let [a, b] = [truth.clone(), forgery::checkpoint(truth)]
+            .map(|checkpoint| Vote::sign(checkpoint, ValidatorIndex(0), &self.keys[0]));
+        Submission::Evidence(
+            Evidence::find(
+                self.network.genesis(),
+                a,
+                b,
+                Some(&self.network.genesis().committee),
+                &[],
+            )
+            .unwrap()
+            .0,
+        )
+    }
+
+    /// Hands over from `last` to themselves, in a block that ledger 0 never made.
+    pub fn usurpation(&self, last: &Checkpoint) -> Submission {
+        let next = self.network.genesis().committee.clone();
+        let last = Checkpoint { next: Some(next.digest()), ..last.clone() };
+        Submission::Handover(Handover::certified(self.certify(&last), next))
+    }
+
+    /// The delivery of `excerpt`, under their own certificate.
+    pub fn delivery(&self, checkpoint: &Checkpoint, excerpt: BatchWithProof) -> Submission {
+        Submission::Delivery(Delivery { certificate: self.certify(checkpoint), batch: excerpt })
+    }
+
+    pub fn certify(&self, checkpoint: &Checkpoint) -> Certificate {
+        let signatures = self.keys.each_ref().map(|key| key.sign(&checkpoint.digest()));
+        let (votes, committee) =
+            ((0..).map(ValidatorIndex).zip(&signatures), &self.network.genesis().committee);
+        Certificate::aggregate(checkpoint.clone(), committee, votes).unwrap()
+    }
+
+    /// Hands `submission` to ledger 1 until that has the last word, and returns it.
+    pub fn show(&self, submission: &Submission) -> SubmitResult {
+        self.show_to(1, submission)
+    }
+
+    /// The same, for any ledger.
+    pub fn show_to(&self, ledger: usize, submission: &Submission) -> SubmitResult {
+        let mut verdict = SubmitResult::TryLater;
+        eventually(|| {
+            verdict = self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
+            matches!(verdict, SubmitResult::Redundant | SubmitResult::Refused(_))
+        });
+        verdict
+    }
+
+    /// Uploads `submission` to a ledger until it `took_effect`.
+    pub fn upload(&self, ledger: usize, submission: Submission, took_effect: impl Fn() -> bool) {
+        eventually(|| {
+            self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
+            took_effect()
+        });
+    }
+
+    /// Hands `submission` to ledger 1 until that holds it. It is refused for as long as the
+    /// handover that it depends on only waits for a block.
+    pub fn show_until_accepted(&self, submission: &Submission) {
+        eventually(|| self.show(submission) == SubmitResult::Redundant);
+    }
+}

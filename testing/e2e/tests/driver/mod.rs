@@ -1,0 +1,169 @@
+//! Drives the real binary as a user would, in a folder of its own.
+
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_deploy::{Host, NetworkDir};
+
+pub const SMALL: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
+/// What each funded account starts with.
+pub const OPENING_BALANCE: u64 = 1_000_000_000_000;
+/// Long enough for the slowest machine: no test here measures speed.
+pub const LONG_TIMEOUT: &str = "--timeout 180";
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+/// A user's working folder.
+pub struct Workspace(TempDir);
+
+/// A running `tidewater up`. Dropping it stops it.
+pub struct Up {
+    pub process: Child,
+    /// What it printed when it was ready.
+    pub ready: Value,
+}
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().expect("a folder"))
+    }
+
+    pub fn path(&self, file: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(file)
+    }
+
+    /// The network that `up` made here.
+    pub fn network_dir(&self) -> NetworkDir {
+        NetworkDir::open(self.path(".tidewater")).expect("a network")
+    }
+
+    pub fn host(&self) -> Host {
+        self.network_dir().local().expect("a local network")
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_e2e_tidewater"));
+        command.args(line.split_whitespace()).current_dir(&self.0).env_remove("TIDEWATER_DIR");
+        command.env("TIDEWATER_HARNESS", env!("CARGO_BIN_EXE_e2e_harness"));
+        command
+    }
+
+    /// Runs a command with `--json`: whether it succeeded, and the one object that it printed.
+    pub fn attempt(&self, line: &str) -> (bool, Value) {
+        let output = self.command(line).arg("--json").output().expect("the binary runs");
+        let printed = serde_json::from_slice(&output.stdout);
+        let log = String::from_utf8_lossy(&output.stderr);
+        (output.status.success(), printed.unwrap_or_else(|_| panic!("`{line}`: no JSON\n{log}")))
+    }
+
+    /// The result of a command that must succeed.
+    pub fn run(&self, line: &str) -> Value {
+        let (succeeded, result) = self.attempt(line);
+        assert!(succeeded, "`{line}` failed: {result}");
+        result
+    }
+
+    /// One governor of `ledger` takes a `step` of the recovery in plan.toml, and adopts every other ledger's.
+    pub fn govern(&self, step: &str, ledger: u16, governor: u16) -> Value {
+        let mut line = format!("recovery {step} plan.toml {LONG_TIMEOUT}");
+        if step == "adopt" {
+            self.network_dir().network().ledgers().for_each(|it| line += &format!(" --from {it}"));
+        }
+        self.run(&format!("{line} --key .tidewater/faucet/governor-{ledger}-{governor}.key"))
+    }
+
+    /// Sends something, and waits until it is applied.
+    pub fn send(&self, what: &str) -> Value {
+        self.run(&format!("send {what} --wait {LONG_TIMEOUT}"))
+    }
+
+    /// Checks that a command fails, and says these words.
+    pub fn assert_fails(&self, line: &str, words: &str) {
+        let (succeeded, result) = self.attempt(line);
+        let said = result["error"].as_str().unwrap_or_default();
+        assert!(!succeeded && said.contains(words), "`{line}` gave {result}");
+    }
+
+    /// Repeats a command until `key` in its result is `expected`.
+    pub fn wait_for(&self, line: &str, key: &str, expected: impl Into<Value>) {
+        let expected = Some(expected.into());
+        eventually(|| self.attempt(line).1.pointer(key) == expected.as_ref());
+    }
+
+    /// The value of a node's metric that has no labels, if the node answers.
+    pub fn metric(&self, node: &str, name: &str) -> Option<i64> {
+        let mut socket = TcpStream::connect(self.host().metrics(node.parse().ok()?)?).ok()?;
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+        let (text, name) = (std::io::read_to_string(socket).ok()?, format!("tidewater_{name} "));
+        text.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
+    }
+
+    /// Starts `tidewater up`, and waits until it says that it is ready.
+    pub fn up(&self, flags: &str) -> Up {
+        Self::start(self.command(&format!("up --json {flags}")))
+    }
+
+    /// The same, for a command that the test has prepared.
+    pub fn start(mut command: Command) -> Up {
+        let process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn();
+        let mut up = Up { process: process.expect("the binary runs"), ready: Value::Null };
+        let stdout = up.process.stdout.take().expect("a pipe");
+        let line = BufReader::new(stdout).lines().next().expect("a line").expect("text");
+        up.ready = serde_json::from_str(&line).expect("JSON");
+        assert!(up.ready["error"].is_null(), "{command:?} failed: {line}");
+        up
+    }
+}
+
+impl Up {
+    /// Its nodes' processes, when it became ready.
+    pub fn pids(&self) -> Vec<u64> {
+        self.ready["pids"].as_object().expect("pids").values().filter_map(Value::as_u64).collect()
+    }
+}
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        if let Ok(None) = self.process.try_wait() {
+            signal(self.process.id().into(), Signal::TERM);
+            let _ = self.process.wait();
+        }
+    }
+}
+
+/// Plays a scenario, which must pass, and returns its report.
+pub fn play(scenario: &str) -> Value {
+    let workspace = Workspace::new();
+    std::fs::write(workspace.path("scenario.toml"), scenario).expect("the folder is writable");
+    let report = workspace.run("bench scenario.toml --under .");
+    assert!(report["passed"] == true, "{report:#}");
+    report
+}
+
+/// Signals a process that this test started.
+pub fn signal(pid: u64, signal: Signal) {
+    let pid = Pid::from_raw(pid as i32).expect("a process");
+    let _ = kill_process(pid, signal);
+}
+
+/// An orphan that nobody has reaped yet is dead all the same.
+pub fn is_alive(pid: u64) -> bool {
+    let ps = Command::new("ps").args(["-o", "stat=", "-p", &pid.to_string()]).output();
+    ps.expect("ps runs").stdout.trim_ascii().first().is_some_and(|&state| state != b'Z')
+}
+
+#[track_caller]
+pub fn eventually(mut claim: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !claim() {
+        assert!(Instant::now() < deadline, "it never came true");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}

@@ -1,0 +1,120 @@
+//! Value: each balance and suspense account is what the messages and pay-outs make it, and each asset
+//! adds up to what genesis gave.
+
+use tidewater_ledger_state::Asset;
+
+use super::{Case, Findings, Inbox, Kind, Ledger, MessageSummary, Promise, Witness};
+
+/// The replicas that gave their balances, without those that had executed an order after the
+/// chain was read: a pay-out changes a balance and moves no lane.
+fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&Witness, &Vec<u64>)> {
+    let orders = |source: usize| ledger.inboxes.get(source).map_or(0, |it| it.orders.len() as u64);
+    let is_current = move |it: &&Witness| {
+        it.limits.iter().all(|lane| lane.next_order <= orders(lane.source.index()))
+    };
+    ledger.witnesses.iter().filter(is_current).filter_map(|it| Some((it, it.balances.as_ref()?)))
+}
+
+/// Works every balance out from the ledger's messages, and holds each replica's against that.
+pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Findings) {
+    let description = case.network.description();
+    let assets = usize::from(description.parameters.assets);
+    let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
+    let mut due = vec![i128::from(description.parameters.opening_balance); funded];
+    due.resize(at_rest(ledger).map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
+    let mut change = |account: u64, asset: Asset, amount: i128| {
+        let place = (account as usize).saturating_mul(assets).saturating_add(asset.index());
+        if let Some(balance) = due.get_mut(place) {
+            *balance += amount;
+        }
+    };
+    for gist in ledger.outboxes.iter().flatten().filter(|gist| gist.kind == Kind::Transfer) {
+        change(gist.from.into(), gist.asset, -i128::from(gist.amount));
+    }
+    for (_, gist) in ledger.inboxes.iter().flat_map(Inbox::credits) {
+        change(gist.to.into(), gist.asset, gist.amount.into());
+    }
+    for (_, to, asset, amount) in ledger.inboxes.iter().flat_map(Inbox::pay_outs) {
+        change(to, asset, amount.into());
+    }
+    for (witness, balances) in at_rest(ledger) {
+        let name = witness.name;
+        for (place, &due) in due.iter().enumerate() {
+            let held = balances.get(place).copied().unwrap_or(0);
+            if due != held.into() {
+                let (account, asset) = (place / assets, place % assets);
+                let how = || {
+                    format!("on {name}, account {account} has {held} of asset {asset}, not {due}")
+                };
+                findings.add(Promise::Conserved, how);
+            }
+        }
+        check_suspense(ledger, witness, description.parameters.assets, findings);
+    }
+    if at_rest(ledger).next().is_none() && !case.committee_is_lost() {
+        let how = || format!("ledger/{} did not hold still for its balances", ledger.id);
+        findings.add(Promise::Readable, how);
+    }
+}
+
+fn check_suspense(ledger: &Ledger, witness: &Witness, assets: u16, findings: &mut Findings) {
+    for (source, inbox) in ledger.inboxes.iter().enumerate() {
+        let lane = witness.limits.iter().find(|lane| lane.source.index() == source);
+        for asset in (0..assets).map(Asset) {
+            let held = lane.and_then(|it| it.assets.get(asset.index())).map_or(0, |it| it.suspense);
+            let (name, due) = (witness.name, inbox.suspense(asset));
+            if i128::try_from(held) != Ok(due) {
+                let how = || {
+                    format!(
+                        "on {name}, {held} of asset {asset} from ledger {source} is in suspense, not {due}"
+                    )
+                };
+                findings.add(Promise::Conserved, how);
+            }
+        }
+    }
+}
+
+/// Balances, suspense accounts and value in flight equal genesis, but for what forged messages made
+/// or displaced, which is returned by asset.
+pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i128> {
+    let (description, contents) = (case.network.description(), case.contents);
+    let assets = usize::from(description.parameters.assets);
+    let (mut forged, mut total) = (vec![0; assets], vec![0i128; assets]);
+    let add = |sums: &mut [i128], gist: &MessageSummary, sign: i128| {
+        if let Some(sum) = sums.get_mut(gist.asset.index()) {
+            *sum += sign * i128::from(gist.amount);
+        }
+    };
+    // A captured ledger's own books are unknown. The others' balances and positions are judged instead.
+    if !case.circumstances.captured.is_empty() {
+        return forged;
+    }
+    for lane in contents.lanes() {
+        for (_, applied, displaced) in contents.forged(lane) {
+            add(&mut forged, applied, 1);
+            displaced.inspect(|displaced| add(&mut forged, displaced, -1));
+        }
+        let in_flight = contents.outbox(lane).iter().skip(contents.inbox(lane).messages.len());
+        in_flight.for_each(|gist| add(&mut total, gist, 1));
+    }
+    for ledger in &contents.ledgers {
+        let Some((witness, balances)) = at_rest(ledger).next() else { return forged };
+        for lane in &witness.limits {
+            for (sum, asset) in total.iter_mut().zip(&lane.assets) {
+                *sum = sum.saturating_add_unsigned(asset.suspense);
+            }
+        }
+        for (place, &balance) in balances.iter().enumerate() {
+            total[place % assets] += i128::from(balance);
+        }
+    }
+    let accounts: u64 = description.ledgers.iter().map(|ledger| ledger.accounts).sum();
+    let genesis = i128::from(accounts) * i128::from(description.parameters.opening_balance);
+    for (asset, (total, forged)) in total.iter().zip(&forged).enumerate() {
+        if *total != genesis + forged {
+            findings.add(Promise::Conserved, || format!("asset {asset} is {total}, not {genesis}"));
+        }
+    }
+    forged
+}

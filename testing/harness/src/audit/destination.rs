@@ -1,0 +1,118 @@
+//! A ledger as a destination: it applied its sources' messages, all of them, once and in order,
+//! under their own checkpoints, and with the outcomes that were intended and reported. And its
+//! replicas all say so.
+
+use std::cmp::Ordering;
+
+use tidewater_protocol::{Header, Height, Lane, MessageId};
+
+use super::{Case, Findings, Ledger, Promise};
+use crate::record::Tracking;
+
+pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
+    for lane in case.contents.lanes().filter(|lane| lane.destination == ledger.id) {
+        check_order(case, lane, findings);
+        if !case.is_captured(lane.source) {
+            check_origin(case, lane, findings);
+        }
+    }
+    for (sending, message) in case.records.iter().flat_map(|record| record.accepted()) {
+        let is_judged =
+            sending.source.index() < ledger.inboxes.len() && !case.is_captured(sending.source);
+        if message.destination == ledger.id && is_judged {
+            check_outcome(case, sending.name(message), message, findings);
+        }
+    }
+    check_agreement(case, ledger, findings);
+}
+
+fn is_excused(case: Case, lane: Lane) -> bool {
+    case.circumstances.evidence_expected && case.contents.inbox(lane).frozen
+}
+
+fn check_order(case: Case, lane: Lane, findings: &mut Findings) {
+    let mut cursor = 0;
+    for (height, entry, _) in &case.contents.inbox(lane).entries {
+        let first = entry.sequences.start.0;
+        let how =
+            || format!("{lane}/{first} was applied at height {height}, with {cursor} awaited");
+        match first.cmp(&cursor) {
+            Ordering::Less => findings.add(Promise::ExactlyOnce, how),
+            Ordering::Greater => findings.add(Promise::Order, how),
+            Ordering::Equal => {}
+        }
+        cursor = entry.sequences.end.0;
+    }
+    let tip = case.contents.ledgers[lane.destination.index()].headers.last();
+    let counted = tip.and_then(|tip| tip.applied.get(lane.source.index()).copied()).unwrap_or(0);
+    if counted != cursor {
+        findings.add(Promise::Order, || format!("{lane} counts {counted} and applied {cursor}"));
+    }
+    let sent = case.contents.outbox(lane).len() as u64;
+    if cursor < sent && !is_excused(case, lane) {
+        findings.add(Promise::Delivered, || format!("{lane} stands at {cursor} of {sent}"));
+    }
+}
+
+/// A committee that is lost can certify anything, but only a committee of the source's can.
+fn check_origin(case: Case, lane: Lane, findings: &mut Findings) {
+    let (source, lost) = (&case.contents.ledgers[lane.source.index()], case.committee_is_lost());
+    for (_, entry, checkpoint) in &case.contents.inbox(lane).entries {
+        let is_own =
+            source.header(checkpoint.height).map(Header::checkpoint).as_ref() == Some(checkpoint);
+        let has_sat = || source.headers.iter().any(|it| it.committee == checkpoint.committee);
+        if !(is_own || lost && has_sat()) {
+            let (first, height) = (entry.sequences.start, checkpoint.height);
+            let how =
+                || format!("{lane}/{first} came under a false checkpoint for height {height}");
+            findings.add(Promise::Certified, how);
+        }
+    }
+    for (place, _, displaced) in case.contents.forged(lane).filter(|_| !lost) {
+        let promise = if displaced.is_some() { Promise::Intact } else { Promise::NothingElse };
+        findings.add(promise, || format!("{lane}/{place} was applied, and is not the source's"));
+    }
+}
+
+fn check_outcome(case: Case, name: MessageId, message: &Tracking, findings: &mut Findings) {
+    let inbox = case.contents.inbox(name.lane);
+    let place = inbox.entries.partition_point(|(_, entry, _)| entry.sequences.end <= name.sequence);
+    let entry = inbox.entries.get(place).filter(|it| it.1.sequences.contains(&name.sequence));
+    let held =
+        entry.map(|(height, entry, _)| (*height, entry.refusal(name.sequence).map(|it| it.reason)));
+    let told = (message.receipt_height != 0)
+        .then_some((Height(message.receipt_height.into()), message.told));
+    // What the destination holds under a displaced message's number is no receipt of that message.
+    let is_displaced =
+        inbox.messages.get(name.sequence.0 as usize).is_some_and(|it| it.body != message.body);
+    let held = held.filter(|_| !is_displaced);
+    // The load does not wait for a frozen lane, so it may have missed that lane's last receipts.
+    if told != held && !(told.is_none() && is_excused(case, name.lane)) {
+        findings
+            .add(Promise::Receipts, || format!("{name} has {held:?}, and the receipt {told:?}"));
+    }
+    if let Some((_, outcome)) = held
+        && outcome != message.intended
+    {
+        let intended = message.intended;
+        findings.add(Promise::Intended, || format!("{name} got {outcome:?}, not {intended:?}"));
+    }
+}
+
+fn check_agreement(case: Case, ledger: &Ledger, findings: &mut Findings) {
+    let chain: Vec<_> = ledger.headers.iter().map(Header::digest).collect();
+    for witness in &ledger.witnesses {
+        let (name, below) = (witness.name, witness.first.saturating_sub(1) as usize);
+        let mut pairs = witness.headers.iter().zip(chain.iter().skip(below));
+        if let Some(place) = pairs.position(|(held, read)| held != read) {
+            let height = below + place + 1;
+            findings.add(Promise::Agreement, || format!("{name} differs at height {height}"));
+        }
+        let reached = Height((below + witness.headers.len()) as u64);
+        let [own, newest] = [ledger.header(reached), ledger.headers.last()]
+            .map(|header| header.map(super::survey::lanes));
+        if own != newest && !case.circumstances.partitioned {
+            findings.add(Promise::Agreement, || format!("{name} is stuck at height {reached}"));
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! What the ledgers hold, boiled down to 32 bytes a message at each end of its lane.
+//! Every proof behind it has been checked: what failed is in [`LedgerContents::flaws`].
+
+use std::collections::BTreeMap;
+
+use tidewater_ledger_state::limits::LaneSummary;
+use tidewater_ledger_state::{Applied, Asset, Body, Content, MessageError, Outcome, Refused};
+use tidewater_net::NodeName;
+use tidewater_protocol::{
+    Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
+};
+
+use super::Findings;
+use crate::record::{Answer, Fingerprint};
+
+/// A whole network's holdings.
+#[derive(Clone, Debug, Default)]
+pub struct LedgerContents {
+    /// By id.
+    pub ledgers: Vec<Ledger>,
+    /// What any replica has on record, by id. Not yet verified.
+    pub evidence: BTreeMap<Digest, Evidence>,
+    /// The proofs that failed, and the replicas that could not be read.
+    pub flaws: Findings,
+    /// The chains and lanes that could not be read to their ends, each with the cause.
+    pub unread: Vec<String>,
+}
+
+/// One ledger's.
+#[derive(Clone, Debug, Default)]
+pub struct Ledger {
+    /// Which.
+    pub id: LedgerId,
+    /// Its chain, from height 1.
+    pub headers: Vec<Header>,
+    /// Every transaction that left an entry.
+    pub rulings: Vec<ExecutedTransaction>,
+    /// The messages that hostile users asked for, as their transactions in its blocks have them.
+    pub unrecorded: Vec<(MessageId, Fingerprint)>,
+    /// By destination, every message that it sent.
+    pub outboxes: Vec<Vec<MessageSummary>>,
+    /// By source, what it applied.
+    pub inboxes: Vec<Inbox>,
+    /// What each replica that was read says.
+    pub witnesses: Vec<Witness>,
+    /// What the deliveries in its blocks weighed.
+    pub carried: Carried,
+}
+
+/// A transaction's entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExecutedTransaction {
+    /// Of the transaction's bytes.
+    pub id: Fingerprint,
+    /// Where the entry is.
+    pub height: Height,
+    /// What it says.
+    pub answer: Answer,
+}
+
+/// What a ledger applied from one source.
+#[derive(Clone, Debug, Default)]
+pub struct Inbox {
+    /// Its entries, in order, each with its height and the certified checkpoint that it came under.
+    pub entries: Vec<(Height, Applied, Checkpoint)>,
+    /// Those entries' messages, as the deliveries in the blocks had them.
+    pub messages: Vec<MessageSummary>,
+    /// What the governors' orders changed, in order, each with its height.
+    pub orders: Vec<(Height, LimitChange)>,
+    /// Whether evidence has frozen the lane.
+    pub frozen: bool,
+}
+
+/// One replica's account of its ledger.
+#[derive(Clone, Debug)]
+pub struct Witness {
+    /// The replica.
+    pub name: NodeName,
+    /// The first height that it holds.
+    pub first: u64,
+    /// The digest of each header from there on.
+    pub headers: Vec<Digest>,
+    /// By account and then asset, unless it is behind or a lane moved while they were read.
+    pub balances: Option<Vec<u64>>,
+    /// The limits of its inbound lanes, read after the balances.
+    pub limits: Vec<LaneSummary>,
+}
+
+/// The bytes of deliveries in final blocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Carried {
+    /// Message bodies.
+    pub body_bytes: u64,
+    /// All else: certificates and range proofs.
+    pub proof_bytes: u64,
+}
+
+/// As much of a message as the audit needs. What a kind of message lacks is 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MessageSummary {
+    /// Of the whole body.
+    pub body: Fingerprint,
+    /// What it does.
+    pub kind: Kind,
+    /// The sender. Any number beyond 32 bits is the greatest: no ledger has such an account.
+    pub from: u32,
+    /// The recipient, likewise.
+    pub to: u32,
+    /// The asset that it moves.
+    pub asset: Asset,
+    /// How much of it.
+    pub amount: u64,
+    /// The bytes and the fuel that it takes from its lane's budget. An answer takes none.
+    pub cost: [u32; 2],
+}
+
+/// The kinds of message, as far as they differ to an auditor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// It burns value on its source.
+    Transfer,
+    /// It returns the value of a refused transfer.
+    Refund,
+    /// It moves no value.
+    Other,
+}
+
+impl MessageSummary {
+    /// The gist of any bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        let body = Body::parse(bytes);
+        let (kind, asset, amount) = match body.map(|body| body.content) {
+            Some(Content::Transfer { asset, amount, .. }) => (Kind::Transfer, asset, amount),
+            Some(Content::Refund { asset, amount, .. }) => (Kind::Refund, asset, amount),
+            _ => (Kind::Other, Asset(0), 0),
+        };
+        let short = |account: u64| account.try_into().unwrap_or(u32::MAX);
+        let (from, to) = body.map_or((0, 0), |body| (short(body.from.0), short(body.to.0)));
+        let cost = match body.map(|body| body.content) {
+            Some(
+                it @ (Content::Transfer { .. } | Content::Notice { .. } | Content::Call { .. }),
+            ) => [it.cost().total.bytes, it.cost().total.fuel].map(short),
+            _ => [0; 2],
+        };
+        Self { body: Fingerprint::of(bytes), kind, from, to, asset, amount, cost }
+    }
+}
+
+impl Inbox {
+    /// Each transfer and refund that was credited, with that height.
+    pub fn credits(&self) -> impl Iterator<Item = (Height, &MessageSummary)> {
+        let outcomes = self.entries.iter().flat_map(|(height, entry, _)| {
+            let sequences = (entry.sequences.start.0..entry.sequences.end.0).map(Sequence);
+            sequences.map(|sequence| (*height, entry.outcome(sequence)))
+        });
+        let applied = outcomes.zip(&self.messages).filter(|((_, it), _)| *it == Outcome::Delivered);
+        applied.map(|((height, _), gist)| (height, gist)).filter(|(_, it)| it.kind != Kind::Other)
+    }
+
+    /// The transfers that a cap refused, and the refunds that went to the suspense account.
+    pub fn over_cap(&self) -> impl Iterator<Item = &Refused> {
+        let refusals = self.entries.iter().flat_map(|(_, entry, _)| &entry.refusals);
+        refusals.filter(|it| matches!(it.reason, MessageError::OverCap | MessageError::Suspended))
+    }
+
+    /// Each pay-out from the suspense account: its height, account, asset and amount.
+    pub fn pay_outs(&self) -> impl Iterator<Item = (Height, u64, Asset, u64)> {
+        self.orders.iter().filter_map(|(height, change)| match *change {
+            LimitChange::PayOut { asset, to, amount } => Some((*height, to, Asset(asset), amount)),
+            _ => None,
+        })
+    }
+
+    /// What the suspense account must hold of `asset`.
+    pub fn suspense(&self, asset: Asset) -> i128 {
+        let suspended = self.over_cap().filter(|it| it.reason == MessageError::Suspended);
+        let refunds = suspended.filter_map(|it| self.messages.get(it.sequence.0 as usize));
+        let paid_in = refunds.filter(|it| it.asset == asset).map(|it| i128::from(it.amount));
+        let paid_out = self.pay_outs().filter(|it| it.2 == asset).map(|it| i128::from(it.3));
+        paid_in.sum::<i128>() - paid_out.sum::<i128>()
+    }
+}
+
+impl Ledger {
+    /// A ledger with no block yet, among `ledgers`.
+    pub fn new(id: LedgerId, ledgers: usize) -> Self {
+        let (outboxes, inboxes) = (vec![Vec::new(); ledgers], vec![Inbox::default(); ledgers]);
+        Self { id, outboxes, inboxes, ..Self::default() }
+    }
+
+    /// The final header at `height`.
+    pub fn header(&self, height: Height) -> Option<&Header> {
+        self.headers.get(height.0.checked_sub(1)? as usize)
+    }
+}
+
+impl LedgerContents {
+    /// Every lane.
+    pub fn lanes(&self) -> impl Iterator<Item = Lane> {
+        let ids = || self.ledgers.iter().map(|ledger| ledger.id);
+        let all = ids()
+            .flat_map(move |source| ids().map(move |destination| Lane { source, destination }));
+        all.filter(|lane| lane.source != lane.destination)
+    }
+
+    /// What was sent on a lane. Nothing, on one that does not exist.
+    pub fn outbox(&self, lane: Lane) -> &[MessageSummary] {
+        let source = self.ledgers.get(lane.source.index());
+        source.and_then(|it| it.outboxes.get(lane.destination.index())).map_or(&[], Vec::as_slice)
+    }
+
+    /// What was applied on one of [`lanes`](Self::lanes).
+    pub fn inbox(&self, lane: Lane) -> &Inbox {
+        &self.ledgers[lane.destination.index()].inboxes[lane.source.index()]
+    }
+
+    /// Each applied message that is not the source's: its place, itself, and what it displaced.
+    pub fn forged(
+        &self,
+        lane: Lane,
+    ) -> impl Iterator<Item = (usize, &MessageSummary, Option<&MessageSummary>)> {
+        let sent = self.outbox(lane);
+        let applied = self.inbox(lane).messages.iter().enumerate();
+        let paired = applied.map(|(place, applied)| (place, applied, sent.get(place)));
+        paired.filter(|(_, applied, sent)| *sent != Some(*applied))
+    }
+}

@@ -1,0 +1,211 @@
+//! A ledger as a source: it holds each valid transaction once and no invalid one, and its outboxes
+//! hold what was sent, the refunds, replies and announcements that it owed, and nothing else.
+
+use std::collections::BTreeMap;
+
+use tidewater_ledger_state::{Body, MessageError};
+use tidewater_protocol::{Encode, Height, Lane, LedgerId, MessageId};
+
+use super::{Case, ExecutedTransaction, Findings, Kind, Ledger, MessageSummary, Promise};
+use crate::record::{Answer, Fingerprint, Intent, Sending, Tracking};
+
+pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
+    let mut rulings = ledger.rulings.clone();
+    rulings.sort_unstable_by_key(|ruling| ruling.id);
+    for [one, other] in rulings.array_windows().filter(|[one, other]| one.id == other.id) {
+        let (id, first, second) = (ledger.id, one.height, other.height);
+        let how = || format!("ledger/{id} executed a transaction at heights {first} and {second}");
+        findings.add(Promise::ExactlyOnce, how);
+    }
+    let unclaimed = ledger.outboxes.iter().map(|outbox| vec![true; outbox.len()]).collect();
+    let mut outboxes = Outboxes { ledger, unclaimed, findings };
+    let pruned_below = Height(ledger.witnesses.iter().map(|it| it.first).max().unwrap_or(0));
+    let mut given_up = BTreeMap::new();
+    for record in case.records {
+        let numbered = record.transactions.iter().enumerate();
+        for (number, sending) in numbered.filter(|(_, sending)| sending.source == ledger.id) {
+            let found = rulings.binary_search_by_key(&sending.id, |ruling| ruling.id);
+            let ruling = found.ok().map(|place| rulings[place]);
+            if let Err((promise, how)) = compare(sending, ruling, pruned_below) {
+                outboxes.findings.add(promise, || format!("transaction {number} {how}"));
+            }
+            if sending.answer == Answer::Accepted {
+                outboxes.claim_sent(sending, &record.messages[sending.places()]);
+            }
+            if matches!(sending.answer, Answer::GivenUp | Answer::TooOld)
+                && ruling.is_some_and(|it| it.answer == Answer::Accepted)
+            {
+                for message in &record.messages[sending.places()] {
+                    *given_up.entry((message.destination.index(), message.body)).or_default() += 1;
+                }
+            }
+        }
+    }
+    for &(name, body) in &ledger.unrecorded {
+        if outboxes.claim(name).is_none_or(|gist| gist.body != body) {
+            outboxes
+                .findings
+                .add(Promise::Intact, || format!("{name} is not what a hostile user sent"));
+        }
+    }
+    outboxes.claim_owed();
+    for (source, inbox) in ledger.inboxes.iter().enumerate().filter(|it| it.0 != ledger.id.index())
+    {
+        for announcement in inbox.orders.iter().filter_map(|(_, change)| change.announcement()) {
+            let body = Fingerprint::of(&Body::announcing(announcement).to_bytes());
+            *given_up.entry((source, body)).or_default() += 1;
+        }
+    }
+    outboxes.claim_unnumbered(given_up);
+    outboxes.leave_nothing(case.circumstances.shared);
+}
+
+/// Holds what was meant, what the sender was told and what the ledger has against each other.
+fn compare(
+    sending: &Sending,
+    ruling: Option<ExecutedTransaction>,
+    pruned_below: Height,
+) -> Result<(), (Promise, String)> {
+    let Sending { intent, answer, source, .. } = *sending;
+    let held = ruling.map(|ruling| (ruling.answer, ruling.height));
+    let is_final = !matches!(answer, Answer::Nothing | Answer::TurnedAway | Answer::NotSent);
+    let told = is_final.then_some((answer, Height(sending.height.into())));
+    let accepted = answer == Answer::Accepted || matches!(held, Some((Answer::Accepted, _)));
+    // "Too old" is true if a block that some replica has pruned holds it. It must have ended as was meant.
+    let (answer, told) = match held {
+        Some((outcome, height)) if answer == Answer::TooOld && height < pruned_below => {
+            (outcome, held)
+        }
+        _ => (answer, told),
+    };
+    let broken = match intent {
+        _ if answer == Answer::TooOld => Promise::Receipts,
+        _ if answer == Answer::NotSent && held.is_none() => return Ok(()),
+        Intent::Valid
+            if answer == Answer::GivenUp && !matches!(held, Some((Answer::Rejected, _))) =>
+        {
+            return Ok(());
+        }
+        Intent::Valid if !matches!(answer, Answer::Accepted | Answer::LaneFull) => {
+            Promise::Included
+        }
+        Intent::BadSignature | Intent::Malformed if held.is_some() => Promise::NoInvalid,
+        _ if intent != Intent::Valid && (accepted || answer == Answer::Nothing) => {
+            Promise::NoInvalid
+        }
+        _ if told != held => Promise::Receipts,
+        _ => return Ok(()),
+    };
+    Err((broken, format!("({intent:?}) was answered {answer:?}, and ledger/{source} has {held:?}")))
+}
+
+/// A ledger's outboxes, in which each message must be accounted for once.
+struct Outboxes<'a> {
+    ledger: &'a Ledger,
+    unclaimed: Vec<Vec<bool>>,
+    findings: &'a mut Findings,
+}
+
+impl Outboxes<'_> {
+    fn claim(&mut self, name: MessageId) -> Option<MessageSummary> {
+        let (lane, place) = (name.lane.destination.index(), name.sequence.0 as usize);
+        let gist = *self.ledger.outboxes.get(lane)?.get(place)?;
+        if !std::mem::take(&mut self.unclaimed[lane][place]) {
+            self.findings.add(Promise::ExactlyOnce, || format!("two messages are called {name}"));
+        }
+        Some(gist)
+    }
+
+    fn claim_sent(&mut self, sending: &Sending, messages: &[Tracking]) {
+        let height = Height(sending.height.into());
+        let headers = [Height(height.0.saturating_sub(1)), height].map(|it| self.ledger.header(it));
+        for message in messages {
+            let name = sending.name(message);
+            let [before, after] = headers.map(|header| {
+                let head = header.and_then(|it| it.outbound.get(message.destination.index()));
+                head.map_or(0, |head| head.size)
+            });
+            if !(before..after).contains(&name.sequence.0) {
+                self.findings
+                    .add(Promise::Receipts, || format!("{name} is not of height {height}"));
+            }
+            if self.claim(name).is_some_and(|gist| gist.body != message.body) {
+                self.findings.add(Promise::Intact, || format!("{name} is not what was sent"));
+            }
+        }
+        if messages.len() > 1 {
+            self.check_order(sending, messages);
+        }
+    }
+
+    fn check_order(&mut self, sending: &Sending, messages: &[Tracking]) {
+        let mut latest = vec![None; self.unclaimed.len()];
+        for message in messages {
+            let Some(latest) = latest.get_mut(message.destination.index()) else { continue };
+            if latest.replace(message.sequence).is_some_and(|latest| latest > message.sequence) {
+                let name = sending.name(message);
+                self.findings.add(Promise::Order, || format!("{name} overtook in its batch"));
+            }
+        }
+    }
+
+    /// Each refused transfer has its refund, and nothing else has one.
+    fn claim_owed(&mut self) {
+        let ledger = self.ledger;
+        for (source, inbox) in (0..).map(LedgerId).zip(&ledger.inboxes) {
+            let lane = Lane { source: ledger.id, destination: source };
+            let entries = || inbox.entries.iter().map(|(_, entry, _)| entry);
+            for &(_, reply) in entries().flat_map(|entry| &entry.replies) {
+                self.claim(reply);
+            }
+            for refused in entries().flat_map(|entry| &entry.refusals) {
+                let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else { continue };
+                let is_suspended =
+                    (sent.kind, refused.reason) == (Kind::Refund, MessageError::Suspended);
+                let is_owed = sent.kind != Kind::Other && !is_suspended;
+                let owed = is_owed.then_some((Kind::Refund, sent.from, sent.asset, sent.amount));
+                let refund =
+                    refused.refund.and_then(|sequence| self.claim(MessageId { lane, sequence }));
+                if refund.map(|it| (it.kind, it.to, it.asset, it.amount)) != owed {
+                    let name = MessageId { lane: lane.reverse(), sequence: refused.sequence };
+                    let how = || format!("{name} was refused, and its refund is {refund:?}");
+                    self.findings.add(Promise::Refunded, how);
+                }
+            }
+        }
+    }
+
+    /// Announcements, and final transactions that were given up or too old to know. No record has
+    /// these messages' numbers, so they are counted by destination and body.
+    fn claim_unnumbered(&mut self, mut owed: BTreeMap<(usize, Fingerprint), u64>) {
+        for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
+            let unclaimed = self.unclaimed[destination].iter_mut().zip(outbox).filter(|it| *it.0);
+            for (is_unclaimed, gist) in unclaimed {
+                if let Some(count @ 1..) = owed.get_mut(&(destination, gist.body)) {
+                    (*count, *is_unclaimed) = (*count - 1, false);
+                }
+            }
+        }
+        for ((destination, _), _) in owed.into_iter().filter(|(_, count)| *count > 0) {
+            let how = || {
+                format!(
+                    "{}/{destination} lacks a message of a final transaction or order",
+                    self.ledger.id
+                )
+            };
+            self.findings.add(Promise::Intact, how);
+        }
+    }
+
+    fn leave_nothing(self, shared: bool) {
+        let source = self.ledger.id;
+        for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
+            for (place, gist) in outbox.iter().enumerate() {
+                if self.unclaimed[destination][place] && (!shared || gist.kind == Kind::Refund) {
+                    let how = || format!("nobody asked for {source}/{destination}/{place}");
+                    self.findings.add(Promise::NothingElse, how);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! A run's figures, from the load's record, the replicas' timings and `/proc`.
+
+mod clocks;
+mod disk;
+mod distribution;
+mod latency;
+mod timings;
+mod usage;
+
+pub use clocks::{Reading, Skew};
+pub use disk::{DiskMeter, DiskUsage};
+pub use distribution::{Distribution, Times};
+pub use latency::{Calendar, Latency, MessageTimes, Second};
+pub use timings::Timings;
+pub use usage::{Meter, ResourceSample, Usage};
