@@ -16,7 +16,9 @@ use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Accepted, Client, Error, TransactionId};
 use tidewater_ledger_rpc::pb::Declined;
-use tidewater_ledger_state::{Action, Body, LedgerEvent, Receipt, Transaction, Verdict};
+use tidewater_ledger_state::{
+    Action, Body, LedgerEvent, Receipt, Transaction, TransactionEvent, Verdict,
+};
 use tidewater_net::keyfile;
 use tidewater_protocol::SigningKey;
 use tokio::time::timeout;
@@ -138,7 +140,7 @@ impl Sender {
         rival: Receipt,
     ) -> Result<Sent> {
         let (header, nonce) = (rival.finality.header, ours.nonce());
-        let LedgerEvent::Transaction { id, verdict, .. } = rival.entry else {
+        let LedgerEvent::Transaction(TransactionEvent { id, verdict, .. }) = rival.entry else {
             bail!("a stray receipt")
         };
         let id = TransactionId { ledger: header.ledger, hash: id };

@@ -7,14 +7,11 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_ledger_state::{
-    AccountId, Action, UncachedVerifier, Asset, Block, LedgerState, LedgerConfig, Item, SendRequest, Payload, Transaction,
-    Verifier, netting,
+    AccountId, Action, Asset, Block, Item, LedgerConfig, LedgerState, Payload, SendRequest,
+    Transaction, TransactionVerifier, Verifier, netting,
 };
 use tidewater_protocol::testing::{Testnet, replica_key};
-use tidewater_protocol::{
-    Certificate, VerifiedCertificate, Committee, Decode, Delivery, Encode, Height, LedgerId, ProvenDelivery, VerifyError,
-    Submission,
-};
+use tidewater_protocol::{Decode, Encode, Height, LedgerId, NetworkId, Submission};
 
 const HERE: LedgerId = LedgerId(0);
 const THERE: LedgerId = LedgerId(1);
@@ -66,25 +63,19 @@ fn delivery(bodies: impl Iterator<Item = Bytes>) -> Item {
     Submission::Delivery(source.delivery(&checkpoint, HERE, 0..count)).into()
 }
 
-struct Credulous(UncachedVerifier);
+struct Credulous;
 
-impl Verifier for Credulous {
-    fn signed(&mut self, _: &Transaction) -> bool {
+impl TransactionVerifier for Credulous {
+    fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
         true
-    }
-
-    fn certify(&mut self, claim: &Certificate, by: &Committee) -> Result<VerifiedCertificate, VerifyError> {
-        self.0.certify(claim, by)
-    }
-
-    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
-        self.0.prove(delivery)
     }
 }
 
+impl Verifier for Credulous {}
+
 fn execute(block: &Block) -> LedgerState {
     let mut books = BOOKS.clone();
-    books.execute(block, &mut Credulous(UncachedVerifier(NETWORK.genesis.network)));
+    books.execute(block, &mut Credulous);
     assert!(books.totals().iter().all(|it| it.opening + it.minted == it.held + it.burned));
     let restored = LedgerState::restore(CHARTER.clone(), books.snapshot()).unwrap();
     assert_eq!(restored.snapshot(), books.snapshot());
@@ -122,6 +113,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             let body = input(&orders()[order % 3].body(AccountId(0)).to_bytes());
             execute(&block(vec![delivery([body].into_iter())]));
         }
-        _ => drop(LedgerState::restore(CHARTER.clone(), input(&SNAPSHOT)).map(|books| books.snapshot())),
+        _ => drop(
+            LedgerState::restore(CHARTER.clone(), input(&SNAPSHOT)).map(|books| books.snapshot()),
+        ),
     }
 });

@@ -30,7 +30,7 @@ static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
         let signed = Transaction::sign(GENESIS.network, ledger, to, height.0, send, &key).unwrap();
         let (parent, items) = (books.header().block, vec![signed.into()]);
         let block = Block { parent, height, time_ms: height.0, items, ..Block::default() };
-        let executed = books.execute(&block, &mut UncachedVerifier(GENESIS.network));
+        let executed = books.execute(&block, &mut UncachedVerifier);
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
         store.seal(&finalize(&executed.header)).unwrap();
         store.save_snapshot(height, books.snapshot()).and(store.prune(0)).unwrap();

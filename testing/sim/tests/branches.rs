@@ -26,10 +26,10 @@ impl Branch {
 
     /// Makes a checkpoint that changes no lane. Branches differ only in a recovery nonce.
     fn cut(&mut self, greeting: u64) -> VerifiedHeader {
-        let Header { block: parent, height, network, .. } = *self.books.header();
+        let Header { block: parent, height, .. } = *self.books.header();
         let (height, greetings) = (height.next(), vec![greeting]);
         let block = Block { parent, height, cut: true, greetings, ..Block::default() };
-        let executed = self.books.execute(&block, &mut UncachedVerifier(network));
+        let executed = self.books.execute(&block, &mut UncachedVerifier);
         executed
             .sent
             .iter()

@@ -12,8 +12,8 @@ use serde_json::json;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
-    Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, Verdict,
-    VerifiedOutcome,
+    Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
+    Verdict, VerifiedOutcome,
 };
 use tidewater_protocol::{Bytes, Decode, Era};
 
@@ -138,7 +138,7 @@ pub fn transaction_outcome(
 ) -> Option<(TransactionId, &str, Option<&ExecutionError>)> {
     let id = TransactionId::in_receipt(receipt)?;
     Some(match &receipt.entry {
-        LedgerEvent::Transaction { verdict: Verdict::Rejected(why), .. } => {
+        LedgerEvent::Transaction(TransactionEvent { verdict: Verdict::Rejected(why), .. }) => {
             (id, "rejected", Some(why))
         }
         _ => (id, "accepted", None),

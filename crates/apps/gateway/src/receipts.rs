@@ -3,7 +3,9 @@
 
 use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
-use tidewater_ledger_state::{BoundReceipt, LedgerEvent, Receipt, Refused, Verdict};
+use tidewater_ledger_state::{
+    BoundReceipt, LedgerEvent, Receipt, Refused, TransactionEvent, Verdict,
+};
 use tidewater_protocol::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
 
@@ -161,7 +163,9 @@ pub struct Span {
 impl TransactionReceipt {
     /// Converts a receipt. Returns `None` if it proves another kind of event.
     pub fn of(receipt: &Receipt) -> Option<Self> {
-        let LedgerEvent::Transaction { account, nonce, verdict, .. } = &receipt.entry else {
+        let LedgerEvent::Transaction(TransactionEvent { account, nonce, verdict, .. }) =
+            &receipt.entry
+        else {
             return None;
         };
         let (outcome, spans, created, reason) = match verdict {

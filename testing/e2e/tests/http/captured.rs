@@ -9,7 +9,7 @@ use tidewater_ledger_rpc::pb::{
     ledger_server::{Ledger, LedgerServer},
 };
 use tidewater_ledger_state::{
-    AccountId, ExecutionError, LedgerEvent, Receipt, Verdict, entries_head,
+    AccountId, ExecutionError, LedgerEvent, Receipt, TransactionEvent, Verdict, entries_head,
 };
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
 use tidewater_net::{async_trait, keyfile, listen, serve};
@@ -90,7 +90,12 @@ refusing! {
 
 fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
     let verdict = Verdict::Rejected(ExecutionError::DeadlinePassed);
-    let entries = [LedgerEvent::Transaction { account: AccountId(1), nonce: 0, id: hash, verdict }];
+    let entries = [LedgerEvent::Transaction(TransactionEvent {
+        account: AccountId(1),
+        nonce: 0,
+        id: hash,
+        verdict,
+    })];
     let header = Header { entries: entries_head(&entries), ..header };
     let signatures = (0..).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
     Receipt::build(&SignedHeader { header, signatures }, &entries, 0).unwrap()

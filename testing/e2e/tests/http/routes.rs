@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tidewater_ledger_client::{Client, MessageStatus};
 use tidewater_ledger_state::{
     AccountId, Action, LedgerEvent, OutcomeProof, Payload, ProvenOutcome, Receipt, SendRequest,
-    Transaction,
+    Transaction, TransactionEvent,
 };
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Decode, LedgerId, SigningKey};
@@ -41,7 +41,9 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     assert_eq!(sent["spans"], json!([{ "destination": 1, "start": 0, "end": 1 }]));
     let proven = decode::<Receipt>(&sent["receipt"]).verify(network.genesis()).unwrap();
     let id = decode::<Transaction>(&signed["transaction"]).id();
-    assert!(matches!(proven.entry(), LedgerEvent::Transaction { id: found, .. } if *found == id));
+    assert!(
+        matches!(proven.entry(), LedgerEvent::Transaction(TransactionEvent { id: found, .. }) if *found == id)
+    );
     for again in [
         gateway.post("/v1/transactions", &signed),
         gateway.get(&format!("/v1/transactions/0/{id}")),

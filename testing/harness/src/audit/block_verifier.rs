@@ -14,7 +14,9 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::pb;
-use tidewater_ledger_state::{Applied, Block, ExecutionError, Item, LedgerEvent, Verdict};
+use tidewater_ledger_state::{
+    Applied, Block, ExecutionError, Item, LedgerEvent, TransactionEvent, Verdict,
+};
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Frontier, Genesis,
     Header, Lane, LedgerId, LimitChange, MessageId, Sequence, SignedHeader, Submission, leaf_hash,
@@ -106,7 +108,7 @@ impl BlockVerifier {
         let (mut limits, mut unrecorded) = (Vec::new(), Vec::new());
         for entry in &block.entries {
             match LedgerEvent::from_bytes(entry.clone())? {
-                LedgerEvent::Transaction { id, verdict, account, .. } => {
+                LedgerEvent::Transaction(TransactionEvent { id, verdict, account, .. }) => {
                     if self.hostile.contains(&account.0) {
                         unrecorded.extend(self.asked_for(&content, id, &verdict)?);
                     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use tidewater_protocol::{Budget, Height, Lane, LimitChange, MessageId};
 
 use super::{Case, Findings, Kind, Ledger, Promise};
-use tidewater_ledger_state::RateLimiter;
+use tidewater_ledger_state::budget::Limiter;
 
 /// The least burst of bytes and of fuel, and the burst in milliseconds of a larger budget (docs/ledger.md).
 const LEAST_BURST: [u128; 2] = [21 << 20, 56_000_000];
@@ -52,7 +52,7 @@ fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings
         let size =
             header.outbound.get(lane.destination.index()).map_or(0, |head| head.size as usize);
         let new = case.contents.outbox(lane).get(std::mem::replace(&mut counted, size)..size);
-        let elapsed_ms = RateLimiter::block_duration_ms(time_ms, header.time_ms);
+        let elapsed_ms = Limiter::block_duration_ms(time_ms, header.time_ms);
         time_ms = header.time_ms;
         for (part, level) in levels.iter_mut().enumerate() {
             let sent: u128 =

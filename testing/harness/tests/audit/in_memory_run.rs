@@ -15,7 +15,8 @@ use tidewater_harness::{
 use tidewater_ledger_client::Event;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier, Verdict,
+    AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, TransactionEvent,
+    UncachedVerifier, Verdict,
 };
 use tidewater_net::{Description, LedgerEntry, Network, NodeName, Parameters, ReplicaEntry};
 use tidewater_protocol::{
@@ -110,7 +111,9 @@ impl InMemoryRun {
             let (tag, ledger) = (recorder.sending(composed), LedgerId(composed.draft.source));
             let height = run.books[ledger.index()].header().height;
             let verdict = entries.iter().find_map(|(_, entry)| match (entry, &composed.content) {
-                (LedgerEvent::Transaction { id, verdict, .. }, Ok(sent)) if *id == sent.id() => {
+                (LedgerEvent::Transaction(TransactionEvent { id, verdict, .. }), Ok(sent))
+                    if *id == sent.id() =>
+                {
                     Some((verdict.clone(), verdict.messages(sent)))
                 }
                 _ => None,
@@ -175,7 +178,7 @@ impl InMemoryRun {
                 items: items.iter().filter(|(to, _)| *to == id).map(|it| it.1.clone()).collect(),
                 ..Block::default()
             };
-            let executed = books.execute(&block, &mut UncachedVerifier(self.network.id()));
+            let executed = books.execute(&block, &mut UncachedVerifier);
             self.chains[id.index()].push(pb::FinalBlock {
                 finality: testing::finalize(&executed.header).to_bytes(),
                 entries: executed.entries.iter().map(Encode::to_bytes).collect(),

@@ -23,7 +23,7 @@ fn a_message_under_an_adopted_committee_is_proven() {
     let mut books = books(&network, to);
     let (parent, items) = (books.header().block, submissions.map(Item::from).into());
     let block = Block { parent, height: Height(1), items, ..Block::default() };
-    let executed = books.execute(&block, &mut UncachedVerifier(network.id()));
+    let executed = books.execute(&block, &mut UncachedVerifier);
     let served = FinalBlock {
         finality: finalize(&executed.header).to_bytes(),
         entries: executed.entries.iter().map(Encode::to_bytes).collect(),

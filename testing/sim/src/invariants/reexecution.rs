@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger_state::{
-    Applied, Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier,
+    Applied, Block, Item, LedgerConfig, LedgerEvent, LedgerState, TransactionEvent,
+    UncachedVerifier,
 };
 use tidewater_protocol::{Certificate, Checkpoint, Delivery, Header, Submission};
 
@@ -52,8 +53,8 @@ impl Chain {
         source: &Self,
         check: impl Fn(&Certificate) -> Result<()>,
     ) -> Result<()> {
-        let Header { ledger, height, network, .. } = *header;
-        let executed = self.books.execute(block, &mut UncachedVerifier(network));
+        let Header { ledger, height, .. } = *header;
+        let executed = self.books.execute(block, &mut UncachedVerifier);
         ensure!(
             executed.header == *header,
             "block {ledger}/{height} gives another header when executed again"
@@ -71,7 +72,7 @@ impl Chain {
         self.skipped += block.deliveries().count() as u64;
         for entry in &executed.entries {
             match entry {
-                LedgerEvent::Transaction { nonce, .. } => {
+                LedgerEvent::Transaction(TransactionEvent { nonce, .. }) => {
                     ensure!(self.pending.remove(nonce), "ledger {ledger} took nonce {nonce} twice");
                 }
                 LedgerEvent::Applied(applied) => {

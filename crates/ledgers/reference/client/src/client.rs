@@ -5,7 +5,9 @@ use std::{slice, sync::Arc, time::Duration};
 
 use futures::stream::BoxStream;
 use tidewater_connector::{LedgerError, replicas::Replicas};
-use tidewater_ledger_state::{AccountId, LedgerEvent, Receipt, Transaction, Verdict};
+use tidewater_ledger_state::{
+    AccountId, LedgerEvent, Receipt, Transaction, TransactionEvent, Verdict,
+};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Encode, Height, LedgerId, Message, SigningKey};
 use tokio::sync::mpsc::Receiver;
@@ -133,7 +135,7 @@ impl Client {
     /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.ledger(id.ledger)?;
-        let is_it = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction { id: hash, .. } if hash == id.hash);
+        let is_it = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
         match replicas.find(id.lookup(false), is_it).await {
             Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), is_it).await?),
             found => Ok(found?),
@@ -145,8 +147,7 @@ impl Client {
     pub async fn rival(&self, transaction: &Transaction) -> Result<Option<Receipt>, Error> {
         let (account, nonce) = (transaction.account(), transaction.nonce());
         let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
-        let is_other =
-            matches!(receipt.entry, LedgerEvent::Transaction { id, .. } if id != transaction.id());
+        let is_other = matches!(receipt.entry, LedgerEvent::Transaction(TransactionEvent { id, .. }) if id != transaction.id());
         Ok(is_other.then_some(receipt))
     }
 

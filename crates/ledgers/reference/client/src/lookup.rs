@@ -8,7 +8,7 @@ use tidewater_ledger_rpc::{
     LedgerStub,
     pb::{self, MAX_FOLLOWING, lookup_request::Subject},
 };
-use tidewater_ledger_state::{AccountId, BoundReceipt, LedgerEvent, Receipt};
+use tidewater_ledger_state::{AccountId, BoundReceipt, LedgerEvent, Receipt, TransactionEvent};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{BatchWithProof, Decode, MessageId};
 
@@ -83,7 +83,7 @@ impl Lookups for Replicas {
 
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {
         let subject = Subject::Nonce(pb::AccountNonce { account: account.0, nonce });
-        let is_it = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Transaction { account: a, nonce: n, .. } if (a, n) == (account, nonce));
+        let is_it = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Transaction(TransactionEvent { account: a, nonce: n, .. }) if (a, n) == (account, nonce));
         self.find(about(subject), is_it).await
     }
 

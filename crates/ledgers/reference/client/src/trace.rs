@@ -6,7 +6,7 @@ use tidewater_ledger_rpc::{
     LedgerStub,
     pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
 };
-use tidewater_ledger_state::{LedgerEvent, Receipt, Span, Verdict};
+use tidewater_ledger_state::{LedgerEvent, Receipt, Span, TransactionEvent, Verdict};
 use tidewater_protocol::{Height, MessageId};
 
 use crate::{
@@ -24,7 +24,7 @@ impl Client {
         let MessageId { lane, sequence } = message;
         let has_it =
             |it: &Span| it.destination == lane.destination && it.sequences.contains(&sequence);
-        let sent_it = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Transaction { verdict: Verdict::Accepted(spans), .. } if spans.iter().any(has_it));
+        let sent_it = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Transaction(TransactionEvent { verdict: Verdict::Accepted(spans), .. }) if spans.iter().any(has_it));
         let request = about(Subject::Outbound(outbound(message)));
         let receipt = self.ledger(lane.source)?.find(request, sent_it).await?;
         Ok(TransactionId::in_receipt(&receipt).ok_or(LedgerError::NotYet)?)

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 
 use crate::lookup::about;
 use tidewater_ledger_rpc::pb::{LookupRequest, lookup_request::Subject};
-use tidewater_ledger_state::{LedgerEvent, Receipt, Transaction};
+use tidewater_ledger_state::{LedgerEvent, Receipt, Transaction, TransactionEvent};
 use tidewater_protocol::{Digest, Encode, LedgerId, ParseError};
 
 /// Written `LEDGER/HASH`. A precision in a format shortens the hash.
@@ -25,7 +25,9 @@ impl TransactionId {
 
     /// The transaction that a receipt answers for, if it is a transaction's.
     pub fn in_receipt(receipt: &Receipt) -> Option<Self> {
-        let LedgerEvent::Transaction { id: hash, .. } = receipt.entry else { return None };
+        let LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) = receipt.entry else {
+            return None;
+        };
         Some(Self { ledger: receipt.finality.header.ledger, hash })
     }
 

@@ -4,7 +4,7 @@
 use std::fmt::Debug;
 use std::sync::atomic::AtomicU64;
 
-use tidewater_ledger_state::{LedgerEvent, Verdict};
+use tidewater_ledger_state::{LedgerEvent, TransactionEvent, Verdict};
 use tidewater_net::{Counter, Gauge, Labelled, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -124,9 +124,10 @@ async fn refusals(replica: &Replica, metrics: &Metrics) {
                 LedgerEvent::Applied(it) => {
                     it.refusals.iter().for_each(|it| refused.count(&it.reason))
                 }
-                LedgerEvent::Transaction { verdict: Verdict::Rejected(why), .. } => {
-                    rejected.count(why)
-                }
+                LedgerEvent::Transaction(TransactionEvent {
+                    verdict: Verdict::Rejected(why),
+                    ..
+                }) => rejected.count(why),
                 _ => {}
             }
         }

@@ -3,7 +3,7 @@
 
 use criterion::{BatchSize, Criterion, Throughput};
 use tidewater_ledger_state::*;
-use tidewater_protocol::{testing::Testnet, *};
+use tidewater_protocol::{NetworkId, testing::Testnet, *};
 
 const ACCOUNTS: u64 = 333_334;
 const MESSAGES: u64 = 100_000;
@@ -12,11 +12,13 @@ const DESTINATION: LedgerId = LedgerId(1);
 
 struct Checked(VerifiedCertificate, ProvenDelivery);
 
-impl Verifier for Checked {
-    fn signed(&mut self, _: &Transaction) -> bool {
+impl TransactionVerifier for Checked {
+    fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
         false
     }
+}
 
+impl Verifier for Checked {
     fn certify(
         &mut self,
         _: &Certificate,

@@ -7,7 +7,7 @@ use std::process::{Command, ExitCode};
 use costly_modules::CostlyModule;
 use rustix::time::{ClockId, clock_gettime};
 use tidewater_ledger_state::*;
-use tidewater_protocol::{testing::Testnet, *};
+use tidewater_protocol::{NetworkId, testing::Testnet, *};
 
 /// The allocator of the real binary.
 #[global_allocator]
@@ -24,11 +24,13 @@ const LIMIT: f64 = 3.0;
 /// Has the answers ready, as a replica does when it executes a block.
 struct Checked(Option<(VerifiedCertificate, ProvenDelivery)>);
 
-impl Verifier for Checked {
-    fn signed(&mut self, _: &Transaction) -> bool {
+impl TransactionVerifier for Checked {
+    fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
         true
     }
+}
 
+impl Verifier for Checked {
     fn certify(
         &mut self,
         _: &Certificate,

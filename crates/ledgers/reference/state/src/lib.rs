@@ -1,58 +1,55 @@
-//! The stand-in ledger as a pure state machine: [`LedgerState::execute`] turns a final [`Block`] into a
-//! header, entries and outbound messages. It does no I/O and reads no clock.
+//! The reference ledger as a pure state machine: [`LedgerState::execute`] turns a final [`Block`]
+//! into a header, events and outbound messages. It does no I/O and reads no clock.
 //!
-//! `docs/ledger.md` specifies its bytes and rules, and `docs/contracts.md` its contracts.
+//! This crate has the accounts, transactions and contracts. The relay's rules are in
+//! [`tidewater_host`], whose types are re-exported where this crate's interface uses them.
+//! `docs/ledger.md` specifies the ledger's bytes and rules, and `docs/contracts.md` its contracts.
 
 mod accounts;
+mod application;
 mod block;
-mod body;
-mod books;
-pub mod budget;
-mod charter;
+mod config;
 mod contracts;
 mod cost;
-mod entry;
-mod execution;
-mod ids;
-pub mod limits;
+mod error;
+mod event;
 pub mod netting;
 mod nonces;
-mod order;
 mod outcome_proof;
 mod paged;
 mod quotas;
 mod rate_limit;
-mod reasons;
 mod receipt;
 mod signatures;
 mod snapshot;
+mod snapshot_schedule;
 mod sponsors;
-mod trail;
+mod state;
 mod transaction;
-mod trust;
 mod verifier;
 
 pub use accounts::Totals;
 pub use block::{Block, Item};
-pub use body::{Body, Content, MAX_DATA};
-pub use books::{Account, Executed, LedgerState};
-pub use charter::{LedgerConfig, SnapshotPace};
-pub use contracts::{Contract, InvalidContract, MAX_CODE, MAX_FUEL, assemble, deploy_fuel};
+pub use config::{LedgerConfig, SnapshotPace};
+pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};
 pub use cost::{MAX_TRANSACTION_FUEL, home_cost};
-pub use entry::{Applied, LedgerEvent, Outcome, Refused, Span, Verdict};
-pub use execution::{BlockFuel, MAX_SUBMISSIONS};
-pub use ids::{AccountId, Asset};
+pub use error::{ExecutionError, InvalidTransaction};
+pub use event::{LedgerEvent, TransactionEvent, Verdict};
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
-pub use order::{MAX_HOPS, Payload, SendRequest};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
 };
 pub use rate_limit::RateLimiter;
-pub use reasons::{ExecutionError, InvalidTransaction, MessageError};
-pub use receipt::{Confirmed, Receipt, entries_head, entry_leaves};
+pub use receipt::{Confirmed, Receipt};
 pub use signatures::{AccountKey, FastSigningKey};
 pub use snapshot::SNAPSHOT_VERSION;
 pub use sponsors::Sponsors;
+pub use state::{Account, Executed, LedgerState};
+pub use tidewater_host::{
+    AccountId, Applied, Asset, BlockFuel, Body, Content, Ending, EraStart, InvalidSend, MAX_DATA,
+    MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, Outcome, Payload, Refused, RelayState,
+    ScheduledRecovery, SendRequest, Span, UncachedVerifier, Verifier, budget, entries_head,
+    entry_leaves, limits,
+};
 pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
-pub use trust::{Ending, EraStart, RelayState, ScheduledRecovery};
-pub use verifier::{UncachedVerifier, Verifier};
+pub use verifier::TransactionVerifier;

@@ -9,7 +9,7 @@ use tidewater_protocol::{
     SignedHeader, VerifiedCertificate, VerifiedHeader, VerifyError, canonical,
 };
 
-use crate::{Body, Content, LedgerEvent, MessageError, Outcome, Receipt};
+use crate::{Body, LedgerEvent, MessageError, Outcome, Receipt};
 
 const VERSION: u8 = 2;
 
@@ -198,9 +198,10 @@ fn with_refund(
     let Outcome::Failed(refused) = outcome else { return Err(wrong) };
     // The refund has the number that the destination gave it, and the bytes that return this
     // message's value to its sender.
+    let due = Body::parse(&message.body).and_then(|body| body.refund(message.id.sequence));
     let is_due = returned.id.lane == message.id.lane.reverse()
         && refused.refund == Some(returned.id.sequence)
-        && refund_of(message).is_some_and(|due| Body::parse(&returned.body) == Some(due));
+        && due.is_some_and(|due| Body::parse(&returned.body) == Some(due));
     match arrival {
         Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(refused.reason)),
         Outcome::Failed(it) if is_due && it.reason == MessageError::Suspended => {
@@ -208,13 +209,6 @@ fn with_refund(
         }
         _ => Err(wrong),
     }
-}
-
-fn refund_of(transfer: &Message) -> Option<Body<'static>> {
-    let Body { from, to, content, .. } = Body::parse(&transfer.body)?;
-    let Content::Transfer { asset, amount, .. } = content else { return None };
-    let content = Content::Refund { of: transfer.id.sequence, asset, amount };
-    Some(Body { from: to, to: from, expires_ms: None, content })
 }
 
 impl Encode for OutcomeProof {

@@ -2,28 +2,11 @@
 //! Assumes that fewer than a third of the ledger's replicas lie.
 
 use tidewater_protocol::{
-    Digest, Encode, Frontier, Genesis, MemoryTree, RangeProof, SignedHeader, TreeHead,
-    VerifiedHeader, VerifyError, canonical, leaf_hash,
+    Encode, Genesis, MemoryTree, RangeProof, SignedHeader, VerifiedHeader, VerifyError, canonical,
+    leaf_hash,
 };
 
-use crate::LedgerEvent;
-
-/// The head of the tree over a block's entries, as its header has it.
-pub fn entries_head(entries: &[LedgerEvent]) -> TreeHead {
-    let mut frontier = Frontier::new();
-    entry_leaves(entries).for_each(|leaf| frontier.append(leaf));
-    frontier.head()
-}
-
-/// The leaves of the tree over a block's entries.
-pub fn entry_leaves(entries: &[LedgerEvent]) -> impl Iterator<Item = Digest> {
-    let mut bytes = Vec::new();
-    entries.iter().map(move |entry| {
-        bytes.clear();
-        entry.encode(&mut bytes);
-        leaf_hash(&bytes)
-    })
-}
+use crate::{LedgerEvent, entry_leaves};
 
 /// A claim that an entry is in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,12 +4,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_host::Costs;
 use tidewater_protocol::{
     Decode, DecodeError, Digest, Encode, LedgerId, NetworkId, Reader, Signature, VerifyError,
     VerifyingKey,
 };
 
-use crate::cost::{Costs, costs};
+use crate::cost::costs;
 use crate::{AccountId, AccountKey, SendRequest, budget::Cost};
 
 /// The size of the largest transaction. It has room for the largest message and little more, since

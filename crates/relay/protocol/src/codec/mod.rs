@@ -190,10 +190,10 @@ macro_rules! canonical {
             }
         }
     };
-    (enum $name:ident {
+    (enum $name:ident $(<$param:ident>)? {
         $($tag:literal => $variant:ident $(($($item:ident),+))? $({ $($field:ident),+ $(,)? })?),+ $(,)?
     }) => {
-        impl $crate::Encode for $name {
+        impl $(<$param: $crate::Encode>)? $crate::Encode for $name $(<$param>)? {
             fn encode(&self, out: &mut $crate::__Vec<u8>) {
                 match self {
                     $(Self::$variant $(($($item),+))? $({ $($field),+ })? => {
@@ -204,7 +204,7 @@ macro_rules! canonical {
                 }
             }
         }
-        impl $crate::Decode for $name {
+        impl $(<$param: $crate::Decode>)? $crate::Decode for $name $(<$param>)? {
             fn decode(reader: &mut $crate::Reader) -> ::core::result::Result<Self, $crate::DecodeError> {
                 match reader.read::<u8>()? {
                     $($tag => {

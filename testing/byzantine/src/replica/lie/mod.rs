@@ -118,7 +118,7 @@ impl Falsify for LedgerEvent {
     fn falsify(&mut self, _: &Liar) {
         match self {
             Self::Applied(applied) => applied.sequences.end = applied.sequences.end.next(),
-            Self::Transaction { nonce, .. } => *nonce ^= 1,
+            Self::Transaction(event) => event.nonce ^= 1,
             _ => *self = Self::Frozen { source: LedgerId(0) },
         }
     }

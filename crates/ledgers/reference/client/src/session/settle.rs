@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use tidewater_connector::replicas::Replicas;
 use tidewater_ledger_rpc::pb::{self, Declined};
-use tidewater_ledger_state::{Applied, LedgerEvent, Receipt, Transaction, Verdict};
+use tidewater_ledger_state::{
+    Applied, LedgerEvent, Receipt, Transaction, TransactionEvent, Verdict,
+};
 use tidewater_protocol::{Digest, Header, Lane};
 
 use super::{
@@ -122,7 +124,7 @@ impl<'a> Settle<'a> {
             LedgerEvent::Applied(applied) => {
                 self.notes.push(Note::Applied((header.clone(), applied).into()))
             }
-            LedgerEvent::Transaction { id, verdict, .. } => {
+            LedgerEvent::Transaction(TransactionEvent { id, verdict, .. }) => {
                 if let Some(pending) = self.dispatch.on_final(&id, self.now) {
                     self.verdict(header, pending, verdict);
                 }

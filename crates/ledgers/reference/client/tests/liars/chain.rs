@@ -48,7 +48,7 @@ impl Chain {
         let (parent, height) = (last.block, last.height.next());
         let block = Block { parent, height, cut: true, items, ..Block::default() };
         self.delivered.lock().extend(block.deliveries().map(|it| it.batch.clone()));
-        let executed = books.execute(&block, &mut UncachedVerifier(last.network));
+        let executed = books.execute(&block, &mut UncachedVerifier);
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
         let bodies = runs.flat_map(MessageBatch::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));

@@ -11,7 +11,8 @@ use tidewater_ledger_rpc::pb::{
     self, Declined, ledger_server::Ledger, lookup_request::Subject, relay_server::Relay,
 };
 use tidewater_ledger_state::{
-    Account, AccountId, InvalidTransaction, Item, LedgerEvent, Receipt, Transaction, Verdict,
+    Account, AccountId, InvalidTransaction, Item, LedgerEvent, Receipt, Transaction,
+    TransactionEvent, Verdict,
 };
 use tidewater_net::{
     async_trait,
@@ -138,9 +139,10 @@ impl Replica {
         }
         let is_it = |entry: &LedgerEvent| match (subject, entry) {
             _ if self.1 == Conduct::Forger => true,
-            (Some(Subject::Nonce(wanted)), LedgerEvent::Transaction { account, nonce, .. }) => {
-                (wanted.account, wanted.nonce) == (account.0, *nonce)
-            }
+            (
+                Some(Subject::Nonce(wanted)),
+                LedgerEvent::Transaction(TransactionEvent { account, nonce, .. }),
+            ) => (wanted.account, wanted.nonce) == (account.0, *nonce),
             (Some(Subject::Inbound(wanted)), LedgerEvent::Applied(applied)) => {
                 applied.sequences.contains(&Sequence(wanted.sequence))
             }
@@ -193,7 +195,7 @@ serving! { Ledger {
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
         let forges = self.1 == Conduct::Forger;
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
-            if let (true, Some(LedgerEvent::Transaction { verdict, .. })) = (forges, entries.first_mut()) {
+            if let (true, Some(LedgerEvent::Transaction(TransactionEvent { verdict, .. }))) = (forges, entries.first_mut()) {
                 *verdict = Verdict::Opened(AccountId(0));
             }
             let entries = entries.iter().map(Encode::to_bytes).collect();

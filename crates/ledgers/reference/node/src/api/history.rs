@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
-use tidewater_ledger_state::{AccountId, Applied, LedgerEvent, Receipt, Verdict, entry_leaves};
+use tidewater_ledger_state::{
+    AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, Verdict, entry_leaves,
+};
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
@@ -57,16 +59,22 @@ pub enum Subject {
 impl Subject {
     pub fn is_in(self, entry: &LedgerEvent) -> bool {
         match (self, entry) {
-            (Self::Nonce(by, used), LedgerEvent::Transaction { account, nonce, .. }) => {
-                (by, used) == (*account, *nonce)
+            (
+                Self::Nonce(by, used),
+                LedgerEvent::Transaction(TransactionEvent { account, nonce, .. }),
+            ) => (by, used) == (*account, *nonce),
+            (Self::Transaction(sought), LedgerEvent::Transaction(TransactionEvent { id, .. })) => {
+                sought == *id
             }
-            (Self::Transaction(sought), LedgerEvent::Transaction { id, .. }) => sought == *id,
             (Self::Message(source, sequence), LedgerEvent::Applied(applied)) => {
                 applied.source == source && applied.sequences.contains(&sequence)
             }
             (
                 Self::Sender(destination, sequence),
-                LedgerEvent::Transaction { verdict: Verdict::Accepted(spans), .. },
+                LedgerEvent::Transaction(TransactionEvent {
+                    verdict: Verdict::Accepted(spans),
+                    ..
+                }),
             ) => spans
                 .iter()
                 .any(|it| it.destination == destination && it.sequences.contains(&sequence)),
@@ -250,7 +258,7 @@ impl RpcState {
                 _ => None,
             };
             let arrived_ms = match &entry {
-                LedgerEvent::Transaction { id, .. } if request.with_arrival => {
+                LedgerEvent::Transaction(TransactionEvent { id, .. }) if request.with_arrival => {
                     self.arrived_ms(*id, &finality.header)?
                 }
                 _ => None,
@@ -280,7 +288,9 @@ impl RpcState {
     fn certificate(&self, applied: &Applied, height: Height) -> Answer<Option<Bytes>> {
         let block = self.stored(|store| store.block_at(height))?.here();
         let trust = self.replica.books().trust().clone();
-        Ok(block.and_then(|block| trust.certificate_of(applied, &block).map(Encode::to_bytes)))
+        Ok(block.and_then(|block| {
+            trust.certificate_of(applied, block.deliveries()).map(Encode::to_bytes)
+        }))
     }
 
     /// The delivery from which `applied` took its messages. It is entry `index` under `header`.

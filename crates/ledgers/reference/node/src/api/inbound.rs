@@ -112,7 +112,7 @@ fn accepted<'a>(
 ) -> impl Iterator<Item = &'a Certificate> {
     let Sealed { block, executed, .. } = sealed;
     let outcomes = Vec::from_iter(
-        executed.entries.iter().filter(|entry| !matches!(entry, LedgerEvent::Transaction { .. })),
+        executed.entries.iter().filter(|entry| !matches!(entry, LedgerEvent::Transaction(_))),
     );
     block.items.iter().filter_map(move |item| {
         let Item::Submission(submission) = item else { return None };

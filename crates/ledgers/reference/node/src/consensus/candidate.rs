@@ -8,9 +8,11 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tidewater_ledger_state::{Block, Item, LedgerEvent, Transaction, Verifier};
+use tidewater_ledger_state::{
+    Block, Item, LedgerEvent, Transaction, TransactionEvent, TransactionVerifier, Verifier,
+};
 use tidewater_protocol::{
-    Certificate, Committee, Delivery, Digest, MessageBatch, ProvenDelivery, Submission,
+    Certificate, Committee, Delivery, Digest, MessageBatch, NetworkId, ProvenDelivery, Submission,
     VerifiedCertificate, VerifyError,
 };
 
@@ -81,7 +83,7 @@ impl Candidate {
     pub fn with_entries(self, entries: &[LedgerEvent]) -> Self {
         let mut skipped = HashSet::from_iter(transactions(&self.block).map(Transaction::id));
         for entry in entries {
-            if let LedgerEvent::Transaction { id, .. } = entry {
+            if let LedgerEvent::Transaction(TransactionEvent { id, .. }) = entry {
                 skipped.remove(id);
             }
         }
@@ -116,7 +118,7 @@ impl Candidate {
     }
 
     /// Checks every signature ahead of execution, which then finds the answers ready.
-    pub fn check<'a>(&'a self, node: &'a Node) -> impl Verifier + 'a {
+    pub fn check<'a>(&'a self, node: &'a Node) -> impl TransactionVerifier + 'a {
         let badly_signed = self.badly_signed.get_or_init(|| {
             self.verify_certificates(node);
             self.skipped.clone().unwrap_or_else(|| self.find_badly_signed(node))
@@ -157,10 +159,6 @@ impl Candidate {
 pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
 
 impl Verifier for Cached<'_> {
-    fn signed(&mut self, _: &Transaction) -> bool {
-        false
-    }
-
     fn certify(
         &mut self,
         claim: &Certificate,
@@ -180,11 +178,13 @@ struct Checked<'a> {
     badly_signed: &'a HashSet<Digest>,
 }
 
-impl Verifier for Checked<'_> {
-    fn signed(&mut self, transaction: &Transaction) -> bool {
+impl TransactionVerifier for Checked<'_> {
+    fn is_signed(&mut self, transaction: &Transaction, _: NetworkId) -> bool {
         !self.badly_signed.contains(&transaction.id())
     }
+}
 
+impl Verifier for Checked<'_> {
     fn certify(
         &mut self,
         claim: &Certificate,

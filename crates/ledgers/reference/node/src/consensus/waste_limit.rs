@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use tidewater_ledger_state::{Block, Item, LedgerEvent};
+use tidewater_ledger_state::{Block, Item, LedgerEvent, TransactionEvent};
 use tidewater_protocol::{Certificate, Delivery, LedgerId, Submission};
 
 use crate::consensus::simplex::{View, leader_of};
@@ -52,7 +52,7 @@ pub fn wasted_bytes(
     let (mut executed, mut others) = (HashSet::with_capacity(entries.len()), Vec::new());
     for entry in entries {
         match entry {
-            LedgerEvent::Transaction { id, .. } => _ = executed.insert(*id),
+            LedgerEvent::Transaction(TransactionEvent { id, .. }) => _ = executed.insert(*id),
             other => others.push(other),
         }
     }

@@ -185,7 +185,7 @@ impl<R: Runtime> Executor<R> {
             proof,
             signature: None,
         };
-        Ok((durable, books.rate_limiter().clone()))
+        Ok((durable, books.rate_limiter()))
     }
 
     async fn restore(&self) -> Result<(), FatalError> {

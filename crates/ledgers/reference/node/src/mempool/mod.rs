@@ -403,7 +403,7 @@ mod tests {
         let mut stored = Vec::new();
         for _ in 0..5 {
             let block = Block { items: select(&pool, &[]), time_ms: 1000, ..Block::default() };
-            let executed = books.execute(&block, &mut UncachedVerifier(net.genesis.network));
+            let executed = books.execute(&block, &mut UncachedVerifier);
             let applied = executed.entries.iter().filter_map(|entry| match entry {
                 LedgerEvent::Applied(applied) => Some(applied.sequences.clone()),
                 _ => None,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use tidewater_ledger_state::{
-    AccountId, Block, Item, LedgerEvent, MAX_DATA, Sponsors, Transaction,
+    AccountId, Block, Item, LedgerEvent, MAX_DATA, Sponsors, Transaction, TransactionEvent,
 };
 use tidewater_net::Credit;
 use tidewater_protocol::Digest;
@@ -218,7 +218,9 @@ impl Transactions {
     /// Drops what is still here with a nonce that an executed block's `entries` have used.
     pub fn remove_rivals(&mut self, entries: &[LedgerEvent]) {
         let used = entries.iter().filter_map(|entry| match entry {
-            LedgerEvent::Transaction { account, nonce, .. } => Some((*account, *nonce)),
+            LedgerEvent::Transaction(TransactionEvent { account, nonce, .. }) => {
+                Some((*account, *nonce))
+            }
             _ => None,
         });
         let used: HashSet<Nonce> = used.filter(|it| self.nonces.contains_key(it)).collect();
@@ -347,12 +349,12 @@ mod tests {
         assert_eq!(pool.select(usize::MAX, |_| true).count(), 0);
         let (id, verdict) = (chosen.id(), Verdict::Deployed(AccountId(1)));
         pool.remove(&[id]);
-        pool.remove_rivals(&[LedgerEvent::Transaction {
+        pool.remove_rivals(&[LedgerEvent::Transaction(TransactionEvent {
             account: AccountId(0),
             nonce: 0,
             id,
             verdict,
-        }]);
+        })]);
         assert_eq!(pool.len(), 0);
     }
 

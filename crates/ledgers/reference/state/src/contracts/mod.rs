@@ -2,8 +2,8 @@
 //! A contract reaches its own storage and one outgoing message, and no balance, cursor or
 //! committee. Its time, memory and storage are bounded, and a failed call changes nothing.
 
-mod host;
-mod host_failure;
+mod engine_failure;
+mod imports;
 mod prices;
 mod program;
 mod storage;
@@ -14,16 +14,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use tidewater_protocol::{DecodeError, Encode, Reader};
 
-pub(crate) use host::{Host, Outgoing};
+pub(crate) use imports::CallContext;
 pub use prices::deploy_fuel;
 pub(crate) use program::Program;
 pub use program::{InvalidContract, MAX_CODE, assemble};
+pub(crate) use storage::Draft;
 use storage::Storage;
 
 use crate::AccountId;
-
-/// The most fuel that one call may have. A unit is about one instruction.
-pub const MAX_FUEL: u32 = 1_000_000;
 
 /// A deployed contract.
 #[derive(Clone)]

@@ -1,8 +1,8 @@
 //! A compiled contract. Every call gets a fresh instance, so only its storage outlives a call.
 //! What a call costs and how it ends depend on nothing but the code, the storage and the call.
 
-use super::host::{self, Host};
-use super::host_failure::deterministic;
+use super::engine_failure::deterministic;
+use super::imports::{self, CallContext};
 use super::{prices, validation};
 use crate::MessageError;
 use bytes::Bytes;
@@ -29,7 +29,7 @@ pub fn assemble(source: &[u8]) -> Result<Bytes, InvalidContract> {
 pub(crate) struct Program {
     pub code: Bytes,
     module: Module,
-    linker: Linker<Host>,
+    linker: Linker<CallContext>,
     start_fuel: u64,
     /// An upper bound on the memory that this keeps.
     pub memory_bytes: u64,
@@ -50,17 +50,17 @@ impl Program {
         let program = Self {
             code: Bytes::copy_from_slice(code),
             module,
-            linker: host::linker(&engine).map_err(invalid)?,
+            linker: imports::linker(&engine).map_err(invalid)?,
             start_fuel: measures.start_fuel(),
             memory_bytes: measures.memory_bytes(),
         };
-        let mut store = Store::new(&engine, Host::default());
+        let mut store = Store::new(&engine, CallContext::default());
         program.instantiate(&mut store).map_err(deterministic).map_err(invalid)?;
         Ok(program)
     }
 
     /// Runs one call. Returns the fuel that it burned, and the host with what the call left in it.
-    pub fn run(&self, host: Host, fuel: u64) -> (u64, Result<Host, MessageError>) {
+    pub fn run(&self, host: CallContext, fuel: u64) -> (u64, Result<CallContext, MessageError>) {
         let Some(left) = fuel.checked_sub(self.start_fuel) else {
             return (0, Err(MessageError::OutOfFuel));
         };
@@ -82,7 +82,7 @@ impl Program {
 
     fn instantiate(
         &self,
-        store: &mut Store<Host>,
+        store: &mut Store<CallContext>,
     ) -> Result<wasmi::TypedFunc<(), ()>, wasmi::Error> {
         store.limiter(|host| &mut host.limits);
         let instance = self.linker.instantiate_and_start(&mut *store, &self.module)?;

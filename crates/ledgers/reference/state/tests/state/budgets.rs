@@ -155,7 +155,7 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
 #[test]
 fn no_user_can_fill_a_lane_in_an_outage_of_twelve_minutes() {
     let net = Network::new();
-    let mut limiter = net.of(A).rate_limiter().clone();
+    let mut limiter = net.of(A).rate_limiter();
     let (cheapest, payment) =
         (Action::Send(vec![notice(0); 1000]), Action::Send(vec![transfer(B, BOB, 1)]));
     let attacks =
@@ -173,7 +173,7 @@ fn no_user_can_fill_a_lane_in_an_outage_of_twelve_minutes() {
 fn a_weight_gives_its_sponsor_that_many_shares() {
     let mut net = Network::with(|charter| charter.keys = keys(10));
     assert_eq!(net.set_share(BOB, 7, 0), Ok(true));
-    let mut limiter = net.of(A).rate_limiter().clone();
+    let mut limiter = net.of(A).rate_limiter();
     let greedy = Vec::from_iter(
         (0..10).map(|it| next(&net, AccountId(it), Action::Send(vec![notice(50_000)]))),
     );
@@ -211,11 +211,13 @@ fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_i
 /// Signs nothing, and believes every transaction.
 struct Credulous(UncachedVerifier);
 
-impl Verifier for Credulous {
-    fn signed(&mut self, _: &Transaction) -> bool {
+impl TransactionVerifier for Credulous {
+    fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
         true
     }
+}
 
+impl Verifier for Credulous {
     fn certify(
         &mut self,
         certificate: &Certificate,

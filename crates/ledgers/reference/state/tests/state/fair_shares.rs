@@ -35,7 +35,7 @@ pub fn open(net: &mut Network, creator: AccountId) -> Verdict {
 /// Checks that none of hers waits, and returns how many of theirs were taken.
 fn contend(attack: &[SendRequest], payment: &[SendRequest]) -> u64 {
     let (net, mut taken) = (crowded(), 0);
-    let mut limiter = net.of(A).rate_limiter().clone();
+    let mut limiter = net.of(A).rate_limiter();
     let sign = |account, orders: &[SendRequest]| next(&net, account, Action::Send(orders.to_vec()));
     let attacks = Vec::from_iter(HOSTILE.map(|account| sign(AccountId(account), attack)));
     for _ in 0..250 {
@@ -70,7 +70,7 @@ fn exhaust(net: &mut Network, account: AccountId, action: &Action) -> Transactio
 #[test]
 fn an_occasional_large_message_gets_through_while_others_use_up_the_budget() {
     let (net, large) = (crowded(), Action::Send(vec![notice(MAX_DATA)]));
-    let mut limiter = net.of(A).rate_limiter().clone();
+    let mut limiter = net.of(A).rate_limiter();
     let attacks = Vec::from_iter(HOSTILE.map(|it| next(&net, AccountId(it), large.clone())));
     let occasional = next(&net, ALICE, large);
     let mut fits_after_a_block = || {
@@ -122,15 +122,15 @@ fn rejected_transactions_and_deployments_count_against_the_budgets() {
         let mut net = crowded();
         assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
         // It takes from the common budget exactly what its admission would.
-        let mut charged = crowded().of(A).rate_limiter().clone();
+        let mut charged = crowded().of(A).rate_limiter();
         charged.admit(&next(&crowded(), ALICE, action.clone())).unwrap();
         let room_for_others = |mut limiter: RateLimiter| {
             let small = |it| next(&net, AccountId(it), Action::Send(vec![notice(10_000)]));
             let calls = Vec::from_iter(HOSTILE.map(small));
             calls.iter().cycle().take(5000).filter(|it| limiter.admit(it).is_ok()).count()
         };
-        let untouched = room_for_others(crowded().of(A).rate_limiter().clone());
-        let left = room_for_others(net.of(A).rate_limiter().clone());
+        let untouched = room_for_others(crowded().of(A).rate_limiter());
+        let left = room_for_others(net.of(A).rate_limiter());
         assert!(left < untouched && left == room_for_others(charged), "{left} of {untouched}");
         exhaust(&mut net, ALICE, &action);
         let again = net.of(A).admits(&next(&net, ALICE, action));
@@ -158,7 +158,7 @@ fn a_source_takes_no_payload_above_its_destinations_maximum() {
     assert_eq!(admits(notice(64 << 10)), Ok(()));
     assert_eq!(
         admits(notice(1 << 20)),
-        Err(InvalidTransaction::TooLarge { found: 1 << 20, limit: 64 << 10 })
+        Err(InvalidTransaction::Send(InvalidSend::TooLarge { found: 1 << 20, limit: 64 << 10 }))
     );
     assert_eq!(admits(SendRequest { destination: C, ..notice(1 << 20) }), Ok(()));
 }
@@ -262,7 +262,7 @@ fn calls_that_contracts_pass_on_pile_up_on_no_lane() {
 #[test]
 fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
     let net = crowded();
-    let mut limiter = net.of(A).rate_limiter().clone();
+    let mut limiter = net.of(A).rate_limiter();
     let sign =
         |account, fuel| net.sign(A, account, 0, Action::Send(vec![call(B, NETTING, fuel, "")]));
     let attacks = Vec::from_iter((100..300).map(|account| sign(AccountId(account), 250_000)));
@@ -282,7 +282,7 @@ fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_fuel() {
 #[test]
 fn the_shares_of_many_accounts_do_not_add_up_to_unbounded_bytes() {
     let net = crowded();
-    let mut limiter = net.of(A).rate_limiter().clone();
+    let mut limiter = net.of(A).rate_limiter();
     let sign = |account, bytes| net.sign(A, account, 0, Action::Send(vec![notice(bytes)]));
     let attacks = Vec::from_iter((100..300).map(|account| sign(AccountId(account), 20_000)));
     let payment = sign(ALICE, 500);

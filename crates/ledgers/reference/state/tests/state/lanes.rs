@@ -47,7 +47,7 @@ fn a_lying_proposer_cannot_hide_the_certificate_that_a_message_came_under() {
             Vec::from_iter(deliveries.into_iter().map(Submission::Delivery).map(Item::from));
         let executed = net.execute_block(B, true, items.clone());
         let block = Block { items, ..Block::default() };
-        let found = net.of(B).trust().certificate_of(applied(&executed), &block);
+        let found = net.of(B).trust().certificate_of(applied(&executed), block.deliveries());
         assert_eq!(found, Some(&honest.certificate));
     }
 }

@@ -45,7 +45,7 @@ pub fn call(
 }
 
 pub fn verdict(executed: &Executed) -> &Verdict {
-    let [LedgerEvent::Transaction { verdict, .. }] = &executed.entries[..] else {
+    let [LedgerEvent::Transaction(TransactionEvent { verdict, .. })] = &executed.entries[..] else {
         panic!("{executed:?}")
     };
     verdict
@@ -98,7 +98,7 @@ impl Network {
     }
 
     pub fn verifier(&self) -> UncachedVerifier {
-        UncachedVerifier(self.keys.genesis.network)
+        UncachedVerifier
     }
 
     /// Executes a block, on the books and on their restored snapshot, which must agree.

@@ -108,18 +108,21 @@ fn what_could_not_be_delivered_is_turned_away() {
     for destination in [A, LedgerId(3)] {
         assert_eq!(
             admits(vec![transfer(destination, BOB, 1)]),
-            Err(InvalidTransaction::NoLane { destination })
+            Err(InvalidTransaction::Send(InvalidSend::NoLane { destination }))
         );
     }
     assert_eq!(
         admits(vec![order(B, BOB, gold)]),
-        Err(InvalidTransaction::UnknownAsset { asset: Asset(9) })
+        Err(InvalidTransaction::Send(InvalidSend::UnknownAsset { asset: Asset(9) }))
     );
     assert!(matches!(
         admits(vec![call(B, NETTING, MAX_FUEL + 1, "")]),
-        Err(InvalidTransaction::TooMuchFuel { .. })
+        Err(InvalidTransaction::Send(InvalidSend::TooMuchFuel { .. }))
     ));
-    assert!(matches!(admits(vec![notice(MAX_DATA + 1)]), Err(InvalidTransaction::TooLarge { .. })));
+    assert!(matches!(
+        admits(vec![notice(MAX_DATA + 1)]),
+        Err(InvalidTransaction::Send(InvalidSend::TooLarge { .. }))
+    ));
     assert_eq!(admits(vec![notice(MAX_DATA)]), Ok(()));
 }
 

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_ledger_state::{AccountId, Block, LedgerEvent};
+use tidewater_ledger_state::{AccountId, Block, LedgerEvent, TransactionEvent};
 use tidewater_protocol::{Encode, Header, Height, MessageId, Signature, canonical};
 
 use super::index::{self, Key};
@@ -57,7 +57,7 @@ fn rows(
     height: Height,
 ) -> impl Iterator<Item = Row> {
     let entries = entries.iter().flat_map(move |entry| match *entry {
-        LedgerEvent::Transaction { account, nonce, id, .. } => {
+        LedgerEvent::Transaction(TransactionEvent { account, nonce, id, .. }) => {
             [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
         }
         LedgerEvent::Followed { source, .. } => [Some(Key::followed(source, height)), None],

@@ -1,7 +1,7 @@
 //! Asks a store everything, and holds each answer against the chain. An error is passed on, and
 //! a wrong answer panics.
 
-use tidewater_ledger_state::{AccountId, LedgerEvent};
+use tidewater_ledger_state::{AccountId, LedgerEvent, TransactionEvent};
 use tidewater_ledger_store::{Lookup, Notice, Result, Store};
 use tidewater_protocol::{Height, LedgerId, Sequence};
 
@@ -29,7 +29,7 @@ fn history(store: &Store, height: u64) -> Result<()> {
     let counted = if height > oldest || oldest == 1 { held } else { Lookup::Pruned };
     for entry in &step.executed.entries {
         match entry {
-            LedgerEvent::Transaction { account, nonce, id, .. } => {
+            LedgerEvent::Transaction(TransactionEvent { account, nonce, id, .. }) => {
                 assert_eq!(store.find_transaction(*account, *nonce)?, held);
                 assert_eq!(store.find_transaction_id(id)?, held);
             }

@@ -128,7 +128,7 @@ impl Ledger {
         let (parent, time_ms) = (last.block, height.0 * 1000);
         let block = Block { parent, height, time_ms, cut: true, items, ..Block::default() };
 
-        let executed = self.books.execute(&block, &mut UncachedVerifier(GENESIS.network));
+        let executed = self.books.execute(&block, &mut UncachedVerifier);
         for run in &executed.sent {
             run.leaf_hashes()
                 .for_each(|leaf| self.trees[run.lane().destination.index()].append(leaf));

@@ -1,26 +1,26 @@
 //! Whom a ledger trusts: a light client for each source, its own committee, and the evidence.
 //! Only submissions change any of it, never a transaction or a message. A refusal changes nothing.
 
+mod epochs;
 mod evidence_log;
-mod tenure;
 
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Adoption, Attestation, Certificate, Chain, Checkpoint, Committee, DecodeError,
-    Delivery, Encode, Epoch, Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Offence,
-    ProvenDelivery, RangeStatus, Reader, Sequence, Submission, VerifiedCertificate, VerifyError,
+    Addresses, Adoption, Attestation, Certificate, Chain, Checkpoint, Committee, Delivery, Epoch,
+    Era, Evidence, Handover, Header, Lane, LedgerId, LightClient, Offence, ProvenDelivery,
+    RangeStatus, Sequence, Submission, VerifiedCertificate, VerifyError, canonical,
 };
 
-use crate::{Applied, Block, LedgerConfig, LedgerEvent, Verifier};
+use crate::{Applied, Event, HostConfig, Verifier};
+use epochs::Tenure;
+pub use epochs::{Ending, EraStart, ScheduledRecovery};
 use evidence_log::EvidenceLog;
-use tenure::Tenure;
-pub use tenure::{Ending, EraStart, ScheduledRecovery};
 
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
 pub struct RelayState {
-    charter: Arc<LedgerConfig>,
+    charter: Arc<HostConfig>,
     /// By source. The ledger's own place is filled by one that never moves.
     clients: Vec<LightClient>,
     /// The size of each outbound lane when the last block ended.
@@ -33,9 +33,19 @@ pub struct RelayState {
     extends_retention: bool,
 }
 
+/// The part of a snapshot that holds this ledger's past committees and the evidence log.
+#[derive(Clone)]
+pub struct History {
+    tenure: Tenure,
+    evidence_log: Arc<EvidenceLog>,
+    disputed_ms: Option<u64>,
+}
+
+canonical!(struct History { tenure, evidence_log, disputed_ms });
+
 impl RelayState {
-    pub(crate) fn new(charter: Arc<LedgerConfig>) -> Self {
-        let LedgerConfig { genesis, ledger: destination, .. } = &*charter;
+    pub(crate) fn new(charter: Arc<HostConfig>) -> Self {
+        let HostConfig { genesis, ledger: destination, .. } = &*charter;
         let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
         Self {
             clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
@@ -115,10 +125,10 @@ impl RelayState {
     pub fn certificate_of<'a>(
         &self,
         applied: &Applied,
-        block: &'a Block,
+        deliveries: impl Iterator<Item = &'a Delivery>,
     ) -> Option<&'a Certificate> {
-        let LedgerConfig { genesis, ledger, .. } = &*self.charter;
-        let carriers = block.deliveries().filter(|it| applied.is_carried_by(it, *ledger));
+        let HostConfig { genesis, ledger, .. } = &*self.charter;
+        let carriers = deliveries.filter(|it| applied.is_carried_by(it, *ledger));
         let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
         let chain = self.light_client(applied.source)?.chain();
         let is_valid = |certificate: &&Certificate| {
@@ -143,7 +153,7 @@ impl RelayState {
         submission: &Submission,
         verifier: &mut impl Verifier,
     ) -> Result<bool, VerifyError> {
-        self.clone().apply(submission, verifier, &mut Vec::new())
+        self.clone().apply(submission, verifier, &mut Vec::<Event<()>>::new())
     }
 
     /// Whether `evidence` claims to freeze a lane that is open, by committees that this ledger knows.
@@ -172,14 +182,14 @@ impl RelayState {
     }
 
     /// Acts on all but a delivery, which it only checks. Says whether there was anything to do.
-    pub(crate) fn apply(
+    pub(crate) fn apply<T>(
         &mut self,
         submission: &Submission,
         verifier: &mut impl Verifier,
-        entries: &mut Vec<LedgerEvent>,
+        entries: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let charter = self.charter.clone();
-        let LedgerConfig { genesis, ledger, .. } = &*charter;
+        let HostConfig { genesis, ledger, .. } = &*charter;
         match submission {
             Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
             Submission::Acknowledgement(certificate) => {
@@ -228,12 +238,12 @@ impl RelayState {
 
     /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
     /// Returns the entry for what its certificate acknowledged, if that is news.
-    pub(crate) fn advance(
+    pub(crate) fn advance<T>(
         &mut self,
         end: Sequence,
         proven: &ProvenDelivery,
         certified: &VerifiedCertificate,
-    ) -> Option<LedgerEvent> {
+    ) -> Option<Event<T>> {
         let source = proven.messages().lane().source.index();
         let client = &mut self.clients[source];
         client.accept_delivery_before(end, proven, certified).expect("the delivery was checked");
@@ -241,11 +251,11 @@ impl RelayState {
         acknowledge(client, certified, self.tenure.era(), self.sent[source]).ok()?
     }
 
-    fn acknowledge(
+    fn acknowledge<T>(
         &mut self,
         certificate: &Certificate,
         verifier: &mut impl Verifier,
-        entries: &mut Vec<LedgerEvent>,
+        entries: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let checkpoint = &certificate.checkpoint;
         let applied = checkpoint.applied.get(self.charter.ledger.index());
@@ -261,10 +271,10 @@ impl RelayState {
         Ok(acknowledge(client, &certified, era, sent)?.map(|entry| entries.push(entry)).is_some())
     }
 
-    fn follow(
+    fn follow<T>(
         &mut self,
         handover: &Handover,
-        entries: &mut Vec<LedgerEvent>,
+        entries: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let source = handover.source();
         let client = self.client(source)?;
@@ -272,14 +282,14 @@ impl RelayState {
             return Ok(false);
         }
         client.apply_handover(handover)?;
-        entries.push(LedgerEvent::Followed { source, epoch: client.epoch() });
+        entries.push(Event::Followed { source, epoch: client.epoch() });
         Ok(true)
     }
 
-    fn adopt(
+    fn adopt<T>(
         &mut self,
         adoption: &Adoption,
-        entries: &mut Vec<LedgerEvent>,
+        entries: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let (charter, source) = (self.charter.clone(), adoption.proof.recovery.source);
         let client = self.client(source)?;
@@ -290,22 +300,20 @@ impl RelayState {
         if !adoption.resumption.is_last_page() {
             return Ok(true);
         }
-        entries.push(LedgerEvent::Followed { source, epoch: client.epoch() });
+        entries.push(Event::Followed { source, epoch: client.epoch() });
         // A fork of the new era may have come before its adoption.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
         let mut recorded = (self.evidence_log.evidence.iter())
             .filter(|it| it.is_fork() && it.source() == source && it.first.checkpoint().era == era)
             .filter_map(|evidence| evidence.verify(&charter.genesis).ok());
-        entries.extend(
-            recorded.any(|it| client.freeze(&it)).then_some(LedgerEvent::Frozen { source }),
-        );
+        entries.extend(recorded.any(|it| client.freeze(&it)).then_some(Event::Frozen { source }));
         Ok(true)
     }
 
-    fn convict(
+    fn convict<T>(
         &mut self,
         evidence: &Evidence,
-        entries: &mut Vec<LedgerEvent>,
+        entries: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         if !self.check_evidence(evidence)? {
             return Ok(false);
@@ -325,8 +333,8 @@ impl RelayState {
         let filed = self.evidence_log.record(evidence, &conviction, is_essential);
         // What another ledger can cause by itself must not make this one keep more.
         self.extends_retention |= disgraced || convicts_ours;
-        entries.extend(filed.then(|| LedgerEvent::Convicted { source, evidence: evidence.id() }));
-        entries.extend(froze.then_some(LedgerEvent::Frozen { source }));
+        entries.extend(filed.then(|| Event::Convicted { source, evidence: evidence.id() }));
+        entries.extend(froze.then_some(Event::Frozen { source }));
         Ok(filed || froze || disgraced)
     }
 
@@ -363,38 +371,31 @@ impl RelayState {
         }
     }
 
-    pub(crate) fn save(&self, out: &mut Vec<u8>) {
-        (&self.clients, &self.sent, &self.tenure, &self.evidence_log).encode(out);
-        self.disputed_ms.encode(out);
+    pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
+        let Self { clients, sent, tenure, evidence_log, disputed_ms, .. } = self;
+        (clients, sent, History { tenure, evidence_log, disputed_ms })
     }
 
-    pub(crate) fn load(
-        charter: Arc<LedgerConfig>,
-        reader: &mut Reader,
-    ) -> Result<Self, DecodeError> {
-        let (clients, sent, tenure, evidence_log): (Vec<_>, Vec<_>, _, _) = reader.read()?;
-        let fits = [clients.len(), sent.len()] == [charter.genesis.ledgers.len(); 2];
-        let (disputed_ms, extends_retention) = (reader.read()?, false);
-        let trust =
-            Self { charter, clients, sent, tenure, evidence_log, disputed_ms, extends_retention };
-        fits.then_some(trust).ok_or(DecodeError::Invalid("number of lanes"))
+    pub(crate) fn from_parts(
+        charter: Arc<HostConfig>,
+        clients: Vec<LightClient>,
+        sent: Vec<u64>,
+        History { tenure, evidence_log, disputed_ms }: History,
+    ) -> Self {
+        Self { charter, clients, sent, tenure, evidence_log, disputed_ms, extends_retention: false }
     }
 }
 
 /// The entry lets whoever comes later compare the count with what the other ledger finalized.
-fn acknowledge(
+fn acknowledge<T>(
     client: &mut LightClient,
     by: &VerifiedCertificate,
     era: Era,
     sent: u64,
-) -> Result<Option<LedgerEvent>, VerifyError> {
+) -> Result<Option<Event<T>>, VerifyError> {
     let is_news = client.acknowledge(by, era, sent)?;
     let (source, certified) = (client.lane().source, by.checkpoint().height);
-    Ok(is_news.then(|| LedgerEvent::Acknowledged {
-        source,
-        certified,
-        count: client.acknowledged(),
-    }))
+    Ok(is_news.then(|| Event::Acknowledged { source, certified, count: client.acknowledged() }))
 }
 
 fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), VerifyError> {

@@ -1,9 +1,10 @@
 //! What an account asks its ledger to send. The ledger adds the sender, so nobody can name another.
 
 use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
 use tidewater_protocol::{LedgerId, canonical};
 
-use crate::{AccountId, Asset, Body, Content};
+use crate::{AccountId, Asset, Body, Content, budget::Cost};
 
 /// How many messages may follow from one call, as contracts answer and call each other.
 pub const MAX_HOPS: u8 = 4;
@@ -62,4 +63,18 @@ impl SendRequest {
         };
         Body { from, to: self.to, expires_ms: self.expires_ms, content }
     }
+}
+
+/// A transaction's cost on each ledger that it affects, in ascending order. Most affect two.
+pub type Costs = SmallVec<[(LedgerId, Cost); 2]>;
+
+/// The costs of a transaction that sends `requests` from `source`, and costs `local` there.
+pub fn send_costs(source: LedgerId, local: Cost, requests: &[SendRequest]) -> Costs {
+    let mut costs: Costs = smallvec![(source, local)];
+    let cost = |request: &SendRequest| request.body(AccountId(0)).content.cost().total;
+    costs.extend(requests.iter().map(|request| (request.destination, cost(request))));
+    costs.sort_unstable_by_key(|(ledger, _)| *ledger);
+    costs.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 += later.1).is_some());
+    costs.shrink_to_fit();
+    costs
 }

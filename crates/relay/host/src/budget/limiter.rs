@@ -9,6 +9,13 @@ use tidewater_protocol::{Budget, Decode, DecodeError, Encode, LedgerId, Reader};
 
 use super::{Cost, fair_queue::FairQueue};
 
+/// The most time that is paid back after block time has stood still. No leader can date a block so
+/// far ahead, and a ledger whose clocks were corrected by hours does not wait for as long again.
+const MOST_BORROWED_MS: u64 = 2000;
+
+/// The retry delay for a limit whose end cannot be predicted.
+const DEFAULT_RETRY_MS: u64 = 1000;
+
 /// A limit that passes with time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
@@ -19,8 +26,9 @@ pub enum Limit {
     Fuel { ledger: LedgerId, per_s: u64 },
     #[error("the backlog that may wait for ledger {ledger}")]
     Backlog { ledger: LedgerId },
-    #[error("the gaps that its sender may leave in its nonces, until lower nonces are used")]
-    NonceGaps,
+    /// A limit of the embedding ledger, with its description.
+    #[error("{0}")]
+    Ledger(&'static str),
 }
 
 /// A send must wait. Nothing was counted, and it may be tried again.
@@ -33,6 +41,13 @@ pub struct OverLimit {
     pub retry_after_ms: u64,
 }
 
+impl OverLimit {
+    /// The error for a limit whose end cannot be predicted, such as a full backlog.
+    pub fn indefinitely(limit: Limit) -> Self {
+        Self { limit, retry_after_ms: DEFAULT_RETRY_MS }
+    }
+}
+
 /// A source's budgets, and how much of them is in use.
 #[derive(Clone)]
 pub struct Limiter {
@@ -40,6 +55,8 @@ pub struct Limiter {
     queues: Vec<(FairQueue, FairQueue)>,
     /// The sponsors whose weight is not 1.
     weights: Arc<BTreeMap<u64, u16>>,
+    /// The time that blocks have counted for while block time stood still.
+    borrowed_ms: u64,
 }
 
 impl Limiter {
@@ -51,7 +68,7 @@ impl Limiter {
             let bytes = FairQueue::new(budget.bytes_per_s, largest.bytes);
             (bytes, FairQueue::new(budget.fuel_per_s, largest.fuel))
         });
-        Self { queues: queues.collect(), weights: Arc::default() }
+        Self { queues: queues.collect(), weights: Arc::default(), borrowed_ms: 0 }
     }
 
     /// How many ledgers it has budgets for.
@@ -107,6 +124,25 @@ impl Limiter {
         }
     }
 
+    /// The time that a block counts for. While the ledger's time stands still, as it does after fast
+    /// clocks were corrected, blocks still count for something, so that the ledger goes on.
+    pub fn block_duration_ms(parent_time_ms: u64, time_ms: u64) -> u64 {
+        if time_ms > parent_time_ms { time_ms - parent_time_ms } else { 10 }
+    }
+
+    /// Lets a block's time pass. What a block counts for while time stands still is taken from the
+    /// next advance, or a leader who dates its blocks ahead would have the same time counted twice.
+    pub fn begin_block(&mut self, parent_time_ms: u64, time_ms: u64) {
+        let ms = Self::block_duration_ms(parent_time_ms, time_ms);
+        if time_ms > parent_time_ms {
+            self.advance(ms.saturating_sub(self.borrowed_ms));
+            self.borrowed_ms = self.borrowed_ms.saturating_sub(ms);
+        } else {
+            self.advance(ms);
+            self.borrowed_ms = self.borrowed_ms.saturating_add(ms).min(MOST_BORROWED_MS);
+        }
+    }
+
     /// Lets `ms` pass.
     pub fn advance(&mut self, ms: u64) {
         for (bytes, fuel) in &mut self.queues {
@@ -134,6 +170,18 @@ impl Limiter {
         longest.map_or(Ok(()), Err)
     }
 
+    /// Like [`check`](Self::check), but the wait is in block time, which first repays what was borrowed.
+    pub fn check_in_block_time(
+        &self,
+        sponsor: u64,
+        costs: &[(LedgerId, Cost)],
+    ) -> Result<(), OverLimit> {
+        self.check(sponsor, costs).map_err(|over| OverLimit {
+            retry_after_ms: over.retry_after_ms.saturating_add(self.borrowed_ms),
+            ..over
+        })
+    }
+
     /// Counts `costs` if [`check`](Self::check) allows them.
     pub fn admit(&mut self, sponsor: u64, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
         self.check(sponsor, costs)?;
@@ -154,13 +202,13 @@ fn weight(weights: &BTreeMap<u64, u16>, sponsor: u64) -> u16 {
 
 impl Encode for Limiter {
     fn encode(&self, out: &mut Vec<u8>) {
-        (&self.queues, Vec::from_iter(&*self.weights)).encode(out);
+        (&self.queues, Vec::from_iter(&*self.weights), self.borrowed_ms).encode(out);
     }
 }
 
 impl Decode for Limiter {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (queues, weights): (_, Vec<(u64, u16)>) = reader.read()?;
-        Ok(Self { queues, weights: Arc::new(weights.into_iter().collect()) })
+        let (queues, weights, borrowed_ms): (_, Vec<(u64, u16)>, _) = reader.read()?;
+        Ok(Self { queues, weights: Arc::new(weights.into_iter().collect()), borrowed_ms })
     }
 }

@@ -1,5 +1,6 @@
 //! The three ways to hear no: at the door, in the source's books, and in the destination's.
 
+use tidewater_host::{InvalidSend, SendError};
 use tidewater_protocol::{LedgerId, canonical};
 
 use crate::{AccountId, Asset, budget::OverLimit};
@@ -18,14 +19,10 @@ pub enum InvalidTransaction {
     NonceUsed { nonce: u64 },
     #[error("it sends no message")]
     Empty,
-    #[error("there is no lane from here to ledger {destination}")]
-    NoLane { destination: LedgerId },
-    #[error("there is no asset {asset}")]
-    UnknownAsset { asset: Asset },
-    #[error("{found} bytes are too many for a message or a contract: the limit is {limit}")]
-    TooLarge { found: usize, limit: usize },
-    #[error("a call may have {limit} fuel, not {found}")]
-    TooMuchFuel { found: u32, limit: u32 },
+    #[error(transparent)]
+    Send(#[from] InvalidSend),
+    #[error("{found} bytes are too many for a contract: the limit is {limit}")]
+    CodeTooLarge { found: usize, limit: usize },
     #[error("a transaction's calls may have {limit} fuel together, not {found}: split it")]
     TooMuchTotalFuel { found: u64, limit: u64 },
     /// Unlike the others, this passes with time.
@@ -64,35 +61,13 @@ canonical!(enum ExecutionError {
     6 => DeadlinePassed,
 });
 
-/// Why a destination refused a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum MessageError {
-    #[error("the body is malformed")]
-    Malformed,
-    #[error("the message expired")]
-    Expired,
-    #[error("the recipient is unknown")]
-    UnknownRecipient,
-    #[error("only a contract takes calls, and it takes no transfers or notices")]
-    WrongRecipient,
-    #[error("the asset is unknown")]
-    UnknownAsset,
-    #[error("the recipient's balance would overflow")]
-    Overflow,
-    #[error("the contract trapped")]
-    Trapped,
-    #[error("the contract ran out of fuel")]
-    OutOfFuel,
-    #[error("the transfer would exceed the destination's cap on its source")]
-    OverCap,
-    #[error(
-        "the refund is over a cap, so it went to the suspense account, which governors pay out"
-    )]
-    Suspended,
+impl From<SendError> for ExecutionError {
+    fn from(error: SendError) -> Self {
+        match error {
+            SendError::LaneFull { destination } => Self::LaneFull { destination },
+            SendError::OverCap { destination, asset, room } => {
+                Self::OverCap { destination, asset, room }
+            }
+        }
+    }
 }
-
-canonical!(enum MessageError {
-    0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
-    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended,
-});

@@ -4,26 +4,17 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Delivery, Digest, Epoch, Height, Lane, LedgerId, LimitChange, MessageId, Sequence, TreeHead,
-    canonical,
+    Delivery, Digest, Encode, Epoch, Frontier, Height, Lane, LedgerId, LimitChange, MessageId,
+    Sequence, TreeHead, canonical, leaf_hash,
 };
 
-use crate::{AccountId, ExecutionError, MessageError, Transaction};
+use crate::MessageError;
 
 /// One outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum LedgerEvent {
-    /// A transaction used up its nonce.
-    Transaction {
-        /// Its account.
-        account: AccountId,
-        /// Its nonce.
-        nonce: u64,
-        /// Its id.
-        id: Digest,
-        /// How it ended.
-        verdict: Verdict,
-    },
+pub enum Event<T> {
+    /// The result of a transaction, in the form that the ledger defines.
+    Transaction(T),
     /// Consecutive messages of an inbound lane were applied.
     Applied(Applied),
     /// This ledger handed over to another committee, at this height.
@@ -72,8 +63,8 @@ pub enum LedgerEvent {
     },
 }
 
-canonical!(enum LedgerEvent {
-    0 => Transaction { account, nonce, id, verdict },
+canonical!(enum Event<T> {
+    0 => Transaction(event),
     1 => Applied(applied),
     2 => HandedOver { epoch, committee },
     3 => Followed { source, epoch },
@@ -81,26 +72,6 @@ canonical!(enum LedgerEvent {
     5 => Frozen { source },
     6 => Acknowledged { source, certified, count },
     7 => LimitsChanged { source, number, change },
-});
-
-/// How a transaction ended.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// All its messages were sent: one span for each destination used, in ascending order.
-    Accepted(Vec<Span>),
-    /// The contract has this number.
-    Deployed(AccountId),
-    /// The account has this number.
-    Opened(AccountId),
-    /// The contract with this number is gone.
-    Removed(AccountId),
-    /// Nothing was done, and under this nonce nothing ever will be.
-    Rejected(ExecutionError),
-}
-
-canonical!(enum Verdict {
-    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Rejected(why),
-    4 => Removed(contract)
 });
 
 /// The numbers that a transaction's messages to one destination got, in the order given.
@@ -113,22 +84,6 @@ pub struct Span {
 }
 
 canonical!(struct Span { destination, sequences });
-
-impl Verdict {
-    /// The name of each order's message, if this is the verdict that accepted `transaction`.
-    pub fn messages(&self, transaction: &Transaction) -> Vec<MessageId> {
-        let Self::Accepted(spans) = self else { return Vec::new() };
-        let mut spans = spans.clone();
-        let ids = transaction.orders().iter().filter_map(|order| {
-            let span = spans.iter_mut().find(|span| span.destination == order.destination)?;
-            let sequence = span.sequences.start;
-            span.sequences.start = sequence.next();
-            let lane = Lane { source: transaction.ledger(), destination: order.destination };
-            Some(MessageId { lane, sequence })
-        });
-        ids.collect()
-    }
-}
 
 /// What became of consecutive inbound messages. All that are not refused succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -202,4 +157,21 @@ pub enum Outcome {
     Delivered,
     /// It had no effect.
     Failed(Refused),
+}
+
+/// The head of the tree over a block's entries, as its header has it.
+pub fn entries_head<T: Encode>(entries: &[Event<T>]) -> TreeHead {
+    let mut frontier = Frontier::new();
+    entry_leaves(entries).for_each(|leaf| frontier.append(leaf));
+    frontier.head()
+}
+
+/// The leaves of the tree over a block's entries.
+pub fn entry_leaves<T: Encode>(entries: &[Event<T>]) -> impl Iterator<Item = Digest> {
+    let mut bytes = Vec::new();
+    entries.iter().map(move |entry| {
+        bytes.clear();
+        entry.encode(&mut bytes);
+        leaf_hash(&bytes)
+    })
 }

@@ -1,24 +1,19 @@
 //! All that a contract can see and do. Nothing here touches the books: writes and the outgoing
 //! message are collected, and take effect only if the call returns.
 
-use super::host_failure::InstanceLimits;
+use super::engine_failure::InstanceLimits;
 use super::prices;
 use super::storage::{Draft, MAX_KEY, MAX_VALUE};
 use crate::AccountId;
 use bytes::Bytes;
+use tidewater_host::Outgoing;
 use tidewater_protocol::LedgerId;
 use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
 
 /// The longest message that a contract may send. Every ledger takes one so long.
 const MAX_SENT: usize = 60 << 10;
 
-/// The one message that a call may send.
-pub(crate) enum Outgoing {
-    Reply(Vec<u8>),
-    Call { ledger: LedgerId, contract: AccountId, input: Vec<u8> },
-}
-
-pub(crate) struct Host {
+pub(crate) struct CallContext {
     pub caller: (LedgerId, AccountId),
     pub time_ms: u64,
     pub input: Bytes,
@@ -28,7 +23,7 @@ pub(crate) struct Host {
     pub limits: InstanceLimits,
 }
 
-impl Default for Host {
+impl Default for CallContext {
     fn default() -> Self {
         Self {
             caller: (LedgerId(0), AccountId(0)),
@@ -42,9 +37,9 @@ impl Default for Host {
     }
 }
 
-type Context<'a> = Caller<'a, Host>;
+type Context<'a> = Caller<'a, CallContext>;
 
-pub(super) fn linker(engine: &Engine) -> Result<Linker<Host>, Error> {
+pub(super) fn linker(engine: &Engine) -> Result<Linker<CallContext>, Error> {
     const MODULE: &str = "tidewater";
     let mut linker = Linker::new(engine);
     linker
@@ -61,7 +56,7 @@ pub(super) fn linker(engine: &Engine) -> Result<Linker<Host>, Error> {
 }
 
 /// A host function that only returns a number.
-fn query<T>(answer: fn(&Host) -> T) -> impl Fn(Context) -> Result<T, Error> {
+fn query<T>(answer: fn(&CallContext) -> T) -> impl Fn(Context) -> Result<T, Error> {
     move |mut context| {
         burn(&mut context, prices::HOST_CALL)?;
         Ok(answer(context.data()))

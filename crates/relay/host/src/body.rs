@@ -4,10 +4,13 @@
 use tidewater_protocol::{Announcement, Budget, Encode, MAX_BODY, Sequence};
 
 use crate::budget::{Answer, MessageCost};
-use crate::{AccountId, Asset, MAX_FUEL};
+use crate::{AccountId, Asset};
 
 /// The longest memo, notice or call input that any ledger may take: 1 MiB. With its fields, such a body is deliverable.
 pub const MAX_DATA: usize = MAX_BODY - 64;
+
+/// The most fuel that one call may have. A unit is about one instruction.
+pub const MAX_FUEL: u32 = 1_000_000;
 
 /// A message between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +48,13 @@ impl<'a> Body<'a> {
     pub fn announcing(announcement: Announcement) -> Self {
         let (nobody, content) = (AccountId(u64::MAX), Content::Announcement(announcement));
         Self { from: nobody, to: nobody, expires_ms: None, content }
+    }
+
+    /// The refund of this message, which failed at `sequence`. Only a transfer has one.
+    pub fn refund(&self, sequence: Sequence) -> Option<Body<'static>> {
+        let Content::Transfer { asset, amount, .. } = self.content else { return None };
+        let content = Content::Refund { of: sequence, asset, amount };
+        Some(Body { from: self.to, to: self.from, expires_ms: None, content })
     }
 
     /// Reads a body. `None` if the bytes are not one.

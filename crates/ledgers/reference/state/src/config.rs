@@ -1,9 +1,10 @@
 //! All that a ledger starts from. Every replica of a ledger must hold the same charter.
 
 use bytes::Bytes;
+use tidewater_host::HostConfig;
 use tidewater_protocol::{Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, MAX_DATA, limits::LimitsConfig, netting};
+use crate::{AccountId, MAX_DATA, cost::LARGEST_AT_HOME, limits::LimitsConfig, netting};
 
 /// One ledger's genesis and its rules.
 #[derive(Clone, Debug)]
@@ -71,6 +72,19 @@ impl LedgerConfig {
             state_quota: 4 << 20,
             checkpoint_ms: 40,
             snapshots: SnapshotPace::default(),
+        }
+    }
+
+    /// The part that configures the embedded host.
+    pub(crate) fn host(&self) -> HostConfig {
+        HostConfig {
+            genesis: self.genesis.clone(),
+            ledger: self.ledger,
+            assets: self.assets,
+            lane_limit: self.lane_limit,
+            limits: self.limits,
+            max_payloads: self.max_payloads.clone(),
+            max_local_cost: LARGEST_AT_HOME,
         }
     }
 

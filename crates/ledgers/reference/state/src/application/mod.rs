@@ -1,0 +1,137 @@
+//! The reference ledger's own state: accounts, contracts and quotas. The relay's state is in `Host`.
+//!
+//! This module applies inbound messages for the host, and its submodules execute transactions.
+
+mod state_growth;
+mod transactions;
+
+use std::sync::Arc;
+
+use tidewater_host::{Call, CallOutput, Ledger, PREFETCH_MESSAGES, Recipient};
+use tidewater_protocol::{Bodies, LimitChange, MessageId, VerifyError};
+
+use crate::contracts::{CallContext, Contracts, Draft, Program};
+use crate::{AccountId, Asset, Body, Content, LedgerConfig, MessageError, Sponsors};
+use crate::{accounts::Accounts, quotas::Quotas};
+
+/// The approximate size of [`PREFETCH_MESSAGES`] transfers.
+const PREFETCH_BYTES: usize = 12 << 10;
+
+#[derive(Clone)]
+pub(crate) struct Application {
+    pub config: Arc<LedgerConfig>,
+    pub accounts: Accounts,
+    pub contracts: Contracts,
+    pub sponsors: Sponsors,
+    pub quotas: Quotas,
+    /// The notices and replies of the current block. It is empty between blocks.
+    pub notices: Vec<(AccountId, MessageId)>,
+}
+
+impl Application {
+    pub fn new(config: Arc<LedgerConfig>) -> Self {
+        let (mut accounts, mut contracts) = (Accounts::new(&config), Contracts::default());
+        let mut sponsors = Sponsors::new(accounts.len());
+        for code in &config.contracts {
+            let account = accounts.create(None);
+            sponsors.push(account);
+            let program = Program::compile(code).expect("the genesis contracts are valid");
+            contracts.install(account, account, program);
+        }
+        let quotas = Quotas::new(&config);
+        Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new() }
+    }
+}
+
+impl Ledger for Application {
+    type Writes = Draft;
+
+    #[inline]
+    fn recipient(&self, account: AccountId) -> Option<Recipient> {
+        let has_key = self.accounts.has_key(account);
+        let kind = if has_key { Recipient::Account } else { Recipient::Contract };
+        (account.index() < self.accounts.len()).then_some(kind)
+    }
+
+    fn sponsor(&self, account: AccountId) -> AccountId {
+        self.sponsors.of(account)
+    }
+
+    #[inline]
+    fn credit(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), MessageError> {
+        self.accounts.mint(to, asset, amount).ok_or(MessageError::Overflow)
+    }
+
+    fn store_notice(&mut self, id: MessageId, body: &Body) {
+        self.notices.push((body.to, id));
+    }
+
+    fn call(&self, call: Call) -> (u32, Result<CallOutput<Draft>, MessageError>) {
+        let Call { caller, contract: account, input, fuel, time_ms } = call;
+        // A removed contract keeps its number.
+        let Some(contract) = self.contracts.get(account) else {
+            return (0, Err(MessageError::WrongRecipient));
+        };
+        let storage = contract.storage.draft(self.quotas.free(self.sponsor(account)));
+        let context = CallContext { caller, time_ms, input, storage, ..CallContext::default() };
+        let (burned, result) = contract.program.run(context, fuel.into());
+        (burned as u32, result.map(|it| CallOutput { writes: it.storage, outgoing: it.outgoing }))
+    }
+
+    fn commit_call(&mut self, account: AccountId, writes: Draft) {
+        if let Some(contract) = self.contracts.get_mut(account) {
+            let before = contract.storage.size();
+            contract.storage.commit(writes);
+            self.quotas.resize(self.sponsors.of(account), before, contract.storage.size());
+        }
+    }
+
+    fn check_limit_change(&self, change: &LimitChange) -> Result<(), VerifyError> {
+        match *change {
+            // ledger.md, "Lasting state": the quotas never add up to more than the ledger can hold.
+            LimitChange::SetShares { ref shares } => {
+                let sponsors = self.config.accounts() + self.config.contracts.len() as u64;
+                let mut quotas = self.quotas.clone();
+                for share in shares {
+                    if share.sponsor >= sponsors || share.weight == 0 {
+                        return Err(VerifyError::InvalidShare { account: share.sponsor });
+                    }
+                    quotas.grant(AccountId(share.sponsor), share.quota);
+                }
+                match quotas.excess() {
+                    0 => Ok(()),
+                    excess => Err(VerifyError::QuotasTooLarge { excess }),
+                }
+            }
+            // limits.md, "Orders": the payee is an account whose balance can take the amount.
+            LimitChange::PayOut { asset, to, amount } => {
+                let balance = self.accounts.balance(AccountId(to), Asset(asset));
+                let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
+                let is_valid = fits && self.accounts.has_key(AccountId(to));
+                is_valid.then_some(()).ok_or(VerifyError::InvalidPayee { account: to })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn set_quota(&mut self, sponsor: AccountId, quota: u64) {
+        self.quotas.grant(sponsor, quota);
+    }
+
+    /// Reads the balances that the next transfers will credit. In this tight loop the cache misses
+    /// overlap, whereas execution would wait for each in turn.
+    fn prefetch(&self, upcoming: &mut Bodies) {
+        upcoming.prefetch(PREFETCH_BYTES);
+        let mut wanted = [(AccountId(0), Asset(0)); PREFETCH_MESSAGES];
+        for (slot, (_, bytes)) in wanted.iter_mut().zip(upcoming) {
+            if let Some(Body { to, content: Content::Transfer { asset, .. }, .. }) =
+                Body::parse(bytes)
+            {
+                *slot = (to, asset);
+            }
+        }
+        let balances =
+            wanted.into_iter().filter_map(|(to, asset)| self.accounts.balance(to, asset));
+        std::hint::black_box(balances.fold(0, u64::wrapping_add));
+    }
+}

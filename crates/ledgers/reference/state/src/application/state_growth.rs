@@ -1,0 +1,76 @@
+//! What a transaction leaves in the state. All of it counts against its sponsor's quota.
+
+use tidewater_protocol::VerifyingKey;
+
+use super::Application;
+use crate::budget::{Limit, OverLimit};
+use crate::contracts::Program;
+use crate::quotas::{ACCOUNT_BYTES, FREE_GAPS, GAP_BYTES};
+use crate::{AccountId, ExecutionError, GAP_LIFETIME_MS, MAX_GAPS, Transaction};
+
+const NONCE_GAPS: Limit =
+    Limit::Ledger("the gaps that its sender may leave in its nonces, until lower nonces are used");
+
+impl Application {
+    /// Whether an account of `sponsor` that has this many `gaps` may have one more.
+    fn has_room_for_gap(&self, sponsor: AccountId, gaps: usize) -> bool {
+        gaps < FREE_GAPS || gaps < MAX_GAPS && self.quotas.free(sponsor) >= GAP_BYTES
+    }
+
+    /// Checks that using the transaction's nonce, which is unused, would retire no recent gap.
+    pub fn check_gaps(&self, transaction: &Transaction, time_ms: u64) -> Result<(), OverLimit> {
+        let account = transaction.account();
+        let must_wait = self.accounts.nonces(account).is_some_and(|nonces| {
+            nonces.opens_gap(transaction.nonce())
+                && !self.has_room_for_gap(self.sponsors.of(account), nonces.gaps())
+                && nonces.gap_times_ms().next() > time_ms.checked_sub(GAP_LIFETIME_MS)
+        });
+        if must_wait { Err(OverLimit::indefinitely(NONCE_GAPS)) } else { Ok(()) }
+    }
+
+    /// Uses a nonce. If that leaves a gap which the quota cannot hold, the lowest gap counts as used.
+    /// Assumes that [`check_gaps`](Self::check_gaps) has passed.
+    pub(super) fn use_nonce(&mut self, account: AccountId, nonce: u64, time_ms: u64) {
+        let (sponsor, before) = (self.sponsors.of(account), self.accounts.gaps(account));
+        let may_grow = self.has_room_for_gap(sponsor, before);
+        self.accounts.use_nonce(account, nonce, before + usize::from(may_grow), time_ms);
+        let bytes = |gaps: usize| gaps.saturating_sub(FREE_GAPS) as u64 * GAP_BYTES;
+        self.quotas.resize(sponsor, bytes(before), bytes(self.accounts.gaps(account)));
+    }
+
+    /// Gives out the next number, to an account with `key` or to a contract of `code_bytes`.
+    pub(super) fn create(
+        &mut self,
+        creator: AccountId,
+        key: Option<VerifyingKey>,
+        code_bytes: u64,
+    ) -> Result<AccountId, ExecutionError> {
+        let (sponsor, bytes) = (self.sponsors.of(creator), ACCOUNT_BYTES + code_bytes);
+        self.quotas.check(sponsor, bytes)?;
+        let account = self.accounts.create(key);
+        self.sponsors.push(creator);
+        self.quotas.resize(sponsor, 0, bytes);
+        Ok(account)
+    }
+
+    pub(super) fn deploy(
+        &mut self,
+        owner: AccountId,
+        code: &[u8],
+    ) -> Result<AccountId, ExecutionError> {
+        let program = Program::compile(code).map_err(|_| ExecutionError::InvalidContract)?;
+        let contract = self.create(owner, None, program.memory_bytes)?;
+        self.contracts.install(contract, owner, program);
+        Ok(contract)
+    }
+
+    pub(super) fn remove(
+        &mut self,
+        owner: AccountId,
+        contract: AccountId,
+    ) -> Result<AccountId, ExecutionError> {
+        let removed = self.contracts.remove(contract, owner).ok_or(ExecutionError::NotOwner)?;
+        self.quotas.resize(self.sponsors.of(owner), removed.state_bytes(), 0);
+        Ok(contract)
+    }
+}

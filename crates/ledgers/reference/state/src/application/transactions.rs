@@ -1,0 +1,123 @@
+//! The validation and execution of transactions (ledger.md, "Transactions").
+//!
+//! An invalid transaction is skipped. A valid one uses its nonce, and then takes effect completely
+//! or not at all.
+
+use tidewater_host::{BlockExecution, HostConfig, SendPermit};
+
+use super::Application;
+use crate::{
+    AccountId, Action, ExecutionError, InvalidTransaction, Item, MAX_CODE, MAX_TRANSACTION_FUEL,
+    Payload, SendRequest, Transaction, TransactionEvent, TransactionVerifier, Verdict,
+};
+
+type Execution<'a> = BlockExecution<'a, TransactionEvent>;
+
+impl Application {
+    /// The checks that need no signature, balance or budget.
+    pub fn validate(
+        &self,
+        transaction: &Transaction,
+        host: &HostConfig,
+    ) -> Result<(), InvalidTransaction> {
+        let (account, nonce) = (transaction.account(), transaction.nonce());
+        let (found, expected) = (transaction.ledger(), self.config.ledger);
+        if found != expected {
+            return Err(InvalidTransaction::WrongLedger { found, expected });
+        }
+        let nonces = self.accounts.nonces(account);
+        let nonces = nonces.ok_or(InvalidTransaction::UnknownAccount { account })?;
+        if self.accounts.key(&self.config, account).as_ref() != Some(transaction.key()) {
+            return Err(InvalidTransaction::WrongKey { account });
+        }
+        if nonces.is_used(nonce) {
+            return Err(InvalidTransaction::NonceUsed { nonce });
+        }
+        match transaction.action() {
+            Action::Send(requests) if requests.is_empty() => Err(InvalidTransaction::Empty),
+            Action::Send(requests) => {
+                requests.iter().try_for_each(|request| host.check_send(request))?;
+                let found = transaction.costs().iter().map(|(_, cost)| cost.fuel).sum();
+                let limit = MAX_TRANSACTION_FUEL;
+                let too_much = InvalidTransaction::TooMuchTotalFuel { found, limit };
+                (found <= limit).then_some(()).ok_or(too_much)
+            }
+            Action::Deploy { code } if code.len() > MAX_CODE => {
+                Err(InvalidTransaction::CodeTooLarge { found: code.len(), limit: MAX_CODE })
+            }
+            Action::Deploy { .. } | Action::Open { .. } | Action::Remove { .. } => Ok(()),
+        }
+    }
+
+    /// Reads the senders' accounts. In this tight loop the cache misses overlap, whereas execution
+    /// would wait for each in turn.
+    pub fn prefetch_senders(&self, items: &[Item]) {
+        let mut sum = 0;
+        for item in items {
+            let Item::Transaction(transaction) = item else { continue };
+            let account = transaction.account();
+            sum ^= self.config.key(account).map_or(0, |key| u64::from(key.0[0]));
+            sum ^= self.accounts.gaps(account) as u64;
+            if let Some(SendRequest { payload, .. }) = transaction.orders().first() {
+                sum ^= payload.data().last().map_or(0, |byte| u64::from(*byte));
+                if let Payload::Transfer { asset, .. } = payload {
+                    sum ^= self.accounts.balance(account, *asset).unwrap_or(0);
+                }
+            }
+        }
+        std::hint::black_box(sum);
+    }
+
+    /// Executes a transaction, or skips it if it is invalid or over a limit.
+    pub fn execute(
+        &mut self,
+        transaction: &Transaction,
+        block: &mut Execution,
+        verifier: &mut impl TransactionVerifier,
+    ) {
+        let (account, nonce, time_ms) =
+            (transaction.account(), transaction.nonce(), block.time_ms());
+        if self.validate(transaction, block.config()).is_err()
+            || self.check_gaps(transaction, time_ms).is_err()
+            || !verifier.is_signed(transaction, self.config.genesis.network)
+        {
+            return;
+        }
+        // A transaction that fails later has still taken space in a block, so it is charged too.
+        let Ok(permit) = block.admit(self.sponsors.of(account), transaction.costs()) else {
+            return;
+        };
+        self.use_nonce(account, nonce, time_ms);
+        let is_late = transaction.deadline_ms().is_some_and(|deadline| time_ms > deadline);
+        let verdict = match transaction.action() {
+            _ if is_late => Err(ExecutionError::DeadlinePassed),
+            Action::Send(requests) => self.send(permit, account, requests, block),
+            Action::Deploy { code } => self.deploy(account, code).map(Verdict::Deployed),
+            Action::Open { key } => self.create(account, Some(*key), 0).map(Verdict::Opened),
+            Action::Remove { contract } => self.remove(account, *contract).map(Verdict::Removed),
+        };
+        let (id, verdict) = (transaction.id(), verdict.unwrap_or_else(Verdict::Rejected));
+        block.record_transaction(TransactionEvent { account, nonce, id, verdict });
+    }
+
+    /// Sends `requests` and burns the value that they transfer, if the account holds all of it.
+    fn send(
+        &mut self,
+        permit: SendPermit,
+        from: AccountId,
+        requests: &[SendRequest],
+        block: &mut Execution,
+    ) -> Result<Verdict, ExecutionError> {
+        let spans = block.send(permit, from, requests, |asset, total| {
+            let balance = self.accounts.balance(from, asset).unwrap_or(0);
+            let overdraft = ExecutionError::Overdraft { asset, balance };
+            (total <= balance.into()).then_some(()).ok_or(overdraft)
+        })?;
+        for request in requests {
+            if let Payload::Transfer { asset, amount, .. } = request.payload {
+                self.accounts.burn(from, asset, amount);
+            }
+        }
+        Ok(Verdict::Accepted(spans))
+    }
+}

@@ -1,0 +1,60 @@
+//! The reference ledger's events: the relay's events, and the results of transactions.
+
+use tidewater_host::Event;
+use tidewater_protocol::{Digest, Lane, MessageId, canonical};
+
+use crate::{AccountId, ExecutionError, Span, Transaction};
+
+/// An event in a block of the reference ledger.
+pub type LedgerEvent = Event<TransactionEvent>;
+
+/// The record of a transaction that used its nonce.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransactionEvent {
+    /// The account that signed the transaction.
+    pub account: AccountId,
+    /// The nonce that it used.
+    pub nonce: u64,
+    /// The transaction's id.
+    pub id: Digest,
+    /// The transaction's result.
+    pub verdict: Verdict,
+}
+
+canonical!(struct TransactionEvent { account, nonce, id, verdict });
+
+/// How a transaction ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// All its messages were sent: one span for each destination used, in ascending order.
+    Accepted(Vec<Span>),
+    /// The contract has this number.
+    Deployed(AccountId),
+    /// The account has this number.
+    Opened(AccountId),
+    /// The contract with this number is gone.
+    Removed(AccountId),
+    /// Nothing was done, and under this nonce nothing ever will be.
+    Rejected(ExecutionError),
+}
+
+canonical!(enum Verdict {
+    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Rejected(why),
+    4 => Removed(contract)
+});
+
+impl Verdict {
+    /// The name of each order's message, if this is the verdict that accepted `transaction`.
+    pub fn messages(&self, transaction: &Transaction) -> Vec<MessageId> {
+        let Self::Accepted(spans) = self else { return Vec::new() };
+        let mut spans = spans.clone();
+        let ids = transaction.orders().iter().filter_map(|order| {
+            let span = spans.iter_mut().find(|span| span.destination == order.destination)?;
+            let sequence = span.sequences.start;
+            span.sequences.start = sequence.next();
+            let lane = Lane { source: transaction.ledger(), destination: order.destination };
+            Some(MessageId { lane, sequence })
+        });
+        ids.collect()
+    }
+}

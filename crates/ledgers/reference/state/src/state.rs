@@ -1,0 +1,199 @@
+//! One ledger's whole state. It is a function of the charter and the blocks, and of nothing else.
+//! Assumes that the caller gives it each final block once, in order.
+
+use std::sync::Arc;
+
+use tidewater_host::{BlockOutput, Host, PREFETCH_MESSAGES, genesis_digest};
+use tidewater_protocol::{
+    Digest, Header, LedgerId, LightClient, LimitOrder, MessageBatch, MessageId, Pause, VerifyError,
+    VerifyingKey, canonical,
+};
+
+use crate::limits::{LaneSummary, Limits};
+use crate::{
+    AccountId, Asset, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvent,
+    RateLimiter, RelayState, Totals, Transaction, TransactionVerifier,
+};
+use crate::{application::Application, snapshot_schedule::SinceSnapshot};
+
+/// A ledger's state after some block. A clone shares nearly all of it, and takes microseconds.
+#[derive(Clone)]
+pub struct LedgerState {
+    pub(crate) host: Host,
+    pub(crate) application: Application,
+    pub(crate) since_snapshot: SinceSnapshot,
+}
+
+/// All that executing one block produced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Executed {
+    /// What the replicas sign.
+    pub header: Header,
+    /// The outcomes, in order.
+    pub entries: Vec<LedgerEvent>,
+    /// The new outbound messages: one run for each lane that grew. At a checkpoint, the trail's is last.
+    pub sent: Vec<MessageBatch>,
+    /// Each notice or reply that an account received.
+    pub notices: Vec<(AccountId, MessageId)>,
+    /// How many messages each destination is known to have applied.
+    pub acknowledged: Vec<u64>,
+    /// Whether every replica takes a snapshot at this height.
+    pub snapshot_due: bool,
+}
+
+canonical!(struct Executed { header, entries, sent, notices, acknowledged, snapshot_due });
+
+/// An account as it stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// The key that signs for it. A contract has none.
+    pub key: Option<VerifyingKey>,
+    /// What it holds, by asset.
+    pub balances: Vec<u64>,
+    /// The nonce after the greatest that it has used.
+    pub next_nonce: u64,
+}
+
+impl LedgerState {
+    /// The books at height 0.
+    ///
+    /// # Panics
+    /// If one of the charter's contracts is invalid: [`assemble`](crate::assemble) tells beforehand.
+    pub fn new(charter: impl Into<Arc<LedgerConfig>>) -> Self {
+        let application = Application::new(charter.into());
+        let host = Host::new(application.config.host());
+        Self { host, application, since_snapshot: SinceSnapshot::default() }
+    }
+
+    /// The digest that the first block names as its parent.
+    pub fn first_parent(charter: &LedgerConfig) -> Digest {
+        genesis_digest(charter.genesis.network, charter.ledger)
+    }
+
+    /// Executes the next block. Invalid items are skipped, so this cannot fail.
+    pub fn execute(&mut self, block: &Block, verifier: &mut impl TransactionVerifier) -> Executed {
+        let (application, parent) = (&mut self.application, self.host.header().clone());
+        let mut execution = self.host.begin_block(block.time_ms);
+        for items in block.items.chunks(PREFETCH_MESSAGES) {
+            application.prefetch_senders(items);
+            for item in items {
+                match item {
+                    Item::Transaction(it) => application.execute(it, &mut execution, verifier),
+                    Item::Submission(it) => _ = execution.apply(it, application, verifier),
+                }
+            }
+        }
+        // A replica that has just started may have no checkpoint to serve, so it is given one.
+        if !block.greetings.is_empty() {
+            execution.mark_dirty();
+        }
+        let BlockOutput { header, events, sent, acknowledged } =
+            execution.finish(block.digest(), block.cut);
+        let notices = std::mem::take(&mut application.notices);
+        let snapshot_due =
+            self.since_snapshot.count(&parent, &header, block, application.config.snapshots);
+        Executed { header, entries: events, sent, notices, acknowledged, snapshot_due }
+    }
+
+    /// The relay's part of the state.
+    pub fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// Whether an empty block with `cut` set might still make a checkpoint or a handover.
+    pub fn is_dirty(&self) -> bool {
+        self.host.is_dirty()
+    }
+
+    /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
+    /// This is cheap, and is meant to be asked before the signature is checked.
+    pub fn admits(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
+        self.application.validate(transaction, self.host.config())?;
+        self.host.check_backlogs(transaction.costs())?;
+        self.application.check_gaps(transaction, self.header().time_ms)?;
+        let sponsor = self.application.sponsors.of(transaction.account());
+        Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs())?)
+    }
+
+    /// The budgets under which this ledger sends, as the last block left them.
+    pub fn rate_limiter(&self) -> RateLimiter {
+        RateLimiter {
+            budgets: self.host.limiter().clone(),
+            sponsors: self.application.sponsors.clone(),
+        }
+    }
+
+    /// The bytes of lasting state that count against the quota of `account`'s sponsor.
+    pub fn state_bytes(&self, account: AccountId) -> u64 {
+        self.application.quotas.used(self.application.sponsors.of(account))
+    }
+
+    /// What the ledger started from.
+    pub fn charter(&self) -> &LedgerConfig {
+        &self.application.config
+    }
+
+    /// The last block's header.
+    pub fn header(&self) -> &Header {
+        self.host.header()
+    }
+
+    /// The light clients, the committees and the evidence.
+    pub fn trust(&self) -> &RelayState {
+        self.host.relay_state()
+    }
+
+    /// The positions, caps and suspense accounts.
+    pub fn limits(&self) -> &Limits {
+        self.host.limits()
+    }
+
+    /// Whether the next block would execute `order`. False if it is the one last executed.
+    pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
+        self.host.check_limit_order(order, &self.application)
+    }
+
+    /// Why the lane from `source` is paused, if it is.
+    pub fn pause(&self, source: LedgerId) -> Option<Pause> {
+        self.host.pause(source)
+    }
+
+    /// The state of the limits on each inbound lane, and last of those on the ledger's own users.
+    pub fn limit_summaries(&self) -> Vec<LaneSummary> {
+        self.host.limit_summaries()
+    }
+
+    /// As [`RelayState::light_client`].
+    pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
+        self.host.relay_state().light_client(source)
+    }
+
+    /// As [`RelayState::light_clients`].
+    pub fn light_clients(&self) -> &[LightClient] {
+        self.host.relay_state().light_clients()
+    }
+
+    /// The account or contract with this number.
+    pub fn account(&self, account: AccountId) -> Option<Account> {
+        let next_nonce = self.application.accounts.nonces(account)?.next();
+        let balances = (0..self.application.config.assets)
+            .map(|asset| self.application.accounts.balance(account, Asset(asset)));
+        let key = self.application.accounts.key(&self.application.config, account);
+        Some(Account { key, balances: balances.collect::<Option<_>>()?, next_nonce })
+    }
+
+    /// Whether `account` exists and can no longer use `nonce`.
+    pub fn has_used(&self, account: AccountId, nonce: u64) -> bool {
+        self.application.accounts.nonces(account).is_some_and(|nonces| nonces.is_used(nonce))
+    }
+
+    /// The contract with this number.
+    pub fn contract(&self, account: AccountId) -> Option<&Contract> {
+        self.application.contracts.get(account)
+    }
+
+    /// Each asset's totals. This adds up every balance.
+    pub fn totals(&self) -> Vec<Totals> {
+        self.application.accounts.totals(&self.application.config)
+    }
+}

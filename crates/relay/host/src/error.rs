@@ -1,0 +1,62 @@
+//! The reasons why a message is invalid, fails on its source, or fails on its destination.
+
+use tidewater_protocol::{LedgerId, canonical};
+
+use crate::Asset;
+
+/// Why a message can never be sent, whatever the ledger's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum InvalidSend {
+    #[error("there is no lane from here to ledger {destination}")]
+    NoLane { destination: LedgerId },
+    #[error("there is no asset {asset}")]
+    UnknownAsset { asset: Asset },
+    #[error("{found} bytes are too many for a message: the limit is {limit}")]
+    TooLarge { found: usize, limit: usize },
+    #[error("a call may have {limit} fuel, not {found}")]
+    TooMuchFuel { found: u32, limit: u32 },
+}
+
+/// Why valid messages failed on their source. None of them was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum SendError {
+    #[error("the lane to ledger {destination} is full")]
+    LaneFull { destination: LedgerId },
+    #[error("the cap of ledger {destination} leaves room for only {room} of asset {asset}")]
+    OverCap { destination: LedgerId, asset: Asset, room: u64 },
+}
+
+/// Why a destination refused a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum MessageError {
+    #[error("the body is malformed")]
+    Malformed,
+    #[error("the message expired")]
+    Expired,
+    #[error("the recipient is unknown")]
+    UnknownRecipient,
+    #[error("only a contract takes calls, and it takes no transfers or notices")]
+    WrongRecipient,
+    #[error("the asset is unknown")]
+    UnknownAsset,
+    #[error("the recipient's balance would overflow")]
+    Overflow,
+    #[error("the contract trapped")]
+    Trapped,
+    #[error("the contract ran out of fuel")]
+    OutOfFuel,
+    #[error("the transfer would exceed the destination's cap on its source")]
+    OverCap,
+    #[error(
+        "the refund is over a cap, so it went to the suspense account, which governors pay out"
+    )]
+    Suspended,
+}
+
+canonical!(enum MessageError {
+    0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
+    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended,
+});

@@ -1,0 +1,75 @@
+//! The end of a block: its header (protocol.md, section 4), and whether it is a checkpoint.
+
+use tidewater_protocol::{Digest, Encode, Header, LightClient, MessageBatch};
+
+use super::BlockExecution;
+use crate::{Event, entries_head, trail};
+
+/// The result of a block. The ledger must store it before it signs the header.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockOutput<T> {
+    /// The header to sign.
+    pub header: Header,
+    /// The events, in order. The header holds their Merkle root.
+    pub events: Vec<Event<T>>,
+    /// One batch for each outbound lane that grew. At a checkpoint, the trail's batch is last.
+    pub sent: Vec<MessageBatch>,
+    /// By destination, the number of messages that are acknowledged and may be pruned.
+    pub acknowledged: Vec<u64>,
+}
+
+impl<T: Encode> BlockExecution<'_, T> {
+    /// Makes the next request for a checkpoint succeed even if no lane has moved.
+    pub fn mark_dirty(&mut self) {
+        self.host.dirty = true;
+    }
+
+    /// Ends the block. Its `digest` must cover its contents and its parent's digest.
+    ///
+    /// It is a checkpoint if it ends an epoch or begins an era, or if one is requested and there is
+    /// something new to certify.
+    pub fn finish(mut self, digest: Digest, checkpoint_requested: bool) -> BlockOutput<T> {
+        let mut sent = self.close_outbox();
+        let Self { host, time_ms, mut events, .. } = self;
+        let (parent, clients) = (&host.header, host.relay_state.light_clients());
+        let mut header = Header {
+            height: parent.height.next(),
+            parent: parent.digest(),
+            time_ms,
+            block: digest,
+            epoch: host.relay_state.epoch(),
+            committee: host.relay_state.committee().digest(),
+            applied: clients.iter().map(|client| client.cursor().0).collect(),
+            adopted: clients.iter().map(LightClient::era).collect(),
+            ..parent.clone()
+        };
+        for destination in sent.iter().map(|batch| batch.lane().destination.index()) {
+            header.outbound[destination] = host.frontiers[destination].head();
+        }
+        host.relay_state.close(&mut header);
+        let epoch = header.epoch.next();
+        events.extend(header.next.map(|committee| Event::HandedOver { epoch, committee }));
+        header.entries = entries_head(&events);
+
+        let has_moved = !sent.is_empty()
+            || (&header.applied, &header.adopted) != (&parent.applied, &parent.adopted);
+        // Evidence needs a checkpoint too: a later valid certificate identifies a dispute's offenders.
+        let has_evidence = events.iter().any(|event| matches!(event, Event::Convicted { .. }));
+        let dirty = host.dirty || has_moved || has_evidence;
+        header.is_checkpoint =
+            (checkpoint_requested && dirty) || header.next.is_some() || header.era != parent.era;
+        // A checkpoint follows each handover, so that the new committee certifies the lanes too.
+        host.dirty = (dirty && !header.is_checkpoint) || header.next.is_some();
+        if header.is_checkpoint {
+            sent.push(trail::extend(&mut host.frontiers, &mut header));
+        }
+        host.relay_state.record(&header);
+
+        let clients = host.relay_state.light_clients();
+        let mut acknowledged = Vec::from_iter(clients.iter().map(LightClient::acknowledged));
+        // The trail is never delivered, so all of it counts as acknowledged.
+        acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
+        host.header = header.clone();
+        BlockOutput { header, events, sent, acknowledged }
+    }
+}

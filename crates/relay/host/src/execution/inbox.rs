@@ -1,0 +1,176 @@
+//! Inbound messages: order, trimming, expiry, caps and refunds.
+//!
+//! Every message takes its sequence number whatever it contains, so none can block its lane. It
+//! either takes effect, or fails with a reason and has its value refunded. No field of a body is
+//! trusted, even under a valid certificate.
+
+use tidewater_protocol::{Delivery, LedgerId, MessageBatch, MessageId, VerifyError};
+
+use super::{BlockExecution, calls::Called};
+use crate::budget::{Answer, Cost, MessageCost};
+use crate::{
+    AccountId, Applied, Asset, Body, Content, Event, Ledger, MessageError, PREFETCH_MESSAGES,
+    Recipient, Refused, Verifier,
+};
+
+impl<T> BlockExecution<'_, T> {
+    /// Applies the new messages of `delivery` in order, until the lane pauses or the block's fuel
+    /// is used up. Returns whether the cursor moved.
+    pub(super) fn deliver(
+        &mut self,
+        delivery: &Delivery,
+        ledger: &mut impl Ledger,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, VerifyError> {
+        let (lane, source) = (delivery.lane(), delivery.lane().source);
+        // limits.md, "The rules": a paused lane applies nothing.
+        if self.host.pause(source).is_some() {
+            return Ok(false);
+        }
+        let Some((proven, certified)) = self.host.relay_state.check(delivery, verifier)? else {
+            return Ok(false);
+        };
+        let (batch, checkpoint) = (proven.messages(), certified.checkpoint());
+        let first = self.host.relay_state.light_clients()[source.index()].cursor();
+        let mut applied = Applied {
+            source,
+            sequences: first..first,
+            certified: checkpoint.height,
+            head: checkpoint.outbound[lane.destination.index()],
+            refusals: Vec::new(),
+            replies: Vec::new(),
+            burned: Vec::new(),
+        };
+        // protocol.md, section 7, "delivery": messages before the cursor are trimmed.
+        let fresh = batch.skip_to(first);
+        let (mut upcoming, mut cost_bytes) = (fresh.iter(), 0);
+        let burned_before = self.burned.of(source);
+        for (count, (sequence, bytes)) in fresh.iter().enumerate() {
+            if count % PREFETCH_MESSAGES == 0 {
+                ledger.prefetch(&mut upcoming);
+            }
+            // protocol.md, section 7, "adoption": a reopened message is not applied twice.
+            if self.host.relay_state.light_clients()[source.index()].was_applied(sequence, bytes) {
+                self.skip_applied(&mut applied);
+                continue;
+            }
+            if self.burned.room(source).is_none() {
+                break;
+            }
+            let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
+            let readable = body.as_ref().ok_or(MessageError::Malformed);
+            applied.sequences.end = sequence.next();
+            let malformed = || MessageCost::new(bytes.len() as u64, 0, Answer::None);
+            cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
+            match readable.and_then(|body| Ok((body, self.receive(id, body, batch, ledger)?))) {
+                Ok((body, called)) => {
+                    if let Some(Called { burned, sent }) = called {
+                        applied.burned.push((sequence, burned));
+                        applied.replies.extend(sent.map(|sent| (sequence, sent)));
+                    }
+                    if body.content.is_notice() {
+                        ledger.store_notice(id, body);
+                    }
+                }
+                Err(reason) => {
+                    // A refund is exempt from the lane limit and the budget.
+                    let refund = body.and_then(|body| body.refund(sequence));
+                    let refund = refund.map(|refund| self.append(source, &refund).sequence);
+                    applied.refusals.push(Refused { sequence, reason, refund });
+                    // Within a delivery, only a refund can pause the lane.
+                    if self.host.pause(source).is_some() {
+                        break;
+                    }
+                }
+            }
+        }
+        let end = applied.sequences.end;
+        if end > first {
+            // Only new messages are charged, or overlapping deliveries could use up the budget.
+            let cost = Cost { bytes: cost_bytes, fuel: self.burned.of(source) - burned_before };
+            self.host.limits.inbound_mut(source).meter.record(cost);
+            // Even an empty event shows where the cursor moved to, and under which head.
+            self.events.push(Event::Applied(applied));
+            self.events.extend(self.host.relay_state.advance(end, &proven, &certified));
+        }
+        Ok(end > first)
+    }
+
+    /// Skips a message that was applied before an adoption, and so already has a receipt. Emits
+    /// `applied`, and restarts it after that message.
+    fn skip_applied(&mut self, applied: &mut Applied) {
+        let next = applied.sequences.end.next();
+        let (refusals, replies, burned) = Default::default();
+        let rest = Applied { sequences: next..next, refusals, replies, burned, ..*applied };
+        let before = std::mem::replace(applied, rest);
+        if !before.sequences.is_empty() {
+            self.events.push(Event::Applied(before));
+        }
+    }
+
+    /// Applies one message (ledger.md, "Messages"). Returns the call's result, if a contract ran.
+    #[inline]
+    fn receive(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        batch: &MessageBatch,
+        ledger: &mut impl Ledger,
+    ) -> Result<Option<Called>, MessageError> {
+        let is_expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
+        let (source, assets) = (id.lane.source, self.host.config.assets);
+        match (body.content, ledger.recipient(body.to)) {
+            // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
+            (Content::Refund { asset, amount, .. }, Some(_)) if asset.0 < assets => {
+                self.credit(source, body.to, asset, amount, ledger).map_err(|_| {
+                    self.host.limits.asset_mut(source, asset.0).suspend(amount);
+                    MessageError::Suspended
+                })?;
+            }
+            // Only a forged refund can name an unknown account or asset.
+            (Content::Refund { .. }, _) => return Err(MessageError::Malformed),
+            (Content::Announcement(announcement), _) => {
+                (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
+                    .ok_or(MessageError::Malformed)?;
+            }
+            _ if is_expired => return Err(MessageError::Expired),
+            (_, None) => return Err(MessageError::UnknownRecipient),
+            (Content::Transfer { asset, .. }, _) if asset.0 >= assets => {
+                return Err(MessageError::UnknownAsset);
+            }
+            (Content::Transfer { asset, amount, .. }, Some(Recipient::Account)) => {
+                self.credit(source, body.to, asset, amount, ledger)?;
+            }
+            (Content::Notice { .. } | Content::Reply { .. }, Some(Recipient::Account)) => {}
+            (
+                Content::Call { hops, input, .. } | Content::Reply { hops, data: input, .. },
+                Some(Recipient::Contract),
+            ) => {
+                let input = batch.packed().slice_ref(input);
+                return self.call(id, body, input, hops, ledger).map(Some);
+            }
+            _ => return Err(MessageError::WrongRecipient),
+        }
+        Ok(None)
+    }
+
+    /// Credits value from `source`. Every balance that another ledger raises is raised here.
+    #[inline]
+    fn credit(
+        &mut self,
+        source: LedgerId,
+        to: AccountId,
+        asset: Asset,
+        amount: u64,
+        ledger: &mut impl Ledger,
+    ) -> Result<(), MessageError> {
+        let limits = self.host.limits.asset_mut(source, asset.0);
+        // limits.md, "The rules": no credit takes the position above the cap.
+        if !limits.allows(amount) {
+            return Err(MessageError::OverCap);
+        }
+        ledger.credit(to, asset, amount)?;
+        limits.record_credit(amount);
+        Ok(())
+    }
+}

@@ -1,0 +1,38 @@
+//! The execution of the governors' limit orders (limits.md, "Orders").
+
+use tidewater_protocol::{LimitChange, LimitOrder, VerifyError};
+
+use super::BlockExecution;
+use crate::{AccountId, Asset, Body, Event, Ledger};
+
+impl<T> BlockExecution<'_, T> {
+    pub(super) fn execute_limit_order(
+        &mut self,
+        order: &LimitOrder,
+        ledger: &mut impl Ledger,
+    ) -> Result<bool, VerifyError> {
+        if !self.host.check_limit_order(order, ledger)? {
+            return Ok(false);
+        }
+        self.host.limits.execute_order(order, &self.host.config.genesis);
+        let (source, number, change) = (order.lane.source, order.number, order.change.clone());
+        match change {
+            LimitChange::PayOut { asset, to, amount } => {
+                ledger.credit(AccountId(to), Asset(asset), amount).expect("the payee was checked");
+            }
+            LimitChange::SetShares { ref shares } => {
+                for share in shares {
+                    self.host.limiter.set_weight(share.sponsor, share.weight);
+                    ledger.set_quota(AccountId(share.sponsor), share.quota);
+                }
+            }
+            LimitChange::SetBudget(budget) if source == self.host.config.ledger => {
+                self.host.limiter.set_budget(source, budget).expect("the budget was checked");
+            }
+            // The source must learn of a new cap or budget in order to stay within it.
+            _ => _ = change.announcement().map(|it| self.append(source, &Body::announcing(it))),
+        }
+        self.events.push(Event::LimitsChanged { source, number, change });
+        Ok(true)
+    }
+}

@@ -1,0 +1,91 @@
+//! The execution of one block, from [`Host::begin_block`] to [`BlockExecution::finish`].
+//!
+//! No input can make a block fail: an invalid submission changes nothing. The work is bounded by
+//! the size of the input, [`MAX_SUBMISSIONS`] and [`BlockFuel`].
+
+mod block_fuel;
+mod calls;
+mod header;
+mod inbox;
+mod limit_orders;
+mod outbox;
+mod send;
+
+use tidewater_protocol::{MessageBatchBuilder, Submission, VerifyError};
+
+use crate::budget::{Cost, Limiter, MessageCost};
+use crate::{Event, Host, HostConfig, Ledger, Verifier};
+pub use block_fuel::BlockFuel;
+pub use header::BlockOutput;
+pub use send::SendPermit;
+
+/// The most submissions that a block executes. Each may cost a signature check.
+pub const MAX_SUBMISSIONS: usize = 256;
+
+/// A block that is being executed. `T` is the ledger's own [`Event::Transaction`].
+///
+/// It changes its [`Host`] as it goes. To abandon a block, discard that host.
+#[must_use = "the host is inconsistent until the block is finished"]
+pub struct BlockExecution<'a, T> {
+    host: &'a mut Host,
+    time_ms: u64,
+    submissions: usize,
+    /// The block's new messages and their cost, by destination.
+    outbox: Vec<(MessageBatchBuilder, MessageCost)>,
+    burned: BlockFuel,
+    events: Vec<Event<T>>,
+}
+
+impl Host {
+    /// Begins the next block. Its time is `time_ms`, or the last block's if that is later.
+    pub fn begin_block<T>(&mut self, time_ms: u64) -> BlockExecution<'_, T> {
+        let time_ms = time_ms.max(self.header.time_ms);
+        let elapsed_ms = Limiter::block_duration_ms(self.header.time_ms, time_ms);
+        self.limiter.begin_block(self.header.time_ms, time_ms);
+        for source in self.config.genesis.ledger_ids() {
+            let reverse = self.backlog_budget(source);
+            self.limits.inbound_mut(source).meter.refill(elapsed_ms, Cost::default(), reverse);
+        }
+        let (outbox, burned) = (outbox::open(self), BlockFuel::new(self.frontiers.len()));
+        BlockExecution { host: self, time_ms, submissions: 0, outbox, burned, events: Vec::new() }
+    }
+}
+
+impl<T> BlockExecution<'_, T> {
+    /// The block's time, in Unix milliseconds.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    /// The host's configuration.
+    pub fn config(&self) -> &HostConfig {
+        &self.host.config
+    }
+
+    /// Appends an event of the ledger's own, to which the header will commit.
+    pub fn record_transaction(&mut self, event: T) {
+        self.events.push(Event::Transaction(event));
+    }
+
+    /// Verifies and applies a submission, and returns whether it changed anything.
+    ///
+    /// It changes nothing if it is invalid, stale, for a paused lane, or past [`MAX_SUBMISSIONS`].
+    pub fn apply(
+        &mut self,
+        submission: &Submission,
+        ledger: &mut impl Ledger,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, VerifyError> {
+        self.submissions += 1;
+        if self.submissions > MAX_SUBMISSIONS {
+            return Ok(false);
+        }
+        // protocol.md, section 7, "Time": this check comes before any other.
+        self.host.relay_state.check_time(submission, self.time_ms)?;
+        match submission {
+            Submission::Delivery(delivery) => self.deliver(delivery, ledger, verifier),
+            Submission::LimitOrder(order) => self.execute_limit_order(order, ledger),
+            other => self.host.relay_state.apply(other, verifier, &mut self.events),
+        }
+    }
+}

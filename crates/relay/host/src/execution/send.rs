@@ -1,0 +1,90 @@
+//! Messages from the ledger's own users, checked against the budgets, the lane limit and the
+//! destinations' caps. The messages of one transaction are sent together or not at all.
+
+use tidewater_protocol::{LedgerId, Sequence};
+
+use super::BlockExecution;
+use crate::budget::{Cost, OverLimit};
+use crate::{AccountId, Asset, Payload, SendError, SendRequest, Span};
+
+/// Proof that a transaction was charged to the budgets. Only [`BlockExecution::admit`] makes one.
+pub struct SendPermit(());
+
+impl<T> BlockExecution<'_, T> {
+    /// Charges a transaction's [`send_costs`](crate::send_costs) to its sponsor's shares of the
+    /// budgets (ledger.md, "Budgets"). On an error nothing is charged, and the sender may retry.
+    pub fn admit(
+        &mut self,
+        sponsor: AccountId,
+        costs: &[(LedgerId, Cost)],
+    ) -> Result<SendPermit, OverLimit> {
+        self.host.check_backlogs(costs)?;
+        self.host.limiter.admit(sponsor.0, costs).map(|()| SendPermit(()))
+    }
+
+    /// Appends `requests` to their lanes, and returns their sequence numbers by destination.
+    ///
+    /// Each request must have passed [`HostConfig::check_send`](crate::HostConfig::check_send).
+    /// `check_funds` is given the total transferred of each asset. If this succeeds, the ledger
+    /// must debit those totals from the sender in the same block.
+    pub fn send<E: From<SendError>>(
+        &mut self,
+        _: SendPermit,
+        from: AccountId,
+        requests: &[SendRequest],
+        mut check_funds: impl FnMut(Asset, u128) -> Result<(), E>,
+    ) -> Result<Vec<Span>, E> {
+        let (spans, totals) = (self.next_sequences(requests)?, transfer_totals(requests));
+        for of_asset in totals.chunk_by(|a, b| a.0 == b.0) {
+            check_funds(of_asset[0].0, of_asset.iter().map(|(.., total)| total).sum())?;
+        }
+        // limits.md, "The rules": an honest source sends no more than the destination's cap allows.
+        for &(asset, destination, total) in &totals {
+            let room = self.host.limits.asset_mut(destination, asset.0).room();
+            if total > room {
+                let room = u64::try_from(room).unwrap_or(u64::MAX);
+                return Err(SendError::OverCap { destination, asset, room }.into());
+            }
+        }
+        for (asset, destination, total) in totals {
+            self.host.limits.asset_mut(destination, asset.0).record_debit(total);
+        }
+        for request in requests {
+            self.append(request.destination, &request.body(from));
+        }
+        Ok(spans)
+    }
+
+    /// The sequence numbers that `requests` would get, if every lane has room for them.
+    fn next_sequences(&self, requests: &[SendRequest]) -> Result<Vec<Span>, SendError> {
+        let mut spans = Vec::<Span>::with_capacity(1);
+        for &SendRequest { destination, .. } in requests {
+            match spans.binary_search_by_key(&destination, |span| span.destination) {
+                Ok(at) => spans[at].sequences.end.0 += 1,
+                Err(at) => {
+                    let first = Sequence(self.host.frontiers[destination.index()].size());
+                    spans.insert(at, Span { destination, sequences: first..first.next() });
+                }
+            }
+        }
+        for Span { destination, sequences } in &spans {
+            if !self.has_room(*destination, sequences.end.0 - sequences.start.0) {
+                return Err(SendError::LaneFull { destination: *destination });
+            }
+        }
+        Ok(spans)
+    }
+}
+
+/// The total that `requests` transfer of each asset to each destination, in ascending order.
+fn transfer_totals(requests: &[SendRequest]) -> Vec<(Asset, LedgerId, u128)> {
+    let mut totals = Vec::from_iter(requests.iter().filter_map(|request| {
+        let Payload::Transfer { asset, amount, .. } = request.payload else { return None };
+        Some((asset, request.destination, u128::from(amount)))
+    }));
+    totals.sort_unstable_by_key(|&(asset, destination, _)| (asset, destination));
+    totals.dedup_by(|later, kept| {
+        ((later.0, later.1) == (kept.0, kept.1)).then(|| kept.2 += later.2).is_some()
+    });
+    totals
+}

@@ -1,0 +1,146 @@
+//! [`Host`]: the relay's whole state within one ledger, and the queries on it.
+//!
+//! The state is a function of the configuration and the executed blocks, and of nothing else.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LimitOrder, NetworkId, Pause,
+    TreeHead, VerifyError,
+};
+
+use crate::budget::{Budget, Cost, Limit, Limiter, OverLimit};
+use crate::limits::{LaneSummary, Limits};
+use crate::{HostConfig, Ledger, RelayState};
+
+/// The relay's state after some block. Cloning is cheap, so a block can be tried on a clone.
+#[derive(Clone)]
+pub struct Host {
+    pub(crate) config: Arc<HostConfig>,
+    pub(crate) header: Header,
+    pub(crate) dirty: bool,
+    /// The Merkle frontier of each outbound lane, by destination.
+    pub(crate) frontiers: Vec<Frontier>,
+    pub(crate) relay_state: RelayState,
+    pub(crate) limits: Limits,
+    pub(crate) limiter: Limiter,
+}
+
+/// The block digest in a ledger's header at height 0.
+pub fn genesis_digest(network: NetworkId, ledger: LedgerId) -> Digest {
+    Digest::tagged("tidewater/genesis/1", &(network, ledger).to_bytes())
+}
+
+impl Host {
+    /// The state at height 0.
+    pub fn new(config: impl Into<Arc<HostConfig>>) -> Self {
+        let config: Arc<HostConfig> = config.into();
+        let HostConfig { ref genesis, ledger, limits, .. } = *config;
+        let ledgers = genesis.ledgers.len();
+        let header = Header {
+            network: genesis.network,
+            ledger,
+            height: Height(0),
+            parent: Digest::default(),
+            time_ms: 0,
+            block: genesis_digest(genesis.network, ledger),
+            entries: TreeHead::empty(),
+            era: Era(0),
+            epoch: Epoch(0),
+            committee: genesis.committee.digest(),
+            next: None,
+            outbound: vec![TreeHead::empty(); ledgers],
+            applied: vec![0; ledgers],
+            adopted: vec![Era(0); ledgers],
+            is_checkpoint: false,
+        };
+        Self {
+            header,
+            dirty: false,
+            frontiers: vec![Frontier::new(); ledgers],
+            relay_state: RelayState::new(config.clone()),
+            limits: Limits::new(limits, ledger, ledgers, config.assets),
+            limiter: Limiter::new(ledger, ledgers, limits.budget, config.max_local_cost),
+            config,
+        }
+    }
+
+    /// The configuration.
+    pub fn config(&self) -> &HostConfig {
+        &self.config
+    }
+
+    /// The last block's header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// Whether something has happened that no checkpoint of this epoch covers.
+    pub fn is_dirty(&self) -> bool {
+        self.dirty
+    }
+
+    /// The light clients, the committees and the evidence log.
+    pub fn relay_state(&self) -> &RelayState {
+        &self.relay_state
+    }
+
+    /// The positions, caps and suspense accounts.
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// The budgets under which this ledger sends, and their use.
+    pub fn limiter(&self) -> &Limiter {
+        &self.limiter
+    }
+
+    /// Checks that none of the lanes in `costs` has a full backlog. Unknown ledgers are ignored.
+    pub fn check_backlogs(&self, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
+        let backlog = |ledger: LedgerId| self.limits.backlogs.get(ledger.index());
+        match costs.iter().find(|(ledger, _)| backlog(*ledger).is_some_and(|it| it.is_full())) {
+            Some(&(ledger, _)) => Err(OverLimit::indefinitely(Limit::Backlog { ledger })),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the next block would execute `order`. False if it is the order last executed.
+    pub fn check_limit_order(
+        &self,
+        order: &LimitOrder,
+        ledger: &impl Ledger,
+    ) -> Result<bool, VerifyError> {
+        let is_new = self.limits.check_order(order, &self.config.genesis)?;
+        if is_new {
+            ledger.check_limit_change(&order.change)?;
+        }
+        Ok(is_new)
+    }
+
+    /// Why the lane from `source` is paused, if it is.
+    pub fn pause(&self, source: LedgerId) -> Option<Pause> {
+        // limits.md, "The rules": refunds are exempt from the lane limit, so a source could fill the
+        // disk with them. Two honest ledgers cannot both reach this bound, so they never deadlock.
+        let is_flooded = self.unacknowledged(source)? > self.config.lane_limit.saturating_mul(2);
+        let pause = self.limits.inbound(source)?.pause();
+        pause.or(is_flooded.then_some(Pause::UnacknowledgedRefunds))
+    }
+
+    /// The limits on each inbound lane, followed by those on the ledger's own users.
+    pub fn limit_summaries(&self) -> Vec<LaneSummary> {
+        let own = self.config.ledger;
+        let sources = self.config.genesis.ledger_ids().filter(|source| *source != own);
+        sources.chain([own]).map(|source| self.limits.summary(source, self.pause(source))).collect()
+    }
+
+    /// The number of unacknowledged messages to `destination`. `None` if there is no such lane.
+    pub(crate) fn unacknowledged(&self, destination: LedgerId) -> Option<u64> {
+        let acknowledged = self.relay_state.light_client(destination)?.acknowledged();
+        Some(self.frontiers[destination.index()].size().saturating_sub(acknowledged))
+    }
+
+    /// The budget that bounds the backlog of the lane to `destination`.
+    pub(crate) fn backlog_budget(&self, destination: LedgerId) -> Budget {
+        self.limiter.backlog_budget(self.config.ledger, destination, self.config.limits.budget)
+    }
+}

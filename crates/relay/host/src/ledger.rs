@@ -1,0 +1,90 @@
+//! The interface through which a [`Host`](crate::Host) asks its ledger to apply a message.
+//!
+//! The host decides order, trimming, expiry, caps, refunds and budgets. The ledger supplies only
+//! the effects. Every method must be deterministic, and one that fails must change nothing.
+
+use bytes::Bytes;
+use tidewater_protocol::{Bodies, LedgerId, LimitChange, MessageId, VerifyError};
+
+use crate::{AccountId, Asset, Body, MessageError};
+
+/// The number of inbound messages between two calls of [`Ledger::prefetch`].
+pub const PREFETCH_MESSAGES: usize = 64;
+
+/// A ledger's accounts and contracts, as the relay sees them.
+pub trait Ledger {
+    /// The uncommitted writes of a contract call.
+    type Writes;
+
+    /// The kind of recipient that `account` is. `None` if it does not exist.
+    fn recipient(&self, account: AccountId) -> Option<Recipient>;
+
+    /// The sponsor whose share of a budget `account` uses.
+    fn sponsor(&self, account: AccountId) -> AccountId;
+
+    /// Adds `amount` to a balance. The account and the asset exist, and the cap allows it.
+    ///
+    /// On an error, the host refunds a transfer, and puts a refund in the suspense account.
+    fn credit(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), MessageError>;
+
+    /// Stores a notice or a reply for its recipient.
+    fn store_notice(&mut self, id: MessageId, body: &Body);
+
+    /// Runs a contract without committing its writes. Returns the fuel burned, even on a failure,
+    /// which is at most `call.fuel`.
+    fn call(&self, call: Call) -> (u32, Result<CallOutput<Self::Writes>, MessageError>);
+
+    /// Commits a call's writes, once the host has sent the call's outgoing message.
+    fn commit_call(&mut self, contract: AccountId, writes: Self::Writes);
+
+    /// Checks the part of a governors' order that concerns the ledger's own state. If this accepts
+    /// a pay-out, then [`credit`](Self::credit) must accept it too.
+    fn check_limit_change(&self, change: &LimitChange) -> Result<(), VerifyError>;
+
+    /// Sets a sponsor's quota of state, as the governors ordered.
+    fn set_quota(&mut self, sponsor: AccountId, quota: u64);
+
+    /// Optionally warms the cache for the next [`PREFETCH_MESSAGES`], and advances past them.
+    fn prefetch(&self, _upcoming: &mut Bodies) {}
+}
+
+/// The kinds of recipient.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    /// An account, which accepts transfers, notices and replies.
+    Account,
+    /// A contract, which accepts calls and replies.
+    Contract,
+}
+
+/// An inbound call or reply for a contract.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The sender's ledger and account.
+    pub caller: (LedgerId, AccountId),
+    /// The contract to run.
+    pub contract: AccountId,
+    /// The call's input.
+    pub input: Bytes,
+    /// The most fuel that the call may burn.
+    pub fuel: u32,
+    /// The block's time.
+    pub time_ms: u64,
+}
+
+/// The effects of a call that returned. Both take effect, or neither does.
+pub struct CallOutput<W> {
+    /// The contract's writes.
+    pub writes: W,
+    /// The message that the contract wants to send.
+    pub outgoing: Option<Outgoing>,
+}
+
+/// The one message that a call may send. Its data must be short enough for every destination.
+#[expect(missing_docs, reason = "each variant's line explains its fields")]
+pub enum Outgoing {
+    /// A reply to the caller.
+    Reply(Vec<u8>),
+    /// A call of `contract` on another `ledger`.
+    Call { ledger: LedgerId, contract: AccountId, input: Vec<u8> },
+}

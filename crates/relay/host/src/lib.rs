@@ -1,0 +1,43 @@
+//! The relay's state machine, which every ledger embeds. It does no I/O and reads no clock.
+//!
+//! A [`Host`] holds the light clients, the ledger's committees, the evidence log, the outbound
+//! lanes, the budgets and the caps. The ledger holds the accounts, and implements [`Ledger`] to
+//! give each inbound message its effect. For each block, the ledger:
+//!
+//! 1. calls [`Host::begin_block`];
+//! 2. passes what relayers submitted to [`BlockExecution::apply`];
+//! 3. passes its users' messages to [`BlockExecution::admit`] and [`BlockExecution::send`];
+//! 4. calls [`BlockExecution::finish`], which returns the header, the events and the new messages;
+//! 5. stores those and its own changes atomically, and only then signs the header. It also stores
+//!    a [`HostSnapshot`], unless it can replay the block.
+//!
+//! The rules are in `docs/protocol.md` (sections 6 to 8), `docs/limits.md` and `docs/ledger.md`.
+
+mod body;
+pub mod budget;
+mod config;
+mod error;
+mod event;
+mod execution;
+mod host;
+mod ids;
+mod ledger;
+pub mod limits;
+mod relay_state;
+mod send_request;
+mod snapshot;
+mod trail;
+mod verifier;
+
+pub use body::{Body, Content, MAX_DATA, MAX_FUEL};
+pub use config::HostConfig;
+pub use error::{InvalidSend, MessageError, SendError};
+pub use event::{Applied, Event, Outcome, Refused, Span, entries_head, entry_leaves};
+pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
+pub use host::{Host, genesis_digest};
+pub use ids::{AccountId, Asset};
+pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
+pub use relay_state::{Ending, EraStart, History, RelayState, ScheduledRecovery};
+pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
+pub use snapshot::HostSnapshot;
+pub use verifier::{UncachedVerifier, Verifier};

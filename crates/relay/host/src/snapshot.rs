@@ -1,0 +1,62 @@
+//! The state of a [`Host`] as an encodable value. Equal states have equal encodings.
+//!
+//! Restoring checks a snapshot's shape. It cannot tell whether the snapshot is authentic.
+
+use std::sync::Arc;
+
+use tidewater_protocol::{DecodeError, Frontier, Header, LightClient, canonical};
+
+use crate::{History, Host, HostConfig, RelayState, budget::Limiter, limits::Limits};
+
+/// The whole state of a [`Host`].
+///
+/// The snapshot and each of its fields implement `Encode` and `Decode`, so a ledger can store the
+/// fields separately, or between fields of its own. It must add a version to what it stores.
+#[derive(Clone)]
+pub struct HostSnapshot {
+    /// The last header, and [`Host::is_dirty`].
+    pub tip: (Header, bool),
+    /// By ledger: the outbound lanes' frontiers, the light clients, and the outbound lanes' sizes.
+    pub lanes: (Vec<Frontier>, Vec<LightClient>, Vec<u64>),
+    /// This ledger's past committees, and the evidence log.
+    pub history: History,
+    /// The positions, caps, inbound budgets and backlogs.
+    pub limits: Limits,
+    /// The outbound budgets and their use.
+    pub limiter: Limiter,
+}
+
+canonical!(struct HostSnapshot { tip, lanes, history, limits, limiter });
+
+impl Host {
+    /// A copy of the whole state.
+    pub fn snapshot(&self) -> HostSnapshot {
+        let Self { header, dirty, frontiers, relay_state, limits, limiter, .. } = self.clone();
+        let (clients, sent, history) = relay_state.into_parts();
+        let (tip, lanes) = ((header, dirty), (frontiers, clients, sent));
+        HostSnapshot { tip, lanes, history, limits, limiter }
+    }
+
+    /// The state from which `snapshot` was taken.
+    pub fn restore(
+        config: impl Into<Arc<HostConfig>>,
+        snapshot: HostSnapshot,
+    ) -> Result<Self, DecodeError> {
+        let config: Arc<HostConfig> = config.into();
+        let HostSnapshot { tip: (header, dirty), lanes, history, limits, limiter } = snapshot;
+        let ((frontiers, clients, sent), ledgers) = (lanes, config.genesis.ledgers.len());
+        if (header.network, header.ledger) != (config.genesis.network, config.ledger)
+            || !frontiers.iter().map(Frontier::head).eq(header.outbound.iter().copied())
+        {
+            return Err(DecodeError::Invalid("snapshot for this ledger"));
+        }
+        if [frontiers.len(), clients.len(), sent.len(), limiter.ledgers()] != [ledgers; 4] {
+            return Err(DecodeError::Invalid("number of lanes"));
+        }
+        if !limits.is_well_formed(ledgers, config.assets) {
+            return Err(DecodeError::Invalid("limits"));
+        }
+        let relay_state = RelayState::from_parts(config.clone(), clients, sent, history);
+        Ok(Self { config, header, dirty, frontiers, relay_state, limits, limiter })
+    }
+}

@@ -1,0 +1,30 @@
+//! The expensive checks of execution, behind a trait so that a node can cache their results.
+//!
+//! Every implementation must give the same results as the default methods.
+
+use tidewater_protocol::{
+    Certificate, Committee, Delivery, ProvenDelivery, VerifiedCertificate, VerifyError,
+};
+
+/// Verifies certificates and range proofs, or recalls that they were verified.
+pub trait Verifier {
+    /// The result of [`Certificate::verify`].
+    fn certify(
+        &mut self,
+        certificate: &Certificate,
+        committee: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        certificate.verify(committee)
+    }
+
+    /// The result of [`Delivery::prove`].
+    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+        delivery.clone().prove()
+    }
+}
+
+/// A verifier that caches nothing.
+#[derive(Clone, Copy, Debug)]
+pub struct UncachedVerifier;
+
+impl Verifier for UncachedVerifier {}
