@@ -172,7 +172,7 @@ class Fork(Play):
             last = dict(destination=destination, sequences=dict(start=cursor - 1, end=cursor), size=cursor)
             if not (reply := await self.customers.links[source][0].ask("ReadMessages", **last)):
                 continue
-            false, excerpt = forgery.invent(later, destination, cursor, count, read("excerpt", reply.excerpt))
+            false, excerpt = forgery.invent(later, destination, cursor, count, read("excerpt", reply.batch))
             certify = forgery.certify_in_batch if ahead else forgery.certify
             certificate = certify(false, keys, len(keys), self.size.validators)
             record("forged", checkpoint_bytes(false))

@@ -93,7 +93,7 @@ impl GovernanceClient {
         loop {
             match self.submit(ledger, order.clone()).await {
                 SubmitResult::Redundant => return Ok(()),
-                SubmitResult::Refused(why) => {
+                SubmitResult::Invalid(why) => {
                     Err(anyhow!(why)).context(format!("ledger {ledger} refused"))?
                 }
                 verdict => sleep_before_retry(ledger, &verdict, deadline).await?,
@@ -108,7 +108,7 @@ async fn sleep_before_retry(
     deadline: Instant,
 ) -> Result<()> {
     let why = match verdict {
-        SubmitResult::Refused(why) => why,
+        SubmitResult::Invalid(why) => why,
         _ => "it may yet, and repeating this command is safe",
     };
     ensure!(Instant::now() < deadline, "ledger {ledger} has not acted on the order: {why}");

@@ -23,8 +23,8 @@ async def offer(peer, record, trick, certificate, excerpt):
     """Uses a new connection, lest the replica stop listening to a known liar."""
     async with Link(peer, record) as link:
         reply = await link.ask("Submit", submission=delivery_submission(certificate, excerpt))
-    record("trick", trick, peer.name, reply and reply.relayed)
-    return reply and reply.relayed
+    record("trick", trick, peer.name, reply and reply.result)
+    return reply and reply.result
 
 
 async def cursor_at(link, source):
@@ -41,7 +41,7 @@ async def tricks(link, true, destination, cursor, keys, network):
         if 0 <= start < min(end, under):
             span = dict(start=start, end=min(end, under))
             reply = await link.ask("ReadMessages", 0.5, destination=lane, sequences=span, size=under, max_bytes=1 << 16)
-            return reply and read("excerpt", reply.excerpt)
+            return reply and read("excerpt", reply.batch)
 
     # The invented messages continue what was applied, so that only the certificate is wrong with them.
     false, invented = forgery.invent(true.checkpoint, destination, cursor, 2000, await excerpt(cursor - 1, cursor))
@@ -79,7 +79,7 @@ async def offer_trail(link, true):
     size = true.checkpoint.outbound[source].size
     span = dict(start=0, end=min(5, size))
     if reply := await link.ask("ReadMessages", 0.5, destination=source, sequences=span, size=size, max_bytes=1 << 16):
-        await offer(link.peer, link.record, "trail", true, read("excerpt", reply.excerpt))
+        await offer(link.peer, link.record, "trail", true, read("excerpt", reply.batch))
 
 
 async def gather_votes(link, seat, seats, ballots, newest):

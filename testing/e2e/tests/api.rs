@@ -49,7 +49,7 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
     let follow = ledger_api.follow(pb::FollowRequest { from_height: 1, with_blocks: false });
     let mut blocks = runtime.block_on(follow).unwrap().into_inner();
     let mut relay = client.relay();
-    let subscribe = relay.checkpoints(pb::CheckpointsRequest { with_excerpts: true });
+    let subscribe = relay.checkpoints(pb::CheckpointsRequest { with_messages: true });
     let mut checkpoints = runtime.block_on(subscribe).unwrap().into_inner();
     (0..3).for_each(|_| pay(&workspace));
 
@@ -69,7 +69,7 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
         let frame = next();
         let after = header(&frame.finality);
         assert_eq!(frame.previous, Some(before.height.0));
-        read::<ConsistencyProof>(&frame.growth[1])
+        read::<ConsistencyProof>(&frame.consistency_proofs[1])
             .verify(&before.outbound[1], &after.outbound[1])
             .unwrap();
         before = after;
@@ -160,8 +160,8 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             client.relay().submit(futures::stream::iter(junk)).await.unwrap().into_inner();
         for _ in 0..9 {
             assert_eq!(
-                verdicts.message().await.unwrap().unwrap().relayed(),
-                pb::SubmitResult::Refused
+                verdicts.message().await.unwrap().unwrap().result(),
+                pb::SubmitResult::Invalid
             );
         }
     });
@@ -192,7 +192,7 @@ let follow = ledger_api.follow(pb::FollowRequest { from_height: 0, with_blocks: 
         let mut blocks = follow.await.unwrap().into_inner();
         let request = pb::SubmitRequest { tag: 0, submission: Submission::Recovery { recovery, lost: None }.to_bytes(), bundle: vec![] };
         let mut verdicts = client.relay().submit(futures::stream::iter([request])).await.unwrap().into_inner();
-        assert_eq!(verdicts.message().await.unwrap().unwrap().relayed(), pb::SubmitResult::Taken);
+        assert_eq!(verdicts.message().await.unwrap().unwrap().result(), pb::SubmitResult::Accepted);
 
         let is_finality = |item: &Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Header(_)));
         while !read::<Block>(&blocks.message().await.unwrap().unwrap().block).items.iter().any(is_finality) {}

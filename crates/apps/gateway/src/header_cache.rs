@@ -36,7 +36,7 @@ impl HeaderCache {
         if let Some(header) = self.headers.lock().get(&height) {
             return Some(header.clone());
         }
-        let header = Arc::new(self.source.final_at(height).await.ok()?.header().clone());
+        let header = Arc::new(self.source.header_at(height).await.ok()?.header().clone());
         let mut headers = self.headers.lock();
         if headers.len() == CAPACITY {
             headers.clear();

@@ -13,7 +13,7 @@ pub mod replicas;
 mod source;
 
 pub use destination::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, InboundLane, LARGE_DELIVERY, SubmitResult,
+    Destination, HANDOVERS_PER_PAGE, InboundEvent, InboundLane, LARGE_DELIVERY, SubmitResult,
 };
 pub use grpc::{GrpcLedger, Ledgers, connect_all};
 pub use source::{

@@ -16,5 +16,5 @@ impl From<Span> for std::ops::Range<tidewater_protocol::Sequence> {
     }
 }
 
-/// The most bytes of messages that one `Read` may ask for.
+/// The most bytes of messages that one `ReadMessages` call may ask for.
 pub const MAX_READ_BYTES: u32 = 8 << 20;

@@ -163,7 +163,7 @@ impl Attacker {
         let others = self.destinations.iter().filter(|it| it.ledger() != own);
         let verdicts = join_all(others.map(|it| it.submit(submission.clone()))).await;
         counters.refused(
-            verdicts.iter().filter(|it| matches!(it, SubmitResult::Refused(_))).count() as u64,
+            verdicts.iter().filter(|it| matches!(it, SubmitResult::Invalid(_))).count() as u64,
         );
     }
 }

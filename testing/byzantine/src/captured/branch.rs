@@ -112,10 +112,10 @@ impl Branch {
         frame.previous = Some(self.tip.height.0);
         for (destination, (old, new)) in (0..).zip(self.tip.outbound.iter().zip(&header.outbound)) {
             let growth = self.consistency(destination, old.size, new.size).unwrap_or_default();
-            frame.growth.push(growth.to_bytes());
+            frame.consistency_proofs.push(growth.to_bytes());
             let is_lane = destination != usize::from(header.ledger.0);
             let excerpt = self.excerpt(destination, old.size..new.size, new.size);
-            frame.excerpts.extend(excerpt.filter(|_| is_lane).map(|it| it.to_bytes()));
+            frame.batches.extend(excerpt.filter(|_| is_lane).map(|it| it.to_bytes()));
         }
         self.frames.send_replace(frame);
         self.tip = header;

@@ -48,9 +48,9 @@ macro_rules! service {
             type InboundStream = Frames<pb::InboundUpdate>;
 
             async fn checkpoints(&self, request: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
-                let with_excerpts = request.get_ref().with_excerpts;
+                let with_messages = request.get_ref().with_messages;
                 let trim = move |mut frame: pb::CheckpointUpdate| {
-                    frame.excerpts.retain(|_| with_excerpts);
+                    frame.batches.retain(|_| with_messages);
                     Ok(frame)
                 };
                 self.answer(|branch| Some(WatchStream::new(branch.frames.subscribe()).map(trim).boxed()))
@@ -75,7 +75,7 @@ macro_rules! service {
                 let range = start..end.min(size).min(start.saturating_add(READ_MESSAGES));
                 self.answer(|branch| {
                     let excerpt = branch.excerpt(destination as usize, range, size)?;
-                    Some(pb::ReadMessagesReply { excerpt: excerpt.to_bytes() })
+                    Some(pb::ReadMessagesReply { batch: excerpt.to_bytes() })
                 })
             }
 

@@ -68,9 +68,9 @@ impl ByzantineRelayer {
         self.spawn(|relayer| async move {
             relayer.counters.sent(1);
             let verdict = relayer.destinations[ledger.index()].submit(submission).await;
-            relayer
-                .counters
-                .refused((!matches!(verdict, SubmitResult::Taken | SubmitResult::TryLater)).into());
+            relayer.counters.refused(
+                (!matches!(verdict, SubmitResult::Accepted | SubmitResult::TryLater)).into(),
+            );
         });
     }
 

@@ -110,6 +110,6 @@ async fn relay(
     let mut verdicts = client.relay().submit(requests).await.ok()?.into_inner();
     loop {
         let verdict = verdicts.message().await.ok()??;
-        relayer.counters.refused((verdict.relayed() != pb::SubmitResult::Taken).into());
+        relayer.counters.refused((verdict.result() != pb::SubmitResult::Accepted).into());
     }
 }

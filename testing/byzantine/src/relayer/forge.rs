@@ -66,14 +66,14 @@ async fn forge(
             continue;
         }
         let lies = join_all(destinations.map(|to| forgery::continuation(source, &truth, to))).await;
-        let (mut checkpoint, mut excerpts) = (truth.clone(), Vec::new());
+        let (mut checkpoint, mut batches) = (truth.clone(), Vec::new());
         for (lie, excerpt) in lies.into_iter().flatten() {
             let lane = excerpt.messages.lane().destination.index();
             checkpoint.outbound[lane] = lie.outbound[lane];
-            excerpts.push(excerpt);
+            batches.push(excerpt);
         }
         let certificate = certify(colluding_keys, committee, checkpoint);
-        for excerpt in excerpts {
+        for excerpt in batches {
             relayer.deliver(Delivery { certificate: certificate.clone(), batch: excerpt });
         }
     }

@@ -62,7 +62,7 @@ async fn queue(relayer: &ByzantineRelayer, ledger: LedgerId, replica: Contact, t
             if let Ok(verdicts) = client.submit(stream::iter([request])).await
                 && let Ok(Some(verdict)) = verdicts.into_inner().message().await
             {
-                relayer.counters.refused((verdict.relayed() == pb::SubmitResult::Refused).into());
+                relayer.counters.refused((verdict.result() == pb::SubmitResult::Invalid).into());
             }
         }
         sleep(PAUSE).await;

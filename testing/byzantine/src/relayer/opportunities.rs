@@ -12,7 +12,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
-use tidewater_connector::{CheckpointUpdate, Inbound};
+use tidewater_connector::{CheckpointUpdate, InboundEvent};
 use tidewater_protocol::{BatchWithProof, Lane, LedgerId, TreeHead, VerifiedCertificate};
 use tidewater_validator::{Finding, Follower, follow};
 
@@ -37,7 +37,7 @@ pub(super) struct Opportunity {
 
 enum News {
     Finalized(CheckpointUpdate),
-    Inbound(LedgerId, Inbound),
+    Inbound(LedgerId, InboundEvent),
 }
 
 #[derive(Default)]
@@ -53,7 +53,7 @@ pub(super) struct Opportunities {
     /// The least time between two openings of one lane.
     pause: Duration,
     lanes: BTreeMap<Lane, Seen>,
-    excerpts: VecDeque<BatchWithProof>,
+    batches: VecDeque<BatchWithProof>,
     ready: VecDeque<Opportunity>,
 }
 
@@ -71,7 +71,7 @@ impl Opportunities {
             news: stream::select_all(checkpoints.chain(inbound)),
             pause,
             lanes: BTreeMap::new(),
-            excerpts: VecDeque::new(),
+            batches: VecDeque::new(),
             ready: VecDeque::new(),
         }
     }
@@ -92,10 +92,10 @@ impl Opportunities {
     fn on_news(&mut self, news: News) {
         match news {
             News::Finalized(finalized) => {
-                finalized.excerpts.into_iter().for_each(|it| self.excerpts.push_front(it));
-                self.excerpts.truncate(AT_HAND);
+                finalized.batches.into_iter().for_each(|it| self.batches.push_front(it));
+                self.batches.truncate(AT_HAND);
             }
-            News::Inbound(destination, Inbound::Lane(standing)) => {
+            News::Inbound(destination, InboundEvent::Lane(standing)) => {
                 let lane = Lane { source: standing.source, destination };
                 self.lanes.entry(lane).or_default().cursor = standing.cursor.0;
                 let backlog =
@@ -124,7 +124,7 @@ impl Opportunities {
         let head = *certified.checkpoint().lane(lane.destination)?;
         let ends_the_lane =
             |it: &&BatchWithProof| (it.messages.lane(), it.messages.end().0) == (lane, head.size);
-        let at_hand = self.excerpts.iter().find(ends_the_lane).cloned();
+        let at_hand = self.batches.iter().find(ends_the_lane).cloned();
         let first = match &at_hand {
             Some(newest) if head.size <= seen.cursor.saturating_add(BACKLOG) => {
                 newest.messages.first().0

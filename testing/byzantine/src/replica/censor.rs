@@ -37,7 +37,11 @@ impl Censor {
         let counters = self.0.clone();
         Box::pin(requests.map_ok(move |pb::SubmitRequest { tag, .. }| {
             counters.withheld(1);
-            pb::SubmitReply { tag, relayed: pb::SubmitResult::Taken.into(), detail: String::new() }
+            pb::SubmitReply {
+                tag,
+                result: pb::SubmitResult::Accepted.into(),
+                detail: String::new(),
+            }
         }))
     }
 }

@@ -46,7 +46,7 @@ impl Starver {
 
     pub fn strip(&self, checkpoint: pb::CheckpointUpdate) -> pb::CheckpointUpdate {
         self.counters.withheld(1);
-        pb::CheckpointUpdate { growth: Vec::new(), excerpts: Vec::new(), ..checkpoint }
+        pb::CheckpointUpdate { consistency_proofs: Vec::new(), batches: Vec::new(), ..checkpoint }
     }
 
     pub fn grant(&self, pb::ClaimRequest { source, size }: pb::ClaimRequest) -> pb::ClaimReply {

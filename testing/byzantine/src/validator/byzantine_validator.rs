@@ -116,7 +116,7 @@ impl ByzantineValidator {
         tokio::spawn(async move {
             counters.sent(1);
             let verdict = destination.submit(Submission::Acknowledgement(certificate)).await;
-            counters.refused(matches!(verdict, SubmitResult::Refused(_)).into());
+            counters.refused(matches!(verdict, SubmitResult::Invalid(_)).into());
         });
     }
 }

@@ -66,7 +66,7 @@ impl Quorum {
         colluders.upload(0, Submission::CommitteeChange(change), || {
             colluders.header().next_epoch() > epoch
         });
-        let later = (1..).map(|it| colluders.final_at(Height(before.height.0 + it)).header);
+        let later = (1..).map(|it| colluders.header_at(Height(before.height.0 + it)).header);
         let last = later.into_iter().find(|header| header.next.is_some()).unwrap();
         Handover::certified(self.certify(&last.checkpoint()), next.clone())
     }

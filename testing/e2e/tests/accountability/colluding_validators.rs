@@ -56,8 +56,8 @@ impl ColludingValidators {
     }
 
     /// The header that ledger 0 finalized at `height`.
-    pub fn final_at(&self, height: Height) -> SignedHeader {
-        self.runtime.block_on(self.sources[0].final_at(height)).unwrap().proof().clone()
+    pub fn header_at(&self, height: Height) -> SignedHeader {
+        self.runtime.block_on(self.sources[0].header_at(height)).unwrap().proof().clone()
     }
 
     /// The proof of ledger 0's newest recovery.
@@ -147,7 +147,7 @@ impl ColludingValidators {
         let mut verdict = SubmitResult::TryLater;
         eventually(|| {
             verdict = self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
-            matches!(verdict, SubmitResult::Redundant | SubmitResult::Refused(_))
+            matches!(verdict, SubmitResult::Redundant | SubmitResult::Invalid(_))
         });
         verdict
     }

@@ -63,7 +63,7 @@ fn a_quorum_that_fills_the_record_and_leaves_office_is_named() {
     filling.extend((0..room as u16).map(|seat| alone(&successors, &late, seat)));
     let conflict =
         accuse(twins(&early).map(|it| founders.certify(&it).into()), &founders.committee);
-    let finality = colluders.final_at(early.height).into();
+    let finality = colluders.header_at(early.height).into();
     let dispute = accuse([successors.certify(&late).into(), finality], &successors.committee);
     for submission in filling.iter().chain([&dispute, &conflict]) {
         (0..3).for_each(|ledger| {

@@ -21,7 +21,7 @@ fn a_ledger_that_contradicts_a_true_certificate_freezes_itself_and_gets_no_valid
 
     let certificate = attacker.trusted().into_iter().find(|it| it.checkpoint.source == LedgerId(0));
     let certificate = certificate.unwrap();
-    let first = attacker.final_at(certificate.checkpoint.height);
+    let first = attacker.header_at(certificate.checkpoint.height);
     let header = Header { time_ms: first.header.time_ms + 1, ..first.header.clone() };
     let sign = |index| {
         let key =

@@ -29,7 +29,7 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
         )))
     };
     assert!(
-        matches!(hand_over(u64::MAX), SubmitResult::Refused(why) if why.starts_with("not yet"))
+        matches!(hand_over(u64::MAX), SubmitResult::Invalid(why) if why.starts_with("not yet"))
     );
     assert_eq!(hand_over(truth.time_ms + 2000), SubmitResult::Redundant);
 

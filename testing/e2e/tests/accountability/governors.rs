@@ -40,7 +40,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
     (0..2).for_each(|it| lone.approve(genesis.network, it, &faucet.governor(destination, it)));
     let verdict = link.show(&Submission::Recovery { recovery: lone, lost: None });
     assert!(
-        matches!(&verdict, SubmitResult::Refused(why) if why.contains("at least")),
+        matches!(&verdict, SubmitResult::Invalid(why) if why.contains("at least")),
         "{verdict:?}"
     );
 
@@ -72,7 +72,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         link.show(&Submission::Adoption(adoption))
     };
     for lie in [vec![], vec![Digest::of(b"a forgery")]] {
-        assert!(matches!(adoption(lie), SubmitResult::Refused(_)));
+        assert!(matches!(adoption(lie), SubmitResult::Invalid(_)));
     }
     // The root of a lane of one message is that message's leaf.
     assert_eq!(

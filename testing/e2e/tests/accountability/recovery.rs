@@ -39,7 +39,7 @@ fn fork(workspace: &Workspace, colluders: &ColludingValidators) {
     workspace.wait_for("lanes", "/lanes/0/applied", 2);
     pay(workspace, 0, 1, 100, "");
     let verdict = colluders.show(&colluders.true_delivery(&colluders.truth()));
-    assert!(matches!(verdict, SubmitResult::Refused(_)), "{verdict:?}");
+    assert!(matches!(verdict, SubmitResult::Invalid(_)), "{verdict:?}");
     workspace.run("nodes start relayer/0");
 }
 
@@ -116,7 +116,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
         ..colluders.truth()
     });
     workspace.wait_for("lanes", "/lanes/0/applied", 4);
-    assert!(matches!(colluders.show(&relapse), SubmitResult::Refused(_)));
+    assert!(matches!(colluders.show(&relapse), SubmitResult::Invalid(_)));
     pay(workspace, 0, 1, 100_000, "--wait");
     assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 111_111);
     assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE + 1_000_000);

@@ -94,7 +94,7 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
         let late = Checkpoint { height, outbound: outbound.clone(), ..founding.clone() };
         assert!(matches!(
             colluders.show(&colluders.forged_delivery(&late)),
-            SubmitResult::Refused(_)
+            SubmitResult::Invalid(_)
         ));
     }
     assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE);

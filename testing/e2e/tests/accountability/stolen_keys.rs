@@ -48,7 +48,7 @@ impl StolenKeys {
             // A running relayer may have had it certified between two of these reads.
             let certified = known.certified.iter().find(|it| it.epoch() == epoch);
             let height = certified.map(|it| it.certificate.checkpoint.height);
-            let read = || self.runtime.block_on(self.source.final_at(height?)).ok();
+            let read = || self.runtime.block_on(self.source.header_at(height?)).ok();
             block = known.awaited.pop().map(|it| it.finality).or_else(read);
             block.is_some()
         });

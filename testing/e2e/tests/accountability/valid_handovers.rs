@@ -33,7 +33,7 @@ fn a_batch_certificate_of_a_handover_is_refused_by_the_source_and_hides_no_forge
     colluders.show_until_accepted(&Submission::Handover(handover));
     successors.forge(workspace, &colluders);
     assert_eq!(verify_offline(workspace, "dispute")["epoch"], 1);
-    assert!(matches!(verdict, SubmitResult::Refused(_)), "{verdict:?}");
+    assert!(matches!(verdict, SubmitResult::Invalid(_)), "{verdict:?}");
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
     let forged = successors.forge(workspace, &colluders);
 
     // They sign the truth at that height too, and so name themselves.
-    let truth = colluders.final_at(forged.height).header.checkpoint();
+    let truth = colluders.header_at(forged.height).header.checkpoint();
     let [first, second] = [truth, forged].map(|it| successors.certify(&it).into());
     let committee = Some(successors.committee.clone());
     let evidence = Evidence { first, second, conflict: ConflictKind::SameHeight, committee };
@@ -74,7 +74,7 @@ fn a_quorum_cannot_fill_a_ledger_with_true_handovers() {
     let change = largest.change(&colluders.header(), &largest.committee);
     let verdict = colluders.show_to(0, &Submission::CommitteeChange(change));
     assert!(
-        matches!(&verdict, SubmitResult::Refused(why) if why.starts_with("not yet")),
+        matches!(&verdict, SubmitResult::Invalid(why) if why.starts_with("not yet")),
         "{verdict:?}"
     );
 }

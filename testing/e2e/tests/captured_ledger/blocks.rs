@@ -83,7 +83,7 @@ fn no_delivery_can_take_a_whole_block_from_the_other_lanes() {
     };
     for too_large in [400_000..400_013, 0..400_000] {
         let verdict = verdict(too_large.clone());
-        assert!(matches!(verdict, SubmitResult::Refused(_)), "{too_large:?}: {verdict:?}");
+        assert!(matches!(verdict, SubmitResult::Invalid(_)), "{too_large:?}: {verdict:?}");
     }
     deliver(&capture, &delivery(0..8192), 8192);
 }

@@ -149,7 +149,7 @@ impl Replica {
         };
         match self.ask(|client| async move { client.relay().read_messages(request).await }).await {
             Err(status) if status.code() == Code::NotFound => Ok(None),
-            reply => Ok(Some(BatchWithProof::from_bytes(reply?.excerpt)?)),
+            reply => Ok(Some(BatchWithProof::from_bytes(reply?.batch)?)),
         }
     }
 

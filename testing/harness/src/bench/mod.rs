@@ -187,7 +187,7 @@ async fn set_shares(dir: &NetworkDir, shares: &[Share]) -> Result<()> {
         loop {
             match destination.submit(Submission::LimitOrder(order.clone())).await {
                 SubmitResult::Redundant => return Ok(()),
-                SubmitResult::Refused(why) => bail!("ledger {ledger} refused the shares: {why}"),
+                SubmitResult::Invalid(why) => bail!("ledger {ledger} refused the shares: {why}"),
                 _ => sleep(ORDER_REPEAT).await,
             }
         }

@@ -134,10 +134,10 @@ impl InMemoryRun {
             };
             recorder.told(&event, 1);
         }
-        let mut relayed = 0;
+        let mut result = 0;
         for round in 1..blocks {
-            let deliveries = run.sent[relayed..].iter().map(|sent| run.delivery(sent)).collect();
-            relayed = run.sent.len();
+            let deliveries = run.sent[result..].iter().map(|sent| run.delivery(sent)).collect();
+            result = run.sent.len();
             entries = run.round(deliveries);
             for (destination, entry) in entries.into_iter().filter(|_| round == 1) {
                 let LedgerEvent::Applied(applied) = entry else { continue };

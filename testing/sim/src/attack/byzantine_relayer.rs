@@ -108,7 +108,7 @@ impl ByzantineRelayer {
         let world = &self.caller.world;
         let &(ledger, index) =
             world.setup.byzantine_replicas.iter().find(|it| it.0 == truth.source)?;
-        let last = self.caller.final_at(ledger, truth.height).await.ok()?.header().clone();
+        let last = self.caller.header_at(ledger, truth.height).await.ok()?.header().clone();
         let header =
             Header { height: last.height.next(), parent: last.digest(), next: None, ..last };
         let mut finality = finalize_by(&header, [index]);

@@ -74,7 +74,7 @@ impl Caller {
         Err(if pruned > faults(4) { LedgerError::Pruned } else { LedgerError::NotYet })
     }
 
-    pub async fn final_at(&self, ledger: LedgerId, height: Height) -> Answer<VerifiedHeader> {
+    pub async fn header_at(&self, ledger: LedgerId, height: Height) -> Answer<VerifiedHeader> {
         let read = |replica: &Replica, tip: &Header| {
             let books = replica.books();
             let ending = books.trust().endings().iter().find(|it| it.header.height == height);

@@ -102,15 +102,18 @@ impl Relayer {
                 }
             }
             (Packet::RotationReply(Reply::Decided(change)), _) => _ = self.chain.extend(change),
-            (Packet::Checkpoint(finality, excerpts), _) => {
+            (Packet::Checkpoint(finality, batches), _) => {
                 let (header, source) =
                     (&finality.header, &mut self.ledgers[finality.header.ledger.index()]);
                 let is_news = header.height > source.checkpoint;
                 let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
                 source.checkpoint = header.height;
                 source.term = (header.era, header.next_epoch());
-                let finalized =
-                    CheckpointUpdate { finality, growth: None, excerpts: excerpts.clone() };
+                let finalized = CheckpointUpdate {
+                    finality,
+                    consistency_proofs: None,
+                    batches: batches.clone(),
+                };
                 source.monitor.on_finalized(&finalized);
                 self.scheduler.on_finalized(now, finalized);
             }
@@ -319,7 +322,7 @@ impl Relayer {
 
 async fn fetch(caller: Caller, request: EvidenceRequest) -> Answer {
     let claimed = request.suspect.checkpoint();
-    let finality = caller.final_at(claimed.source, claimed.height).await;
+    let finality = caller.header_at(claimed.source, claimed.height).await;
     let pruned = finality == Err(LedgerError::Pruned);
     let mut inputs = EvidenceInputs { pruned, finality: finality.ok(), ..Default::default() };
     for (destination, sequences, head) in request.reads.clone() {

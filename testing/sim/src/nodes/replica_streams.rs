@@ -56,13 +56,13 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         }
         let stored = |height| replica.store().finality(Height(height)).ok()?.here();
         let fresh = unseen.rev().map_while(stored).find(|finality| finality.header.is_checkpoint);
-        let excerpts = newest.iter().zip(&fresh).filter_map(|(old, new)| gain(replica, old, new));
-        let (excerpts, is_fresh) = (excerpts.collect(), fresh.is_some());
+        let batches = newest.iter().zip(&fresh).filter_map(|(old, new)| gain(replica, old, new));
+        let (batches, is_fresh) = (batches.collect(), fresh.is_some());
         newest = fresh.or(newest);
         if let Some(finality) = newest.clone().filter(|_| is_fresh || is_repeat) {
             world.check_invariants(|invariants| invariants.on_final(&finality.header));
             let follows = |to: Name| to.is_validator() || to.is_relayer();
-            world.post(*me, follows, Packet::Checkpoint(finality, excerpts));
+            world.post(*me, follows, Packet::Checkpoint(finality, batches));
         }
         if std::mem::replace(&mut lanes, tip.inbound.clone()) != lanes || is_repeat {
             let update = Packet::Inbound(seen, lanes.clone(), certificates.clone().into());

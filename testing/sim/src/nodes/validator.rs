@@ -106,7 +106,7 @@ impl Validator {
                     Some(vote) => self.post(vec![vote.clone()]),
                     None if std::mem::replace(&mut is_silent[source.index()], true) => {}
                     None => {
-                        if let Ok(block) = self.caller.final_at(source, height).await {
+                        if let Ok(block) = self.caller.header_at(source, height).await {
                             is_silent[source.index()] =
                                 !self.vote(source, Voting::requested(block)).await;
                         }

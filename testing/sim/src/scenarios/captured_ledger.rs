@@ -147,12 +147,12 @@ fn falsify(rng: &SimRng, base: &Header, forged_committee: Digest) -> Header {
 
 /// Signs `header` with the stolen keys, and shows it to about `percent` of the validators and
 /// relayers.
-fn show(world: &World, header: &Header, excerpts: Vec<BatchWithProof>, percent: u64) {
+fn show(world: &World, header: &Header, batches: Vec<BatchWithProof>, percent: u64) {
     world.check_invariants(|invariants| invariants.on_final(header));
     let is_shown =
         |to: Name| (to.is_validator() || to.is_relayer()) && world.rng.percent(percent as _);
     let from = Name::Replica { ledger: CAPTURED, index: 0, twin: false };
-    world.post(from, is_shown, Packet::Checkpoint(finalize(header), excerpts));
+    world.post(from, is_shown, Packet::Checkpoint(finalize(header), batches));
 }
 
 fn on_honest_ledger(world: &World, check: impl Fn(&LedgerState) -> Result<()>) -> Result<()> {

@@ -240,7 +240,7 @@ impl Ends {
         let (mut entries, block) = (entries.into_iter().peekable(), OnceCell::new());
         let mut findings = Vec::new();
         while let Some(mut applied) = entries.next() {
-            let claimed = self.source.final_at(applied.certified).await;
+            let claimed = self.source.header_at(applied.certified).await;
             // A header of a later era bears nothing out: a certificate for its lane was forged.
             let bears_out =
                 |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;

@@ -78,7 +78,7 @@ impl Lookups for Replicas {
             ReplicaError::unless(is_it(&receipt.entry), "a receipt of something else")
                 .map(|()| receipt)
         };
-        self.ask(Route::Spread, question).await
+        self.ask(Route::RoundRobin, question).await
     }
 
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {
@@ -116,13 +116,13 @@ impl Lookups for Replicas {
             }
             Ok(receipts)
         };
-        let route = if with_following { Route::Bulk } else { Route::Spread };
+        let route = if with_following { Route::Bulk } else { Route::RoundRobin };
         MessageStatus::of(self.ask(route, question).await)
     }
 
     async fn find_message(&self, id: MessageId) -> Result<MessageStatus, LedgerError> {
         let question = |stub| async move { Ok(self.bound_receipt(stub, id, false).await?.0) };
-        MessageStatus::of(self.ask(Route::Spread, question).await)
+        MessageStatus::of(self.ask(Route::RoundRobin, question).await)
     }
 
     async fn bound_receipt(

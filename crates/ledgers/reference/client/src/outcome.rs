@@ -127,7 +127,7 @@ impl Client {
             proof.verify(&source.genesis)?;
             Ok((proof, bound))
         };
-        Ok(destination.ask(Route::Spread, question).await?)
+        Ok(destination.ask(Route::RoundRobin, question).await?)
     }
 
     async fn refund(&self, bound: &BoundReceipt) -> Option<BoundReceipt> {

@@ -13,7 +13,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_connector::{
-    Destination, GrpcLedger, Inbound, InboundLane, LedgerError, Source,
+    Destination, GrpcLedger, InboundEvent, InboundLane, LedgerError, Source,
     replicas::{DEADLINE, ReplicaError, Stub},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
@@ -94,7 +94,7 @@ impl Client {
         let deadline = Instant::now() + DEADLINE;
         while lanes.len() + 1 < replicas.genesis.ledgers.len() {
             match timeout_at(deadline, news.next()).await {
-                Ok(Some(Inbound::Lane(lane))) if lane.source != ledger => {
+                Ok(Some(InboundEvent::Lane(lane))) if lane.source != ledger => {
                     _ = lanes.insert(lane.source, lane)
                 }
                 Ok(Some(_)) => {}

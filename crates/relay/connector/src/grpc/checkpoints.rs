@@ -1,11 +1,16 @@
-//! A ledger's checkpoints at rising heights. Finality, growth and excerpts are all verified, so a
-//! replica that is first with a true header cannot slip in false attachments. It can withhold them.
+//! The stream of a ledger's checkpoints, at rising heights.
 //!
-//! Each replica's stream has a rate limit, so a captured ledger takes a bounded share of its reader's
-//! time and of a validator's votes. A stream that exceeds it is opened anew, at the newest checkpoint.
+//! The finality proof, the consistency proofs and the attached messages are all verified. A
+//! Byzantine replica that is first with a true header can withhold attachments, but cannot forge
+//! them.
 //!
-//! Every reader gets the excerpts from f + 1 replicas. On a link that is too narrow for that they only
-//! fall behind, so the reader does without them for a while, and relayers read what they need once.
+//! Each replica's stream is rate-limited, so a captured ledger takes a bounded share of the
+//! reader's time and of a validator's votes. A stream over its limit is reopened at the newest
+//! checkpoint.
+//!
+//! Attached messages arrive f + 1 times, once from each followed replica. If that congests the
+//! link, the reader subscribes without them for a while, and relayers fetch each message once
+//! instead.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,51 +24,52 @@ use tidewater_protocol::{
 };
 use tokio::time::Instant;
 
-/// A replica may send at least 25 checkpoints a second, and twice as many as a ledger cuts.
+/// The rate limit's cost of one checkpoint. It allows at least 25 a second, and twice as many as
+/// the ledger's checkpoint interval produces.
 const MAX_COST_PER_CHECKPOINT: Duration = Duration::from_millis(40);
-/// Or 64 MiB of messages a second.
+/// The rate limit's cost of size. It allows 64 MiB a second.
 const COST_PER_KIB: Duration = Duration::from_micros(15);
-/// Twice as much as a replica attaches to a checkpoint for one lane.
-const LARGEST_EXCERPT: usize = 1 << 20;
-/// A checkpoint is late if it spent so long in queues.
+/// The most bytes of attached messages for one lane: twice what an honest replica attaches.
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The queueing delay above which a checkpoint is late.
 const LATE_MS: i64 = 400;
-/// A link is too narrow for excerpts if so many in a row are late.
+/// How many late checkpoints in a row show that the link is congested.
 const LATE_IN_A_ROW: u32 = 4;
-/// How long the reader then does without them.
-const WITHOUT_EXCERPTS: Duration = Duration::from_secs(30);
+/// How long the reader subscribes without messages after congestion.
+const CONGESTION_PAUSE: Duration = Duration::from_secs(30);
 
 pub fn checkpoints(
     replicas: Arc<Replicas>,
-    with_excerpts: bool,
+    with_messages: bool,
 ) -> BoxStream<'static, CheckpointUpdate> {
     follow(
         replicas.clone(),
         Checkpoints {
             replicas,
-            with_excerpts,
+            with_messages,
             last: None,
-            queueing: with_excerpts.then(Queueing::new),
+            queueing: with_messages.then(QueueingDelay::new),
         },
     )
 }
 
 struct Checkpoints {
     replicas: Arc<Replicas>,
-    with_excerpts: bool,
+    with_messages: bool,
     last: Option<VerifiedHeader>,
-    /// `None` for a reader that never wants excerpts.
-    queueing: Option<Queueing>,
+    /// The congestion detector, unless the reader never wants messages.
+    queueing: Option<QueueingDelay>,
 }
 
-/// Measures the time that checkpoints spend in queues as LEDBAT does (RFC 6817): by how much their
-/// delay exceeds the least that was seen. So the source's clock need not agree with ours.
-struct Queueing {
+/// Estimates queueing delay as LEDBAT does (RFC 6817): a checkpoint's one-way delay, less the
+/// smallest delay seen. The source's clock therefore need not agree with ours.
+struct QueueingDelay {
     since: Instant,
     least_delay_ms: i64,
     late_in_a_row: u32,
 }
 
-impl Queueing {
+impl QueueingDelay {
     fn new() -> Self {
         Self { since: Instant::now(), least_delay_ms: i64::MAX, late_in_a_row: 0 }
     }
@@ -81,9 +87,9 @@ impl Feed for Checkpoints {
     type Item = CheckpointUpdate;
 
     fn open(&mut self, _: usize, stub: Stub) -> Opening<pb::CheckpointUpdate> {
-        let request = pb::CheckpointsRequest { with_excerpts: self.with_excerpts };
-        let lanes = if self.with_excerpts { self.replicas.genesis.ledgers.len() } else { 0 };
-        let largest = self.replicas.largest_checkpoint_reply() + lanes * LARGEST_EXCERPT;
+        let request = pb::CheckpointsRequest { with_messages: self.with_messages };
+        let lanes = if self.with_messages { self.replicas.genesis.ledgers.len() } else { 0 };
+        let largest = self.replicas.largest_checkpoint_reply() + lanes * MAX_BATCH_BYTES;
         let stub = stub.max_decoding_message_size(largest);
         Box::pin(async move { stub.relay().checkpoints(request).await })
     }
@@ -93,7 +99,7 @@ impl Feed for Checkpoints {
     }
 
     fn cost(&self, raw: &pb::CheckpointUpdate) -> Duration {
-        let parts = raw.excerpts.iter().chain(&raw.growth).chain([&raw.finality]);
+        let parts = raw.batches.iter().chain(&raw.consistency_proofs).chain([&raw.finality]);
         let kib: usize = parts.map(|part| 1 + part.len() / 1024).sum();
         (self.replicas.checkpoint_interval / 2).min(MAX_COST_PER_CHECKPOINT)
             + COST_PER_KIB * kib as u32
@@ -112,44 +118,50 @@ impl Feed for Checkpoints {
         )?;
         ReplicaError::unless(header.is_checkpoint, "a header that is no checkpoint")?;
         ReplicaError::unless(
-            raw.excerpts.len() <= header.outbound.len(),
+            raw.batches.len() <= header.outbound.len(),
             "more excerpts than lanes",
         )?;
         let finality = self.replicas.verify(&finality)?;
         let header = finality.header();
         let last = self.last.as_ref().map(VerifiedHeader::header);
         let previous = last.filter(|last| raw.previous == Some(last.height.0));
-        let growth = previous.and_then(|previous| growth(&raw, previous, header));
-        let excerpt = |bytes| {
-            let excerpt = BatchWithProof::from_bytes(bytes)?;
-            excerpt.verify_under(&header.checkpoint())?;
-            Ok::<_, ReplicaError>(excerpt)
+        let consistency_proofs =
+            previous.and_then(|previous| consistency_proofs(&raw, previous, header));
+        let batch = |bytes| {
+            let batch = BatchWithProof::from_bytes(bytes)?;
+            batch.verify_under(&header.checkpoint())?;
+            Ok::<_, ReplicaError>(batch)
         };
-        let excerpts = raw.excerpts.into_iter().map(excerpt).collect::<Result<_, _>>()?;
+        let batches = raw.batches.into_iter().map(batch).collect::<Result<_, _>>()?;
         self.queueing.iter_mut().for_each(|it| it.on_checkpoint(header.time_ms));
         self.last = Some(finality.clone());
-        Ok(CheckpointUpdate { finality, growth, excerpts })
+        Ok(CheckpointUpdate { finality, consistency_proofs, batches })
     }
 
     fn has_changed(&mut self) -> bool {
         let Some(queueing) = &mut self.queueing else { return false };
-        let has_changed = match self.with_excerpts {
+        let has_changed = match self.with_messages {
             true => queueing.late_in_a_row >= LATE_IN_A_ROW,
-            false => queueing.since.elapsed() >= WITHOUT_EXCERPTS,
+            false => queueing.since.elapsed() >= CONGESTION_PAUSE,
         };
         if has_changed {
-            (self.with_excerpts, *queueing) = (!self.with_excerpts, Queueing::new());
+            (self.with_messages, *queueing) = (!self.with_messages, QueueingDelay::new());
         }
         has_changed
     }
 }
 
-/// A failure here is not held against the replica: on a forked ledger the true proofs fail too, and
-/// the reader needs to see that header.
-fn growth(raw: &pb::CheckpointUpdate, old: &Header, new: &Header) -> Option<Vec<ConsistencyProof>> {
+/// Verifies the attached consistency proofs. A failure is not blamed on the replica: on a forked
+/// ledger honest proofs fail too, and the reader must still see that header.
+fn consistency_proofs(
+    raw: &pb::CheckpointUpdate,
+    old: &Header,
+    new: &Header,
+) -> Option<Vec<ConsistencyProof>> {
     let proof = |(destination, new)| {
         let proof =
-            ConsistencyProof::from_bytes(raw.growth.get::<usize>(destination)?.clone()).ok()?;
+            ConsistencyProof::from_bytes(raw.consistency_proofs.get::<usize>(destination)?.clone())
+                .ok()?;
         proof.verify(old.outbound.get(destination)?, new).is_ok().then_some(proof)
     };
     new.outbound.iter().enumerate().map(proof).collect()

@@ -1,4 +1,4 @@
-//! The stand-in as a [`Destination`].
+//! The implementation of [`Destination`] over gRPC.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -15,20 +15,20 @@ use tidewater_protocol::{
 };
 use tokio::task::spawn_blocking;
 
-use super::{GrpcLedger, inbound::inbound, uploads::Uplinks};
+use super::{GrpcLedger, inbound::inbound, uploads::Uploads};
 use crate::{
-    Destination, HANDOVERS_PER_PAGE, Inbound, LedgerError, SubmitResult, pb,
+    Destination, HANDOVERS_PER_PAGE, InboundEvent, LedgerError, SubmitResult, pb,
     replicas::{DEADLINE, ReplicaError, Replicas, Route, Stub},
 };
 
-/// The most evidence that is taken from one replica, in pieces and in bytes.
-const MAX_PIECES: usize = 4096;
-const MAX_BYTES: usize = 64 << 20;
+/// The most evidence that is read from one replica, in items and in bytes.
+const MAX_EVIDENCE_ITEMS: usize = 4096;
+const MAX_EVIDENCE_BYTES: usize = 64 << 20;
 /// How many of a replica's trusted certificates come before its page of handovers.
 const NEWEST_CERTIFICATES: usize = 3;
-/// For how many seconds one replica shares out a lane's backlog. Each change may cost a few chunks
-/// that are carried twice, and so may a difference between relayers' clocks.
-const CLAIM_TURN_S: u64 = 5;
+/// For how many seconds one replica grants a lane's claims. Each rotation may cause a few chunks to
+/// be delivered twice, and so may clock skew between relayers.
+const CLAIM_ROTATION_S: u64 = 5;
 
 #[async_trait]
 impl Destination for GrpcLedger {
@@ -37,19 +37,19 @@ impl Destination for GrpcLedger {
     }
 
     async fn submit(&self, submission: Submission) -> SubmitResult {
-        self.uplinks
-            .get_or_init(|| Uplinks::start(&self.replicas, Replicas::bulk_stub))
+        self.uploads
+            .get_or_init(|| Uploads::start(&self.replicas, Replicas::bulk_stub))
             .send(submission.to_bytes())
             .await
     }
 
     fn send_bundle(&self, deliveries: Vec<Delivery>) {
         let links =
-            self.bundle_links.get_or_init(|| Uplinks::start(&self.replicas, Replicas::stub));
+            self.bundle_uploads.get_or_init(|| Uploads::start(&self.replicas, Replicas::stub));
         links.send_bundle(deliveries.iter().map(Encode::to_bytes).collect());
     }
 
-    fn inbound(&self, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound> {
+    fn inbound(&self, certificates_of: &[LedgerId]) -> BoxStream<'static, InboundEvent> {
         inbound(&self.replicas, certificates_of)
     }
 
@@ -58,7 +58,7 @@ impl Destination for GrpcLedger {
         source: LedgerId,
         size: u64,
     ) -> Result<Option<Range<Sequence>>, LedgerError> {
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply =
                 stub.relay().claim(pb::ClaimRequest { source: source.0.into(), size }).await?;
             let granted = reply.into_inner().granted;
@@ -66,24 +66,29 @@ impl Destination for GrpcLedger {
             ReplicaError::unless(sensible, "a grant outside the lane")?;
             Ok(granted.map(Range::from))
         };
-        // Each replica keeps its own claims, so a lane's relayers should all ask the same one. No
-        // grant proves itself, so the replicas take turns, and a faulty one costs only its own turns.
-        let turn = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / CLAIM_TURN_S;
-        self.replicas.ask(Route::Meeting(source.index() + turn as usize), question).await
+        // Each replica tracks its own claims, so all relayers of a lane should ask the same one. A
+        // grant cannot be verified, so the role rotates, and a Byzantine replica spoils only its
+        // period.
+        let rotation =
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / CLAIM_ROTATION_S;
+        self.replicas.ask(Route::Shared(source.index() + rotation as usize), request_fn).await
     }
 
     async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError> {
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
         let lists = self.replicas.gather(all_evidence, enough).await?;
-        let pieces = distinct(&lists, self.replicas.witnesses(), 0);
-        // The thread cannot be cancelled, and a captured ledger can list a minute's worth of keys.
+        let pieces = distinct(&lists, self.replicas.weak_quorum(), 0);
+        // Decoding has a deadline, because its thread cannot be cancelled and a captured ledger can
+        // list keys that take a minute to decode.
         let deadline = Instant::now() + 3 * DEADLINE;
         let decoded = decode(move || {
             let decode = |piece| Evidence::with_keys_up_to(MAX_MEMBERS, piece).ok();
             let in_time = |evidence| (Instant::now() < deadline).then_some(evidence);
             pieces.into_iter().map_while(decode).map(in_time).collect::<Option<_>>()
         });
-        decoded.await?.ok_or_else(|| LedgerError::Unavailable("it lists too much evidence".into()))
+        decoded
+            .await?
+            .ok_or_else(|| LedgerError::Unavailable("the ledger lists too much evidence".into()))
     }
 
     async fn trusted_certificates(
@@ -93,16 +98,17 @@ impl Destination for GrpcLedger {
     ) -> Result<Vec<Certificate>, LedgerError> {
         let page = Some(pb::Span { start: page.start as u64, end: page.end as u64 });
         let request = pb::TrustedCertificatesRequest { source: source.0.into(), page };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let certificates =
                 stub.relay().trusted_certificates(request).await?.into_inner().certificates;
             let fits = certificates.len() <= NEWEST_CERTIFICATES + HANDOVERS_PER_PAGE;
             ReplicaError::unless(fits, "too many certificates").map(|()| certificates)
         };
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
-        let lists = self.replicas.gather(question, enough).await?;
-        // A forger can replace the newest in every block, so that no two replicas report the same.
-        let certificates = distinct(&lists, self.replicas.witnesses(), NEWEST_CERTIFICATES);
+        let lists = self.replicas.gather(request_fn, enough).await?;
+        // The newest certificates count even from one replica: a forger can replace them in every
+        // block, so that no two replicas report the same.
+        let certificates = distinct(&lists, self.replicas.weak_quorum(), NEWEST_CERTIFICATES);
         decode(|| certificates.into_iter().flat_map(Certificate::from_bytes).collect()).await
     }
 
@@ -113,28 +119,30 @@ impl Destination for GrpcLedger {
         epoch: Epoch,
     ) -> Result<Option<Chain>, LedgerError> {
         let request = pb::ChainLinkRequest { source: source.0.into(), era: era.0, epoch: epoch.0 };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply = stub.relay().chain_link(request).await?.into_inner();
             Ok((Height(reply.height), reply.link))
         };
-        let link = self.replicas.agree(question).await?;
+        let link = self.replicas.agree(request_fn).await?;
         decode(|| Chain::with_keys_up_to(MAX_MEMBERS, link?).ok()).await
     }
 }
 
-/// In order and once each, the items that are in `witnesses` lists, or among the `lone` first of one.
-fn distinct(lists: &[Vec<Bytes>], witnesses: usize, lone: usize) -> Vec<Bytes> {
+/// Merges the replicas' lists, in order and without duplicates. An item is kept if it is in
+/// `weak_quorum` lists, or among the first `lone` items of any list.
+fn distinct(lists: &[Vec<Bytes>], weak_quorum: usize, lone: usize) -> Vec<Bytes> {
     let mut counts = HashMap::<&Bytes, usize>::new();
     for item in lists.iter().flat_map(HashSet::<&Bytes>::from_iter) {
         *counts.entry(item).or_default() += 1;
     }
     let mut items = Vec::from_iter(lists.iter().flat_map(|list| list.iter().enumerate()));
-    items.retain(|(place, item)| *place < lone || counts[item] >= witnesses);
-    items.sort_by_key(|(place, _)| *place);
+    items.retain(|(index, item)| *index < lone || counts[item] >= weak_quorum);
+    items.sort_by_key(|(index, _)| *index);
     items.into_iter().filter_map(|(_, item)| counts.remove(item).map(|_| item.clone())).collect()
 }
 
-/// Keys are slow to decode, and the caller's thread serves other ledgers too.
+/// Runs `work` on a blocking thread, since BLS keys are slow to decode and the caller's thread
+/// serves other ledgers too.
 async fn decode<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, LedgerError> {
@@ -143,13 +151,15 @@ async fn decode<T: Send + 'static>(
 
 async fn all_evidence(stub: Stub) -> Result<Vec<Bytes>, ReplicaError> {
     let mut list = Vec::new();
-    while list.len() < MAX_PIECES && list.iter().map(Bytes::len).sum::<usize>() < MAX_BYTES {
+    while list.len() < MAX_EVIDENCE_ITEMS
+        && list.iter().map(Bytes::len).sum::<usize>() < MAX_EVIDENCE_BYTES
+    {
         let page = stub.relay().evidence(pb::EvidenceRequest { skip: list.len() as u64 }).await?;
         match page.into_inner().evidence {
             page if page.is_empty() => break,
             page => list.extend(page),
         }
     }
-    list.truncate(MAX_PIECES);
+    list.truncate(MAX_EVIDENCE_ITEMS);
     Ok(list)
 }

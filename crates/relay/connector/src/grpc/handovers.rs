@@ -12,24 +12,25 @@ use tidewater_protocol::{
 };
 use tokio::time::Instant;
 
-use super::{GrpcLedger, response_filter::Testimony};
+use super::{GrpcLedger, response_filter::ResponseFilter};
 use crate::{
     AwaitedHandover, EPOCHS_PER_READ, Handovers, LedgerError, pb,
     replicas::{ReplicaError, Replicas, Stub},
 };
 
-/// Enough for a recovery and [`EPOCHS_PER_READ`] epochs with the largest committees.
+/// The bound on a reply, which fits a recovery and [`EPOCHS_PER_READ`] epochs of the largest
+/// committees.
 const LARGEST_REPLY: usize = 4 << 20;
 /// The most handovers that are read for one proof. They are not verified yet.
 const MAX_HANDOVERS: usize = 4096;
 /// About how long the caller takes to verify one handover.
 const SIGNATURE_CHECK: Duration = Duration::from_millis(2);
-/// One ledger's handovers may take a quarter of a core, over time.
+/// The factor on measured time, which limits one ledger's handovers to a quarter of a core.
 const TIME_SHARE: u32 = 4;
 
 impl GrpcLedger {
-    /// What leads from genesis to the committee of `checkpoint`, or as much of that as the ledger
-    /// shows. The handovers are not verified.
+    /// Returns the chain from genesis to the committee of `checkpoint`, or the prefix of it that
+    /// the ledger shows. The handovers are not verified.
     pub async fn chain_to(
         replicas: &Arc<Replicas>,
         checkpoint: &Checkpoint,
@@ -46,7 +47,7 @@ impl GrpcLedger {
         Ok(chain)
     }
 
-    /// As `Source::handovers`, for any era. `None` is the current one.
+    /// Reads handovers like `Source::handovers`, but for any era. `None` means the current era.
     pub(super) async fn handovers_in(
         &self,
         era: Option<Era>,
@@ -54,21 +55,23 @@ impl GrpcLedger {
     ) -> Result<Handovers, LedgerError> {
         let now = Instant::now();
         if self.handover_limit.lock().ready_at(now) > now {
-            return Err(LedgerError::Unavailable("its handovers exceed their rate limit".into()));
+            return Err(LedgerError::Unavailable(
+                "the ledger's handovers exceed their rate limit".into(),
+            ));
         }
         let request = pb::HandoversRequest { from_epoch: from.0, era: era.map(|era| era.0) };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let stub = stub.max_decoding_message_size(LARGEST_REPLY);
             let mut reply = stub.relay().handovers(request).await?.into_inner();
             reply.certified.truncate(EPOCHS_PER_READ);
             reply.awaited.truncate(EPOCHS_PER_READ);
             reply.awaited_next.truncate(EPOCHS_PER_READ);
-            // A proof needs no decisions.
+            // A caller that names an era is building a proof, which needs no committee changes.
             reply.changes.truncate(if era.is_none() { EPOCHS_PER_READ } else { 0 });
             Ok(reply)
         };
-        // A quorum's replies include f + 1 honest ones, however quick the liars are. While they
-        // differ, one more may be the second witness of something.
+        // A quorum of replies includes f + 1 honest ones, however fast the Byzantine replicas are.
+        // While the replies differ, a further one may bring an item to f + 1, so we wait for it.
         let quorum = quorum(self.replicas.len());
         let enough = |replies: &[pb::HandoversReply]| {
             let is_same = |it: &&pb::HandoversReply| {
@@ -76,40 +79,45 @@ impl GrpcLedger {
             };
             replies.iter().filter(is_same).count() >= quorum
         };
-        let replies = self.replicas.gather_at_least(quorum, question, enough).await?;
+        let replies = self.replicas.gather_at_least(quorum, request_fn, enough).await?;
 
-        // The caller's thread serves other ledgers too.
+        // Decoding gets its own thread, because the caller's thread serves other ledgers too.
         let (handover_limit, recovery) = (self.handover_limit.clone(), self.recovery.clone());
         let ledger = Self { handover_limit, recovery, ..Self::new(self.replicas.clone()) };
-        let sifted = tokio::task::spawn_blocking(move || {
+        let filtered = tokio::task::spawn_blocking(move || {
             let began = Instant::now();
-            let handovers = ledger.sift(replies, era, from);
+            let handovers = ledger.filter_replies(replies, era, from);
             let proofs = handovers.certified.len() + handovers.changes.len();
             let cost = began.elapsed() + SIGNATURE_CHECK * proofs as u32;
             ledger.handover_limit.lock().charge(Instant::now(), cost * TIME_SHARE);
             handovers
         });
-        sifted.await.map_err(|error| LedgerError::Unavailable(error.to_string()))
+        filtered.await.map_err(|error| LedgerError::Unavailable(error.to_string()))
     }
 
-    fn sift(&self, replies: Vec<pb::HandoversReply>, era: Option<Era>, from: Epoch) -> Handovers {
-        let testimony = Testimony::of(&self.replicas);
+    fn filter_replies(
+        &self,
+        replies: Vec<pb::HandoversReply>,
+        era: Option<Era>,
+        from: Epoch,
+    ) -> Handovers {
+        let filter = ResponseFilter::of(&self.replicas);
         let lists = replies.iter().map(|reply| reply.certified.clone());
-        let mut certified: Vec<Handover> = testimony.confirmed(&Vec::from_iter(lists));
+        let mut certified: Vec<Handover> = filter.confirmed(&Vec::from_iter(lists));
         certified.retain(|handover| handover.epoch() >= from);
         certified.sort_by_key(Handover::epoch);
 
         let lists = replies.iter().map(|reply| reply.changes.clone());
-        let mut changes: Vec<CommitteeChange> = testimony.candidates(&Vec::from_iter(lists));
+        let mut changes: Vec<CommitteeChange> = filter.candidates(&Vec::from_iter(lists));
         changes.sort_by_key(|change| change.proposal.epoch);
 
         let recoveries = Vec::from_iter(self.newest_recovery(&replies, era));
 
         let nexts = replies.iter().map(|reply| reply.awaited_next.clone());
-        let nexts: Vec<Committee> = testimony.confirmed(&Vec::from_iter(nexts));
+        let nexts: Vec<Committee> = filter.confirmed(&Vec::from_iter(nexts));
         let mut awaited = Vec::<AwaitedHandover>::new();
         for reply in replies {
-            // A replica's first lie is the last of its claims that we spend time on.
+            // After a replica's first invalid header, the rest of its list is skipped.
             let _ = reply
                 .awaited
                 .into_iter()
@@ -132,7 +140,7 @@ impl GrpcLedger {
         let prefix = (ledger, known).to_bytes();
         let shown = replies.iter().map(|it| &it.recovery).filter(|it| !it.starts_with(&prefix));
         let lists = Vec::from_iter(shown.map(|it| vec![it.clone()]));
-        for proof in Testimony::of(&self.replicas).candidates::<RecoveryProof>(&lists) {
+        for proof in ResponseFilter::of(&self.replicas).candidates::<RecoveryProof>(&lists) {
             let known = newest.as_ref().map_or(Era(0), |it| it.recovery.era);
             let is_newer = proof.recovery.source == ledger && proof.recovery.era > known;
             let is_asked_for = era.is_none_or(|era| era == proof.recovery.era);

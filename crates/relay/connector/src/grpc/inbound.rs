@@ -1,10 +1,12 @@
-//! A destination's inbound lanes, as f + 1 of its replicas vouch for them.
-//! No liar can push a cursor ahead of the truth, or hold it back while f + 1 others are heard.
+//! The stream of a destination's inbound lanes. Each value is one that f + 1 replicas have reached.
+//!
+//! Byzantine replicas cannot move a cursor ahead of the truth, nor hold it back while f + 1 honest
+//! replicas are connected.
 
 use std::collections::BTreeMap;
 
-use super::report_filter::Hearsay;
-use crate::{Inbound, InboundLane, pb, replicas::Replicas};
+use super::report_filter::ReportFilter;
+use crate::{InboundEvent, InboundLane, pb, replicas::Replicas};
 use bytes::Bytes;
 use futures::{
     StreamExt,
@@ -18,7 +20,10 @@ use tidewater_protocol::{
 /// The most certificates that are read from one update.
 const MAX_CERTIFICATES: usize = 256;
 
-pub fn inbound(replicas: &Replicas, certificates_of: &[LedgerId]) -> BoxStream<'static, Inbound> {
+pub fn inbound(
+    replicas: &Replicas,
+    certificates_of: &[LedgerId],
+) -> BoxStream<'static, InboundEvent> {
     let request = pb::InboundRequest {
         with_certificates: !certificates_of.is_empty(),
         sources: certificates_of.iter().map(|source| source.0.into()).collect(),
@@ -31,106 +36,119 @@ pub fn inbound(replicas: &Replicas, certificates_of: &[LedgerId]) -> BoxStream<'
         };
         resume(open).map(move |event| (replica, event))
     };
-    let mut tally = Tally::new(replicas.genesis.ledgers.len(), replicas.len());
+    let mut tracker = LaneTracker::new(replicas.genesis.ledgers.len(), replicas.len());
     stream::select_all((0..replicas.len()).map(reports))
-        .flat_map(move |(replica, event)| stream::iter(tally.on_event(replica, event)))
+        .flat_map(move |(replica, event)| stream::iter(tracker.on_event(replica, event)))
         .boxed()
 }
 
 #[derive(Clone, Default)]
 struct Reports {
-    /// By replica, from those that are connected.
+    /// The last report of each connected replica.
     latest: BTreeMap<usize, pb::InboundLane>,
-    believed: Option<InboundLane>,
+    confirmed: Option<InboundLane>,
 }
 
-struct Tally {
-    /// By source.
+struct LaneTracker {
+    /// The reports on each lane, indexed by source.
     lanes: Vec<Reports>,
-    witnesses: usize,
+    weak_quorum: usize,
     quorum: usize,
-    certificates: Hearsay,
-    /// By replica, from those that are connected.
+    certificates: ReportFilter,
+    /// The last report of each connected replica.
     heights: BTreeMap<usize, Height>,
-    /// The height that was last vouched for, unless too few have been connected since.
+    /// The greatest height that f + 1 replicas reported. It is reset when fewer are connected.
     reached: Option<Height>,
 }
 
-impl Tally {
+impl LaneTracker {
     fn new(ledgers: usize, replicas: usize) -> Self {
         Self {
             lanes: vec![Reports::default(); ledgers],
-            witnesses: faults(replicas) + 1,
+            weak_quorum: faults(replicas) + 1,
             quorum: quorum(replicas),
-            certificates: Hearsay::new(replicas),
+            certificates: ReportFilter::new(replicas),
             heights: BTreeMap::new(),
             reached: None,
         }
     }
 
-    fn on_event(&mut self, replica: usize, event: Resumed<pb::InboundUpdate>) -> Vec<Inbound> {
+    fn on_event(&mut self, replica: usize, event: Resumed<pb::InboundUpdate>) -> Vec<InboundEvent> {
         let Resumed::Item(update) = event else {
             self.lanes.iter_mut().for_each(|lane| _ = lane.latest.remove(&replica));
             self.heights.remove(&replica);
-            self.reached.take_if(|_| self.heights.len() < self.witnesses);
+            self.reached.take_if(|_| self.heights.len() < self.weak_quorum);
             return Vec::new();
         };
         let lanes = update.lanes.into_iter().take(self.lanes.len());
         let lanes = lanes.filter_map(|lane| self.on_lane(replica, lane));
-        let mut news: Vec<_> = lanes.map(Inbound::Lane).collect();
+        let mut events: Vec<_> = lanes.map(InboundEvent::Lane).collect();
         let height = Height(update.height);
         let certificates = update.certificates.into_iter().take(MAX_CERTIFICATES);
-        news.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
+        events.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
         self.on_height(replica, height);
-        news
+        events
     }
 
     fn on_height(&mut self, replica: usize, height: Height) {
         self.heights.insert(replica, height);
         let mut heights: Vec<_> = self.heights.values().copied().collect();
         heights.sort_unstable();
-        let vouched = heights.into_iter().nth_back(self.witnesses - 1);
-        if let Some(height) = vouched.filter(|_| vouched > self.reached) {
+        let reached_by_weak_quorum = heights.into_iter().nth_back(self.weak_quorum - 1);
+        if let Some(height) =
+            reached_by_weak_quorum.filter(|_| reached_by_weak_quorum > self.reached)
+        {
             self.certificates.on_height(height);
-            self.reached = vouched;
+            self.reached = reached_by_weak_quorum;
         }
     }
 
     fn on_lane(&mut self, replica: usize, report: pb::InboundLane) -> Option<InboundLane> {
         let source = LedgerId(report.source.try_into().ok()?);
-        let Reports { latest, believed } = self.lanes.get_mut(source.index())?;
-        let is_back = latest.insert(replica, report).is_none() && latest.len() == self.witnesses;
-        let vouched = |before: Option<u64>, field: fn(&pb::InboundLane) -> u64| {
+        let Reports { latest, confirmed } = self.lanes.get_mut(source.index())?;
+        let is_back = latest.insert(replica, report).is_none() && latest.len() == self.weak_quorum;
+        let reached_by_weak_quorum = |before: Option<u64>, field: fn(&pb::InboundLane) -> u64| {
             let mut values: Vec<_> = latest.values().map(field).collect();
             values.sort_unstable();
-            // A number falls only on a quorum's word, as it does when governors recover the lane.
+            // A number decreases only if a quorum reports less, as after a governance recovery.
             let stands = |before: &u64| values.get(self.quorum - 1).is_none_or(|v| v >= before);
             values
                 .iter()
                 .copied()
-                .nth_back(self.witnesses - 1)
+                .nth_back(self.weak_quorum - 1)
                 .map(|value| before.filter(stands).map_or(value, |before| before.max(value)))
         };
         let lane = InboundLane {
             source,
-            cursor: Sequence(vouched(believed.map(|lane| lane.cursor.0), |lane| lane.cursor)?),
-            era: Era(vouched(believed.map(|lane| lane.era.0), |lane| lane.era)?),
-            epoch: Epoch(vouched(believed.map(|lane| lane.epoch.0), |lane| lane.epoch)?),
-            acknowledged: vouched(believed.map(|lane| lane.acknowledged), |lane| {
-                lane.acknowledged
-            })?,
-            frozen: vouched(None, |lane| lane.frozen.into())? == 1,
+            cursor: Sequence(reached_by_weak_quorum(
+                confirmed.map(|lane| lane.cursor.0),
+                |lane| lane.cursor,
+            )?),
+            era: Era(reached_by_weak_quorum(confirmed.map(|lane| lane.era.0), |lane| lane.era)?),
+            epoch: Epoch(reached_by_weak_quorum(confirmed.map(|lane| lane.epoch.0), |lane| {
+                lane.epoch
+            })?),
+            acknowledged: reached_by_weak_quorum(
+                confirmed.map(|lane| lane.acknowledged),
+                |lane| lane.acknowledged,
+            )?,
+            frozen: reached_by_weak_quorum(None, |lane| lane.frozen.into())? == 1,
             paused: (1..).zip(Pause::ALL).find_map(|(code, pause)| {
                 let reports = latest.values().filter(|lane| lane.paused == code);
-                (reports.count() >= self.witnesses).then_some(pause)
+                (reports.count() >= self.weak_quorum).then_some(pause)
             }),
         };
-        (believed.replace(lane) != Some(lane) || is_back).then_some(lane)
+        (confirmed.replace(lane) != Some(lane) || is_back).then_some(lane)
     }
 
-    fn on_certificate(&mut self, replica: usize, bytes: Bytes, height: Height) -> Option<Inbound> {
-        self.certificates.is_news(replica, (Digest::of(&bytes), height)).then_some(())?;
-        Some(Inbound::Accepted(Box::new(Certificate::from_bytes(bytes).ok()?)))
+    fn on_certificate(
+        &mut self,
+        replica: usize,
+        bytes: Bytes,
+        height: Height,
+    ) -> Option<InboundEvent> {
+        self.certificates.should_forward(replica, (Digest::of(&bytes), height)).then_some(())?;
+        Some(InboundEvent::Accepted(Box::new(Certificate::from_bytes(bytes).ok()?)))
     }
 }
 
@@ -138,38 +156,44 @@ impl Tally {
 mod tests {
     use super::*;
 
-    fn report(tally: &mut Tally, replica: usize, cursor: u64, frozen: bool) -> Option<(u64, bool)> {
-        let lane = tally.on_lane(replica, pb::InboundLane { cursor, frozen, ..Default::default() });
+    fn report(
+        tracker: &mut LaneTracker,
+        replica: usize,
+        cursor: u64,
+        frozen: bool,
+    ) -> Option<(u64, bool)> {
+        let lane =
+            tracker.on_lane(replica, pb::InboundLane { cursor, frozen, ..Default::default() });
         lane.map(|lane| (lane.cursor.0, lane.frozen))
     }
 
     #[test]
-    fn one_liar_can_neither_advance_nor_hold_nor_freeze_a_lane() {
-        let mut tally = Tally::new(1, 4);
-        assert_eq!(report(&mut tally, 0, u64::MAX, true), None);
-        assert_eq!(report(&mut tally, 1, 5, false), Some((5, false)));
-        assert_eq!(report(&mut tally, 0, 0, true), None);
-        assert_eq!(report(&mut tally, 1, 9, false), None);
-        assert_eq!(report(&mut tally, 2, 9, false), Some((9, false)));
+    fn one_byzantine_replica_can_neither_advance_nor_hold_nor_freeze_a_lane() {
+        let mut tracker = LaneTracker::new(1, 4);
+        assert_eq!(report(&mut tracker, 0, u64::MAX, true), None);
+        assert_eq!(report(&mut tracker, 1, 5, false), Some((5, false)));
+        assert_eq!(report(&mut tracker, 0, 0, true), None);
+        assert_eq!(report(&mut tracker, 1, 9, false), None);
+        assert_eq!(report(&mut tracker, 2, 9, false), Some((9, false)));
     }
 
     #[test]
     fn a_cursor_falls_only_when_a_quorum_says_so() {
-        let mut tally = Tally::new(1, 4);
-        (0..4).for_each(|replica| _ = report(&mut tally, replica, 9, false));
+        let mut tracker = LaneTracker::new(1, 4);
+        (0..4).for_each(|replica| _ = report(&mut tracker, replica, 9, false));
         assert_eq!(
-            [0, 1, 2].map(|r| report(&mut tally, r, 4, false)),
+            [0, 1, 2].map(|r| report(&mut tracker, r, 4, false)),
             [None, None, Some((4, false))]
         );
     }
 
     #[test]
     fn a_lane_is_announced_again_after_an_outage() {
-        let mut tally = Tally::new(1, 4);
+        let mut tracker = LaneTracker::new(1, 4);
         for _ in 0..2 {
-            assert_eq!(report(&mut tally, 0, 5, false), None);
-            assert_eq!(report(&mut tally, 1, 5, false), Some((5, false)));
-            (0..2).for_each(|replica| _ = tally.on_event(replica, Resumed::Opened));
+            assert_eq!(report(&mut tracker, 0, 5, false), None);
+            assert_eq!(report(&mut tracker, 1, 5, false), Some((5, false)));
+            (0..2).for_each(|replica| _ = tracker.on_event(replica, Resumed::Opened));
         }
     }
 }

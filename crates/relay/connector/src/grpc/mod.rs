@@ -1,4 +1,4 @@
-//! The stand-in ledger behind the two interfaces that validators and relayers know ledgers by.
+//! [`Source`] and [`Destination`] for any ledger that serves `relay.proto`.
 
 mod checkpoints;
 mod destination;
@@ -11,7 +11,7 @@ mod uploads;
 
 use std::sync::{Arc, OnceLock};
 
-use self::uploads::Uplinks;
+use self::uploads::Uploads;
 use crate::{
     Destination, Source,
     replicas::{RateLimit, Replicas},
@@ -20,11 +20,11 @@ use parking_lot::Mutex;
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::RecoveryProof;
 
-/// Every ledger as a source and as a destination, each list by id.
+/// Every ledger as a source and as a destination. Both lists are indexed by ledger id.
 pub type Ledgers = (Vec<Arc<dyn Source>>, Vec<Arc<dyn Destination>>);
 
-/// A network's ledgers. Callers with different `salt` favour different replicas.
-/// Nothing is dialled until it is used.
+/// Returns all ledgers of a network. Callers with different `salt` prefer different replicas.
+/// Connections are opened on first use.
 pub fn connect_all(network: &Network, dialer: &Dialer, salt: u64) -> Ledgers {
     let both = |replicas| {
         let ledger = Arc::new(GrpcLedger::new(replicas));
@@ -36,9 +36,10 @@ pub fn connect_all(network: &Network, dialer: &Dialer, salt: u64) -> Ledgers {
 /// A ledger that is reached through the `Relay` service of its replicas.
 pub struct GrpcLedger {
     replicas: Arc<Replicas>,
-    uplinks: OnceLock<Uplinks>,
-    /// On other connections than `uplinks`, so that no bundle waits behind a backlog.
-    bundle_links: OnceLock<Uplinks>,
+    uploads: OnceLock<Uploads>,
+    /// The streams for bundles. They use other connections than `uploads`, so that no bundle waits
+    /// behind a backlog.
+    bundle_uploads: OnceLock<Uploads>,
     /// Limits the time that this ledger's lists of handovers take to decode and verify.
     handover_limit: Arc<Mutex<RateLimit>>,
     /// The newest recovery that has been verified, so that reading it again is cheap.
@@ -51,8 +52,8 @@ impl GrpcLedger {
         let handover_limit = Arc::new(Mutex::new(RateLimit::new(tokio::time::Instant::now())));
         Self {
             replicas,
-            uplinks: OnceLock::new(),
-            bundle_links: OnceLock::new(),
+            uploads: OnceLock::new(),
+            bundle_uploads: OnceLock::new(),
             handover_limit,
             recovery: Arc::default(),
         }

@@ -1,52 +1,54 @@
-//! Which of the replicas' reports that "this block accepted that certificate" are passed on.
+//! A filter for replicas' reports that a block accepted a certificate.
 //!
-//! Promises every report that f + 1 replicas make, and a lone one while its replica has credit,
-//! which it gets back when others bear it out. So one honest replica is heard, and a liar costs the
-//! watch a few signature checks a minute. Verifies nothing.
+//! It passes every report that f + 1 replicas make. It passes an unconfirmed report while its
+//! replica has budget, which is refunded when others confirm the report. So a single honest replica
+//! is heard, and a Byzantine one costs the monitor only a few signature checks a minute. It
+//! verifies nothing.
 
 use std::collections::{HashMap, VecDeque};
 
 use tidewater_protocol::{Digest, Height, faults};
 
-/// How many reports of one replica may be passed on that nobody bears out.
-const CREDIT: usize = 64;
-/// After so many blocks, debts are forgiven: an honest replica's first reports can be lone too.
-const AMNESTY: u64 = 4096;
+/// How many unconfirmed reports of one replica are passed on.
+const UNCONFIRMED_BUDGET: usize = 64;
+/// The number of blocks after which all budgets are reset, since an honest replica's reports can
+/// stay unconfirmed too.
+const BUDGET_RESET_BLOCKS: u64 = 4096;
 /// How many of each replica's reports are remembered.
-const REMEMBERED: usize = 2048;
+const REPORTS_KEPT: usize = 2048;
 
 /// A certificate's digest, and the block that accepted it.
 type Report = (Digest, Height);
 
 #[derive(Default)]
 struct Reporter {
-    /// Its reports, and whether each was passed on at its own word.
+    /// The replica's reports, and whether each was charged to its budget.
     said: HashMap<Report, bool>,
     order: VecDeque<Report>,
-    debt: usize,
+    unconfirmed: usize,
 }
 
-pub struct Hearsay {
+pub struct ReportFilter {
     reporters: Vec<Reporter>,
-    forgiven_at: Height,
+    reset_at: Height,
 }
 
-impl Hearsay {
+impl ReportFilter {
     pub fn new(replicas: usize) -> Self {
         let reporters = (0..replicas).map(|_| Reporter::default()).collect();
-        Self { reporters, forgiven_at: Height(0) }
+        Self { reporters, reset_at: Height(0) }
     }
 
-    /// The ledger is known to have come this far.
+    /// Notes a height that the ledger is known to have reached.
     pub fn on_height(&mut self, height: Height) {
-        if height.0.abs_diff(self.forgiven_at.0) >= AMNESTY {
-            self.forgiven_at = height;
-            self.reporters.iter_mut().for_each(|reporter| reporter.debt = 0);
+        if height.0.abs_diff(self.reset_at.0) >= BUDGET_RESET_BLOCKS {
+            self.reset_at = height;
+            self.reporters.iter_mut().for_each(|reporter| reporter.unconfirmed = 0);
         }
     }
 
-    /// Whether to pass on what `replica` has just said.
-    pub fn is_news(&mut self, replica: usize, report: Report) -> bool {
+    /// Records a report from `replica`, and returns whether to pass it on.
+    pub fn should_forward(&mut self, replica: usize, report: Report) -> bool {
         if self.reporters[replica].said.contains_key(&report) {
             return false;
         }
@@ -57,26 +59,26 @@ impl Hearsay {
             for reporter in
                 self.reporters.iter_mut().filter(|it| it.said.get(&report) == Some(&true))
             {
-                reporter.debt = reporter.debt.saturating_sub(1);
+                reporter.unconfirmed = reporter.unconfirmed.saturating_sub(1);
             }
         }
         let reporter = &mut self.reporters[replica];
-        let on_credit = !is_known && others < faults && reporter.debt < CREDIT;
-        reporter.debt += usize::from(on_credit);
-        reporter.remember(report, on_credit);
-        on_credit || !is_known && others == faults
+        let is_charged = !is_known && others < faults && reporter.unconfirmed < UNCONFIRMED_BUDGET;
+        reporter.unconfirmed += usize::from(is_charged);
+        reporter.remember(report, is_charged);
+        is_charged || !is_known && others == faults
     }
 }
 
 impl Reporter {
-    fn remember(&mut self, report: Report, on_credit: bool) {
-        if self.order.len() == REMEMBERED
+    fn remember(&mut self, report: Report, is_charged: bool) {
+        if self.order.len() == REPORTS_KEPT
             && let Some(oldest) = self.order.pop_front()
         {
             self.said.remove(&oldest);
         }
         self.order.push_back(report);
-        self.said.insert(report, on_credit);
+        self.said.insert(report, is_charged);
     }
 }
 
@@ -89,18 +91,22 @@ mod tests {
     }
 
     #[test]
-    fn a_liars_false_certificates_cannot_crowd_out_a_true_report() {
-        let mut hearsay = Hearsay::new(4);
-        assert_eq!((0..10_000).filter(|&n| hearsay.is_news(0, report(n))).count(), CREDIT);
-        let echo = (20_000..30_000).map(|n| [0, 1, 2].map(|by| hearsay.is_news(by, report(n))));
+    fn false_reports_cannot_crowd_out_a_true_one() {
+        let mut filter = ReportFilter::new(4);
+        assert_eq!(
+            (0..10_000).filter(|&n| filter.should_forward(0, report(n))).count(),
+            UNCONFIRMED_BUDGET
+        );
+        let echo =
+            (20_000..30_000).map(|n| [0, 1, 2].map(|by| filter.should_forward(by, report(n))));
         assert!(echo.into_iter().all(|heard| heard == [false, true, false]));
-        assert!(hearsay.is_news(3, report(40_000)));
+        assert!(filter.should_forward(3, report(40_000)));
     }
 
     #[test]
     fn a_replica_that_is_always_first_and_right_is_always_heard() {
-        let mut hearsay = Hearsay::new(4);
-        let heard = (0..1000).map(|n| [0, 1, 2].map(|by| hearsay.is_news(by, report(n))));
+        let mut filter = ReportFilter::new(4);
+        let heard = (0..1000).map(|n| [0, 1, 2].map(|by| filter.should_forward(by, report(n))));
         assert!(heard.into_iter().all(|heard| heard == [true, false, false]));
     }
 }

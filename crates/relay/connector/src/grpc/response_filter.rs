@@ -1,8 +1,8 @@
-//! Sifts the replicas' lists of things that hold committees, before any is decoded.
+//! A filter for replicas' lists of encoded items that contain committees, applied before decoding.
 //!
-//! An item counts if f + 1 replicas list it, since then an honest one has it in its final state.
-//! On one replica's word an item counts only if it proves itself. Keys are slow to decode,
-//! so only a few small ones of those are read.
+//! An item that f + 1 replicas list is in an honest replica's final state. An item from fewer
+//! replicas is useful only if the caller can verify it. BLS keys are slow to decode, so only a few
+//! small items of that kind are decoded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,19 +11,19 @@ use tidewater_protocol::Decode;
 
 use crate::replicas::Replicas;
 
-/// How many items are read on one replica's word.
-const LONE: usize = 4;
+/// How many unconfirmed items are decoded from each replica.
+const MAX_UNCONFIRMED: usize = 4;
 
-pub struct Testimony {
-    witnesses: usize,
-    /// The most keys in an item that is read on one replica's word.
+pub struct ResponseFilter {
+    weak_quorum: usize,
+    /// The most BLS keys in an unconfirmed item.
     keys: usize,
 }
 
-impl Testimony {
-    /// For the lists of `replicas`.
+impl ResponseFilter {
+    /// Creates the filter for one ledger.
     pub fn of(replicas: &Replicas) -> Self {
-        Self { witnesses: replicas.witnesses(), keys: 2 * replicas.genesis.committee.len() }
+        Self { weak_quorum: replicas.weak_quorum(), keys: 2 * replicas.genesis.committee.len() }
     }
 
     /// The items that f + 1 replicas list.
@@ -31,11 +31,13 @@ impl Testimony {
         self.confirmed_bytes(lists).into_iter().cloned().flat_map(T::from_bytes).collect()
     }
 
-    /// The same, and a few more from each replica, for items that the caller can verify alone.
+    /// Returns the confirmed items, and a few unconfirmed ones from each replica. The caller must
+    /// verify them.
     pub fn candidates<T: Decode>(&self, lists: &[Vec<Bytes>]) -> Vec<T> {
         let confirmed = self.confirmed_bytes(lists);
-        let lone =
-            lists.iter().flat_map(|it| it.iter().filter(|it| !confirmed.contains(it)).take(LONE));
+        let lone = lists
+            .iter()
+            .flat_map(|it| it.iter().filter(|it| !confirmed.contains(it)).take(MAX_UNCONFIRMED));
         let lone = lone.flat_map(|item| T::with_keys_up_to(self.keys, item.clone()));
         self.confirmed(lists).into_iter().chain(lone).collect()
     }
@@ -45,7 +47,7 @@ impl Testimony {
         for item in lists.iter().flat_map(BTreeSet::from_iter) {
             *counts.entry(item).or_default() += 1;
         }
-        counts.into_iter().filter(|(_, count)| *count >= self.witnesses).map(|it| it.0).collect()
+        counts.into_iter().filter(|(_, count)| *count >= self.weak_quorum).map(|it| it.0).collect()
     }
 }
 
@@ -56,8 +58,8 @@ mod tests {
 
     use super::*;
 
-    fn sift(lists: Vec<Vec<Bytes>>) -> Vec<Committee> {
-        Testimony { witnesses: 2, keys: 8 }.confirmed(&lists)
+    fn filter_replies(lists: Vec<Vec<Bytes>>) -> Vec<Committee> {
+        ResponseFilter { weak_quorum: 2, keys: 8 }.confirmed(&lists)
     }
 
     fn altered(to: usize) -> Bytes {
@@ -67,26 +69,27 @@ mod tests {
     }
 
     #[test]
-    fn a_liar_cannot_alter_a_committee_while_an_honest_replica_lags() {
+    fn a_byzantine_replica_cannot_alter_a_committee_while_an_honest_replica_lags() {
         let truth = committee(0..4).to_bytes();
-        assert_eq!(sift(vec![vec![altered(0)], vec![truth.clone()], vec![]]), []);
+        assert_eq!(filter_replies(vec![vec![altered(0)], vec![truth.clone()], vec![]]), []);
         assert_eq!(
-            sift(vec![vec![altered(0)], vec![truth.clone()], vec![truth]]),
+            filter_replies(vec![vec![altered(0)], vec![truth.clone()], vec![truth]]),
             [committee(0..4)]
         );
     }
 
     #[test]
     fn one_replica_is_not_believed_however_slow_the_others_are() {
-        assert_eq!(sift(vec![vec![altered(0)], vec![]]), []);
-        assert_eq!(sift(vec![vec![altered(0), altered(0)]]), []);
+        assert_eq!(filter_replies(vec![vec![altered(0)], vec![]]), []);
+        assert_eq!(filter_replies(vec![vec![altered(0), altered(0)]]), []);
     }
 
     #[test]
-    fn a_liar_gets_only_a_few_small_committees_decoded() {
-        let sift =
-            |lists: Vec<_>| Testimony { witnesses: 2, keys: 8 }.candidates::<Committee>(&lists);
-        assert_eq!(sift(vec![(0..20).map(altered).collect()]).len(), LONE);
-        assert_eq!(sift(vec![vec![committee(0..9).to_bytes()]]), []);
+    fn a_byzantine_replica_gets_only_a_few_small_committees_decoded() {
+        let filter_replies = |lists: Vec<_>| {
+            ResponseFilter { weak_quorum: 2, keys: 8 }.candidates::<Committee>(&lists)
+        };
+        assert_eq!(filter_replies(vec![(0..20).map(altered).collect()]).len(), MAX_UNCONFIRMED);
+        assert_eq!(filter_replies(vec![vec![committee(0..9).to_bytes()]]), []);
     }
 }

@@ -1,5 +1,5 @@
-//! The stand-in as a [`Source`]. Each answer is checked against what the caller already trusts,
-//! so one honest replica is enough. Handovers are the exception.
+//! The implementation of [`Source`] over gRPC. Each reply is verified against what the caller
+//! already trusts, so one honest replica is enough. Only handovers need f + 1.
 
 use std::ops::Range;
 
@@ -22,23 +22,23 @@ impl Source for GrpcLedger {
         self.replicas.ledger
     }
 
-    fn checkpoints(&self, with_excerpts: bool) -> BoxStream<'static, CheckpointUpdate> {
-        checkpoints(self.replicas.clone(), with_excerpts)
+    fn checkpoints(&self, with_messages: bool) -> BoxStream<'static, CheckpointUpdate> {
+        checkpoints(self.replicas.clone(), with_messages)
     }
 
     async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {
         self.replicas.tip().await
     }
 
-    async fn final_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
-        let question = |stub: Stub| async move {
+    async fn header_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
+        let request_fn = |stub: Stub| async move {
             let stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());
             let reply = stub.relay().header_at(pb::HeaderAtRequest { height: height.0 }).await?;
             let finality = SignedHeader::from_bytes(reply.into_inner().finality)?;
             ReplicaError::unless(finality.header.height == height, "another height's header")?;
             self.replicas.verify(&finality)
         };
-        self.replicas.ask(Route::Near, question).await
+        self.replicas.ask(Route::Preferred, request_fn).await
     }
 
     async fn consistency(
@@ -54,14 +54,14 @@ impl Source for GrpcLedger {
         let destination = destination.0.into();
         let request =
             pb::ConsistencyRequest { destination, old_size: old.size, new_size: new.size };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());
             let reply = stub.relay().consistency(request).await?;
             let proof = ConsistencyProof::from_bytes(reply.into_inner().proof)?;
             proof.verify(&old, &new)?;
             Ok(proof)
         };
-        self.replicas.ask(Route::Near, question).await
+        self.replicas.ask(Route::Preferred, request_fn).await
     }
 
     async fn read(
@@ -80,26 +80,27 @@ impl Source for GrpcLedger {
             size: head.size,
             max_bytes: max_bytes as u32,
         };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let largest = 2 * (max_bytes + MAX_BODY);
             let stub = stub.max_decoding_message_size(largest);
-            let excerpt = BatchWithProof::from_bytes(
-                stub.relay().read_messages(request).await?.into_inner().excerpt,
+            let batch = BatchWithProof::from_bytes(
+                stub.relay().read_messages(request).await?.into_inner().batch,
             )?;
-            let run = &excerpt.messages;
+            let run = &batch.messages;
             let fits = run.len() == 1 || run.packed().len() / 2 <= max_bytes;
             let asked_for = run.lane() == lane && run.first() == first && run.end() <= end;
             ReplicaError::unless(asked_for && fits, "other messages than were asked for")?;
-            // Or a replica could overtake the honest ones again and again with a single message.
+            // A reply must be full, or a Byzantine replica could slow the lane by always answering
+            // first with a single message.
             let is_full = run.packed().len() + 4 + MAX_BODY > max_bytes;
             ReplicaError::unless(
                 is_full || run.end().0 == end.0.min(head.size),
                 "fewer messages than fit",
             )?;
-            excerpt.verify(&head)?;
-            Ok(excerpt)
+            batch.verify(&head)?;
+            Ok(batch)
         };
-        self.replicas.ask(Route::Bulk, question).await
+        self.replicas.ask(Route::Bulk, request_fn).await
     }
 
     async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError> {

@@ -1,5 +1,7 @@
-//! A standing upload stream to each replica. A slow or dead replica holds up nothing: its queue is
-//! bounded and lossy, and a verdict stands once f + 1 replicas have given it.
+//! A long-lived `Submit` stream to each replica.
+//!
+//! A slow or dead replica delays nothing: its queue is bounded and drops what does not fit, and a
+//! result is final once f + 1 replicas have given it.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -19,78 +21,80 @@ use parking_lot::Mutex;
 use tidewater_net::{CpuShare, Resumed, SendQueue, resume};
 use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 
-/// By replica. The bytes themselves are shared among the queues.
-const BACKLOG: usize = 128 << 20;
-/// A verdict's detail is one sentence.
-const LARGEST_VERDICT: usize = 4 << 10;
-/// The part of a core that reading one ledger's verdicts may take. It can send any number.
-const VERDICT_CORES: f64 = 0.1;
+/// The capacity of each replica's queue, in bytes. The queues share the buffers.
+const QUEUE_BYTES: usize = 128 << 20;
+/// The bound on a reply, whose detail is one sentence.
+const MAX_REPLY_BYTES: usize = 4 << 10;
+/// The share of a core for reading one ledger's replies, of which it can send any number.
+const REPLY_CORES: f64 = 0.1;
 
-/// The verdicts on one submission so far.
-struct Poll {
-    verdicts: BTreeMap<usize, SubmitResult>,
+/// The replicas' results for one submission so far.
+struct PendingSubmission {
+    results: BTreeMap<usize, SubmitResult>,
     outcome: oneshot::Sender<SubmitResult>,
 }
 
-struct Polls {
-    open: Mutex<HashMap<u64, Poll>>,
+struct PendingSubmissions {
+    open: Mutex<HashMap<u64, PendingSubmission>>,
     replicas: usize,
-    witnesses: usize,
+    weak_quorum: usize,
 }
 
-impl Polls {
-    fn record(&self, tag: u64, replica: usize, verdict: SubmitResult) {
+impl PendingSubmissions {
+    fn record(&self, tag: u64, replica: usize, result: SubmitResult) {
         let mut open = self.open.lock();
-        let Some(poll) = open.get_mut(&tag) else { return };
-        poll.verdicts.insert(replica, verdict);
-        if let Some(outcome) = self.decide(&poll.verdicts)
-            && let Some(poll) = open.remove(&tag)
+        let Some(submission) = open.get_mut(&tag) else { return };
+        submission.results.insert(replica, result);
+        if let Some(outcome) = self.decide(&submission.results)
+            && let Some(submission) = open.remove(&tag)
         {
-            let _ = poll.outcome.send(outcome);
+            let _ = submission.outcome.send(outcome);
         }
     }
 
-    fn decide(&self, verdicts: &BTreeMap<usize, SubmitResult>) -> Option<SubmitResult> {
+    fn decide(&self, results: &BTreeMap<usize, SubmitResult>) -> Option<SubmitResult> {
         let witnessed = |kind: fn(&SubmitResult) -> bool| {
-            let mut alike = verdicts.values().filter(|verdict| kind(verdict));
-            alike.nth(self.witnesses - 1).cloned()
+            let mut alike = results.values().filter(|result| kind(result));
+            alike.nth(self.weak_quorum - 1).cloned()
         };
         witnessed(|v| matches!(v, SubmitResult::Redundant))
-            .or(witnessed(|v| matches!(v, SubmitResult::Taken | SubmitResult::Redundant))
-                .and(Some(SubmitResult::Taken)))
+            .or(witnessed(|v| matches!(v, SubmitResult::Accepted | SubmitResult::Redundant))
+                .and(Some(SubmitResult::Accepted)))
             .or(witnessed(|v| matches!(v, SubmitResult::NotYet)))
-            .or(witnessed(|v| matches!(v, SubmitResult::Refused(_))))
-            .or((verdicts.len() > self.replicas - self.witnesses).then_some(SubmitResult::TryLater))
+            .or(witnessed(|v| matches!(v, SubmitResult::Invalid(_))))
+            .or((results.len() > self.replicas - self.weak_quorum)
+                .then_some(SubmitResult::TryLater))
     }
 }
 
-/// Closes a poll whose caller has left.
-struct Leaving<'a>(&'a Polls, u64);
+/// A guard that forgets a pending submission when its caller returns or is cancelled.
+struct PendingGuard<'a>(&'a PendingSubmissions, u64);
 
-impl Drop for Leaving<'_> {
+impl Drop for PendingGuard<'_> {
     fn drop(&mut self) {
         self.0.open.lock().remove(&self.1);
     }
 }
 
-pub struct Uplinks {
+pub struct Uploads {
     queues: Vec<Arc<SendQueue<pb::SubmitRequest>>>,
-    polls: Arc<Polls>,
+    pending: Arc<PendingSubmissions>,
     tags: AtomicU64,
     _links: JoinSet<()>,
 }
 
-impl Uplinks {
+impl Uploads {
     pub fn start(replicas: &Replicas, stub: fn(&Replicas, usize) -> Stub) -> Self {
-        let (count, witnesses) = (replicas.len(), replicas.witnesses());
-        let polls = Arc::new(Polls { open: Mutex::default(), replicas: count, witnesses });
-        let queues: Vec<_> = (0..count).map(|_| SendQueue::new(BACKLOG)).collect();
-        let cpu = CpuShare::of_cores(VERDICT_CORES);
+        let (count, weak_quorum) = (replicas.len(), replicas.weak_quorum());
+        let pending =
+            Arc::new(PendingSubmissions { open: Mutex::default(), replicas: count, weak_quorum });
+        let queues: Vec<_> = (0..count).map(|_| SendQueue::new(QUEUE_BYTES)).collect();
+        let cpu = CpuShare::of_cores(REPLY_CORES);
         let link = |r: usize| {
-            let stub = stub(replicas, r).max_decoding_message_size(LARGEST_VERDICT);
-            cpu.clone().run(upload(r, stub, queues[r].clone(), polls.clone()))
+            let stub = stub(replicas, r).max_decoding_message_size(MAX_REPLY_BYTES);
+            cpu.clone().run(upload(r, stub, queues[r].clone(), pending.clone()))
         };
-        Self { _links: (0..count).map(link).collect(), queues, polls, tags: AtomicU64::new(0) }
+        Self { _links: (0..count).map(link).collect(), queues, pending, tags: AtomicU64::new(0) }
     }
 
     pub fn send_bundle(&self, bundle: Vec<Bytes>) {
@@ -101,8 +105,11 @@ impl Uplinks {
 
     pub async fn send(&self, submission: Bytes) -> SubmitResult {
         let (tag, (outcome, decided)) = (self.tags.fetch_add(1, Relaxed), oneshot::channel());
-        self.polls.open.lock().insert(tag, Poll { verdicts: BTreeMap::new(), outcome });
-        let _leaving = Leaving(&self.polls, tag);
+        self.pending
+            .open
+            .lock()
+            .insert(tag, PendingSubmission { results: BTreeMap::new(), outcome });
+        let _guard = PendingGuard(&self.pending, tag);
         let request = pb::SubmitRequest { tag, submission, bundle: Vec::new() };
         for queue in &self.queues {
             queue.push(request.clone(), request.submission.len());
@@ -115,7 +122,7 @@ async fn upload(
     replica: usize,
     stub: Stub,
     queue: Arc<SendQueue<pb::SubmitRequest>>,
-    polls: Arc<Polls>,
+    pending: Arc<PendingSubmissions>,
 ) {
     let requests = queue.clone();
     let mut link = resume(move || {
@@ -125,22 +132,23 @@ async fn upload(
     while let Some(event) = link.next().await {
         match event {
             Resumed::Opened => {}
-            Resumed::Item(reply) => polls.record(reply.tag, replica, verdict(reply)),
+            Resumed::Item(reply) => pending.record(reply.tag, replica, result(reply)),
             Resumed::Lost(_) => {
                 queue.clear();
-                let tags: Vec<_> = polls.open.lock().keys().copied().collect();
-                tags.into_iter().for_each(|tag| polls.record(tag, replica, SubmitResult::TryLater));
+                let tags: Vec<_> = pending.open.lock().keys().copied().collect();
+                tags.into_iter()
+                    .for_each(|tag| pending.record(tag, replica, SubmitResult::TryLater));
             }
         }
     }
 }
 
-fn verdict(reply: pb::SubmitReply) -> SubmitResult {
-    match reply.relayed() {
+fn result(reply: pb::SubmitReply) -> SubmitResult {
+    match reply.result() {
         pb::SubmitResult::TryLater => SubmitResult::TryLater,
-        pb::SubmitResult::Taken => SubmitResult::Taken,
+        pb::SubmitResult::Accepted => SubmitResult::Accepted,
         pb::SubmitResult::Redundant => SubmitResult::Redundant,
         pb::SubmitResult::NotYet => SubmitResult::NotYet,
-        pb::SubmitResult::Refused => SubmitResult::Refused(reply.detail),
+        pb::SubmitResult::Invalid => SubmitResult::Invalid(reply.detail),
     }
 }

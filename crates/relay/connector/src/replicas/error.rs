@@ -1,10 +1,11 @@
-//! The ways in which one replica can fail to answer. None of them is yet the ledger's answer.
+//! The error of a request to one replica. [`Quorums`](super::Quorums) combines several into a
+//! [`LedgerError`].
 
 use crate::LedgerError;
 use tidewater_net::tonic::{Code, Status};
 use tidewater_protocol::{DecodeError, VerifyError};
 
-/// Why one replica's reply is no answer.
+/// Why one replica gave no usable reply.
 #[derive(Debug)]
 pub enum ReplicaError {
     /// The replica says that it has not reached what was asked for.
@@ -17,8 +18,8 @@ pub enum ReplicaError {
 
 impl ReplicaError {
     /// Fails with a description of the invalid reply unless the condition holds.
-    pub fn unless(holds: bool, lie: &str) -> Result<(), Self> {
-        holds.then_some(()).ok_or_else(|| Self::Failed(lie.to_owned()))
+    pub fn unless(holds: bool, problem: &str) -> Result<(), Self> {
+        holds.then_some(()).ok_or_else(|| Self::Failed(problem.to_owned()))
     }
 }
 
@@ -50,6 +51,6 @@ impl From<DecodeError> for ReplicaError {
 
 impl From<VerifyError> for ReplicaError {
     fn from(error: VerifyError) -> Self {
-        Self::Failed(format!("a false reply: {error}"))
+        Self::Failed(format!("an invalid reply: {error}"))
     }
 }

@@ -1,8 +1,10 @@
-//! Follows one ledger through f + 1 replicas at a time, and takes each height from the first to send it.
-//! One of them is honest, so no liar can slow the stream. Duplicates cost no cryptography.
-//! A replica that fails, lies or lags gives its place to the one that has rested longest.
-//! So does one that exceeds its rate limit, which bounds the work that a captured ledger can cause.
-//! If all that are followed are far, one gives its place to a replica that is near.
+//! A verified stream from one ledger, read from f + 1 replicas at a time. Each height is taken from
+//! the first replica to send it, and duplicates are dropped before any cryptography.
+//!
+//! One of the f + 1 is honest, so Byzantine replicas cannot slow the stream. A replica that fails,
+//! sends something invalid, lags or exceeds its rate limit is replaced by the one that has been on
+//! standby longest. The rate limit bounds the work that a captured ledger can cause. If all active
+//! replicas are far away, one is replaced by a near one.
 
 use std::{
     sync::Arc,
@@ -25,17 +27,18 @@ use tokio::time::{Instant, sleep_until};
 use super::{RateLimit, ReplicaError, Replicas, Stub};
 
 /// How far a replica may trail the fastest.
-const LAG: Duration = Duration::from_secs(1);
-/// How often the places are held against the distances.
-const REVIEW: Duration = Duration::from_secs(1);
+const MAX_LAG: Duration = Duration::from_secs(1);
+/// How often the active replicas' round-trip times are compared with the others'.
+const RTT_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Heights may fall where a new era begins.
+/// An item's place in a ledger's history. It includes the era, because heights may decrease at a
+/// new era.
 pub type Position = (Era, Height);
 
 /// A streaming call that is being opened.
 pub type Opening<T> = BoxFuture<'static, Result<Response<Streaming<T>>, Status>>;
 
-/// What is followed, and how it is checked.
+/// A kind of stream: how to open it, and how to verify its items.
 pub trait Feed: Send + 'static {
     /// A message as a replica sends it.
     type Raw: Send + 'static;
@@ -48,7 +51,8 @@ pub trait Feed: Send + 'static {
     /// The era and height that `raw` claims.
     fn position(raw: &Self::Raw) -> Result<Position, ReplicaError>;
 
-    /// What `raw` costs of its replica's rate limit, which allows one second in each second.
+    /// Returns the cost of `raw` against its replica's rate limit, which allows one second of cost
+    /// each second.
     fn cost(&self, _raw: &Self::Raw) -> Duration {
         Duration::ZERO
     }
@@ -56,34 +60,34 @@ pub trait Feed: Send + 'static {
     /// Checks an item whose claimed height is above all that were verified.
     fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, ReplicaError>;
 
-    /// Whether the feed now wants to ask for something else, so that every stream must be opened anew.
+    /// Returns whether the feed's request has changed, so that every stream must be reopened.
     fn has_changed(&mut self) -> bool {
         false
     }
 
-    /// Learns why a replica lost its place. Returns whether the feed is over.
-    fn ends_with(&mut self, _replica: usize, _miss: &ReplicaError) -> bool {
+    /// Reports why a replica's stream was closed. Returns whether the whole feed should end.
+    fn ends_with(&mut self, _replica: usize, _error: &ReplicaError) -> bool {
         false
     }
 }
 
-struct Place<T> {
+struct ActiveStream<T> {
     replica: usize,
     stream: BoxStream<'static, Result<T, Status>>,
     reached: Option<Position>,
-    /// A height that another replica has sent, and when.
-    owes: Option<(Position, Instant)>,
+    /// A position that another replica has sent and this one has not, and when that was.
+    behind_since: Option<(Position, Instant)>,
 }
 
 struct Follower<F: Feed> {
     replicas: Arc<Replicas>,
     feed: F,
-    places: Vec<Place<F::Raw>>,
-    /// The replicas without a place, longest rested first.
-    bench: Vec<usize>,
-    /// By replica, when it may next be called.
+    active: Vec<ActiveStream<F::Raw>>,
+    /// The replicas that are not being read, in the order in which they will be tried.
+    standby: Vec<usize>,
+    /// When each replica may next be called.
     callable: Vec<Instant>,
-    /// By replica.
+    /// Each replica's rate limit.
     limits: Vec<RateLimit>,
     newest: Option<Position>,
     review_at: Instant,
@@ -93,10 +97,10 @@ struct Follower<F: Feed> {
 pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F::Item> {
     let count = replicas.len();
     let mut follower = Follower {
-        bench: (0..count).map(|step| (replicas.salt + step) % count).collect(),
+        standby: (0..count).map(|step| (replicas.salt + step) % count).collect(),
         callable: vec![Instant::now(); count],
         limits: vec![RateLimit::new(Instant::now()); count],
-        places: Vec::new(),
+        active: Vec::new(),
         newest: None,
         review_at: Instant::now(),
         replicas,
@@ -108,27 +112,29 @@ pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F
 impl<F: Feed> Follower<F> {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Option<F::Item>> {
         let mut index = 0;
-        while index < self.replicas.witnesses() {
-            if index == self.places.len() {
-                self.seat_next();
+        while index < self.replicas.weak_quorum() {
+            if index == self.active.len() {
+                self.open_next();
             }
-            match self.poll_place(index, cx) {
+            match self.poll_stream(index, cx) {
                 Poll::Pending => index += 1,
                 Poll::Ready(Ok(item)) => {
-                    // The others are heard first next time, so that their duplicates do not pile up.
-                    self.places[index..].rotate_left(1);
+                    // The other streams are polled first next time, so that their duplicates do not
+                    // pile up.
+                    self.active[index..].rotate_left(1);
                     self.move_nearer();
                     if self.feed.has_changed() {
-                        self.bench.splice(..0, self.places.drain(..).map(|place| place.replica));
+                        self.standby
+                            .splice(..0, self.active.drain(..).map(|active| active.replica));
                     }
                     return Poll::Ready(Some(item));
                 }
-                Poll::Ready(Err(miss)) => {
+                Poll::Ready(Err(error)) => {
                     let (ledger, replica) =
-                        (self.replicas.ledger, self.places.remove(index).replica);
-                    tracing::trace!(%ledger, replica, ?miss, "turning to another replica");
-                    self.bench.push(replica);
-                    if self.feed.ends_with(replica, &miss) {
+                        (self.replicas.ledger, self.active.remove(index).replica);
+                    tracing::trace!(%ledger, replica, ?error, "switching to another replica");
+                    self.standby.push(replica);
+                    if self.feed.ends_with(replica, &error) {
                         return Poll::Ready(None);
                     }
                 }
@@ -142,17 +148,16 @@ impl<F: Feed> Follower<F> {
         if now < self.review_at {
             return;
         }
-        self.review_at = now + REVIEW;
-        let seated = self.places.iter().map(|place| place.replica);
-        if let Some(near) = self.replicas.distances.recent_round_trips().nearer(seated, &self.bench)
-        {
-            self.bench[..=near].rotate_right(1);
-            self.bench.push(self.places.remove(0).replica);
+        self.review_at = now + RTT_REVIEW_INTERVAL;
+        let active = self.active.iter().map(|active| active.replica);
+        if let Some(near) = self.replicas.rtt.recent_round_trips().nearer(active, &self.standby) {
+            self.standby[..=near].rotate_right(1);
+            self.standby.push(self.active.remove(0).replica);
         }
     }
 
-    fn seat_next(&mut self) {
-        let replica = self.bench.remove(0);
+    fn open_next(&mut self) {
+        let replica = self.standby.remove(0);
         let now = Instant::now();
         let due = self.callable[replica].max(self.limits[replica].ready_at(now));
         self.callable[replica] = due.max(now) + REOPEN;
@@ -164,35 +169,39 @@ impl<F: Feed> Follower<F> {
             opening.await.map(Response::into_inner)
         };
         let stream = opened.try_flatten_stream().boxed();
-        self.places.push(Place { replica, stream, reached: None, owes: None });
+        self.active.push(ActiveStream { replica, stream, reached: None, behind_since: None });
     }
 
-    fn poll_place(
+    fn poll_stream(
         &mut self,
         index: usize,
         cx: &mut Context<'_>,
     ) -> Poll<Result<F::Item, ReplicaError>> {
-        let place = &mut self.places[index];
-        while let Poll::Ready(next) = place.stream.poll_next_unpin(cx) {
+        let active = &mut self.active[index];
+        while let Poll::Ready(next) = active.stream.poll_next_unpin(cx) {
             let raw = next.ok_or_else(|| ReplicaError::Failed("the stream ended".into()))??;
             let is_allowed =
-                self.limits[place.replica].charge(Instant::now(), self.feed.cost(&raw));
-            ReplicaError::unless(is_allowed, "it exceeds its rate limit")?;
+                self.limits[active.replica].charge(Instant::now(), self.feed.cost(&raw));
+            ReplicaError::unless(is_allowed, "the replica exceeds its rate limit")?;
             let position = F::position(&raw)?;
-            ReplicaError::unless(place.reached < Some(position), "heights that do not rise")?;
-            place.reached = Some(position);
-            place.owes.take_if(|(owed, _)| *owed <= position);
+            ReplicaError::unless(active.reached < Some(position), "heights that do not rise")?;
+            active.reached = Some(position);
+            active.behind_since.take_if(|(owed, _)| *owed <= position);
             if self.newest < Some(position) {
-                let item = self.feed.verify(place.replica, raw)?;
+                let item = self.feed.verify(active.replica, raw)?;
                 self.newest = Some(position);
-                for other in self.places.iter_mut().filter(|other| other.reached < Some(position)) {
-                    other.owes.get_or_insert_with(|| (position, Instant::now()));
+                for other in self.active.iter_mut().filter(|other| other.reached < Some(position)) {
+                    other.behind_since.get_or_insert_with(|| (position, Instant::now()));
                 }
                 return Poll::Ready(Ok(item));
             }
         }
-        // Judged only when it has nothing to read, since the delay might be our own.
-        ReplicaError::unless(place.owes.is_none_or(|(_, since)| since.elapsed() < LAG), "it lags")?;
+        // Lag is checked only when the stream has nothing buffered, since otherwise the delay may
+        // be ours.
+        ReplicaError::unless(
+            active.behind_since.is_none_or(|(_, since)| since.elapsed() < MAX_LAG),
+            "the replica lags",
+        )?;
         Poll::Pending
     }
 }

@@ -1,6 +1,8 @@
-//! One ledger's replicas, and the two ways to get a true answer from them: ask them in turn for one
-//! that proves itself, or ask them all until [`Quorums`] gives an answer.
-//! Assumes that at most f of them lie. Every question ends within [`DEADLINE`].
+//! Requests to one ledger's replicas, of which at most f are Byzantine.
+//!
+//! There are two ways to get a true answer. [`Replicas::ask`] sends hedged requests until one reply
+//! verifies. [`Replicas::gather`] asks all replicas, and [`Quorums`] combines their replies. Every
+//! request ends within [`DEADLINE`].
 
 mod error;
 mod follow;
@@ -29,34 +31,38 @@ pub use self::{
     error::ReplicaError,
     follow::{Feed, Opening, Position, follow},
     quorums::Quorums,
-    rtt::{Distances, RoundTrips},
+    rtt::{RoundTrips, RttProbe},
     stub::Stub,
 };
 
 /// The time after which a request gives up.
 pub const DEADLINE: Duration = Duration::from_secs(5);
-/// How long a replica that failed, lied or was overtaken goes to the back of the line.
-const DISGRACE: Duration = Duration::from_secs(5);
-const LEAST_HEDGE: Duration = Duration::from_millis(100);
-/// For a small answer and for a bulk one: how many times the usual wait is added to that, and the most in all.
-const HEDGES: [(u32, Duration); 2] = [(2, Duration::from_secs(1)), (3, Duration::from_secs(3))];
+/// How long a replica that failed, sent an invalid reply or was slower than a later one is asked
+/// last.
+const DEMOTION: Duration = Duration::from_secs(5);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// The hedging delay for small and for bulk requests: the multiple of the average latency that is
+/// added to [`MIN_HEDGE_DELAY`], and the maximum.
+const HEDGE_DELAYS: [(u32, Duration); 2] =
+    [(2, Duration::from_secs(1)), (3, Duration::from_secs(3))];
 
-/// The largest reply, unless it is bulk or holds a block's entries: a page of evidence or of notices.
+/// The default bound on a reply, which fits a page of evidence. Bulk replies may be larger.
 const SMALL_REPLY: usize = 4 << 20;
-/// The most cores for one ledger's other connections than the bulk ones, in a process that limits them.
-/// A ledger can flood those unasked, so they must not have the share that a backlog needs.
+/// The CPU limit, in cores, of one ledger's connections for small messages, in a process that sets
+/// limits. A ledger can flood these unasked, so they get less than the bulk connections.
 const SMALL_CORES: f64 = 0.25;
 
 /// Which replica is asked first, and over which connection.
 #[derive(Clone, Copy)]
 pub enum Route {
-    /// The one that our salt picks, so that few connections are needed.
-    Near,
-    /// The one that this number picks, whatever the salt: those who pass the same number meet there.
-    Meeting(usize),
-    /// Each in turn, to spread the work. A quorum's "not yet" ends the search.
-    Spread,
-    /// Each in turn, over the connections for large messages.
+    /// The replica that our salt picks, so that few connections are needed.
+    Preferred,
+    /// The replica that this number picks, so that all callers with the same number ask the same
+    /// one.
+    Shared(usize),
+    /// Round robin, to spread the load. The request ends as soon as a quorum says "not yet".
+    RoundRobin,
+    /// Round robin, over the connections for large messages.
     Bulk,
 }
 
@@ -71,20 +77,21 @@ pub struct Replicas {
     /// The replica that this client prefers, so that clients spread over the replicas.
     pub salt: usize,
     /// The round-trip time to each replica.
-    pub distances: Distances,
+    pub rtt: RttProbe,
     /// The ledger's thresholds.
     pub quorums: Quorums,
     small: Vec<Stub>,
     bulk: Vec<Stub>,
-    turn: AtomicUsize,
-    disgraced_until: Mutex<Vec<Instant>>,
-    /// How long a small and a bulk answer usually take.
-    usual: Mutex<[Duration; 2]>,
+    rotation: AtomicUsize,
+    demoted_until: Mutex<Vec<Instant>>,
+    /// The moving average latency of small and of bulk requests.
+    average_latency: Mutex<[Duration; 2]>,
     newest: Mutex<Position>,
 }
 
 impl Replicas {
-    /// Every ledger's, by id. Nothing is dialled until it is needed.
+    /// Returns the replicas of every ledger, indexed by ledger id. Connections are opened on first
+    /// use.
     pub fn of_all(network: &Network, dialer: &Dialer, salt: u64) -> Vec<Arc<Self>> {
         let of_one = |ledger| {
             let contacts = network.replica_contacts(ledger);
@@ -100,13 +107,13 @@ impl Replicas {
                     network.description().parameters.checkpoint_ms.get(),
                 ),
                 salt: (salt % contacts.len() as u64) as usize,
-                distances: Distances::new(stubs(&small, SMALL_REPLY)),
+                rtt: RttProbe::new(stubs(&small, SMALL_REPLY)),
                 quorums: Quorums::of(contacts.len()),
                 small: stubs(&small, SMALL_REPLY),
                 bulk: stubs(&bulk, MAX_FRAME),
-                turn: AtomicUsize::new(0),
-                disgraced_until: Mutex::new(vec![Instant::now(); contacts.len()]),
-                usual: Mutex::default(),
+                rotation: AtomicUsize::new(0),
+                demoted_until: Mutex::new(vec![Instant::now(); contacts.len()]),
+                average_latency: Mutex::default(),
                 newest: Mutex::default(),
             })
         };
@@ -125,9 +132,9 @@ impl Replicas {
         1024 + 2304 * self.genesis.ledgers.len() + 66 * self.len()
     }
 
-    /// The fewest replicas among which one is honest.
-    pub fn witnesses(&self) -> usize {
-        self.quorums.witnesses
+    /// f + 1: the fewest replicas among which one is honest.
+    pub fn weak_quorum(&self) -> usize {
+        self.quorums.weak_quorum
     }
 
     /// The connection to a replica for small messages.
@@ -140,7 +147,7 @@ impl Replicas {
         self.bulk[replica].clone()
     }
 
-    /// Checks that a header is final, and on this ledger.
+    /// Verifies that a header is this ledger's, and is signed by a quorum of its replicas.
     pub fn verify(&self, finality: &SignedHeader) -> Result<VerifiedHeader, ReplicaError> {
         ReplicaError::unless(finality.header.ledger == self.ledger, "another ledger's header")?;
         let verified = finality.verify(&self.genesis)?;
@@ -149,9 +156,9 @@ impl Replicas {
         Ok(verified)
     }
 
-    /// A final header that is no older than any that anybody had been shown before this call.
+    /// Returns a final header that is at least as new as any that any client saw before this call.
     pub async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {
-        let question = async |replica| {
+        let request_fn = async |replica| {
             let reply = self
                 .stub(replica)
                 .relay()
@@ -160,7 +167,7 @@ impl Replicas {
                 .into_inner();
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
-        let asked = FuturesUnordered::from_iter((0..self.len()).map(question));
+        let asked = FuturesUnordered::from_iter((0..self.len()).map(request_fn));
         let tips = asked.filter_map(|tip| std::future::ready(tip.ok())).take(self.quorums.quorum);
         let tips: Vec<_> = timeout(DEADLINE, tips.collect()).await.unwrap_or_default();
         let newest = tips.iter().max_by_key(|tip| tip.header().position()).cloned();
@@ -169,134 +176,137 @@ impl Replicas {
             .ok_or_else(|| self.quorums.absence(&[]))
     }
 
-    /// The newest final block among the replicas that answer. They may all be stale, so it shows
-    /// what has happened, and never that something has not.
+    /// Returns the newest final header among the replicas that answer. They may all be stale, so it
+    /// proves what has happened, but never that something has not.
     pub async fn tip(&self) -> Result<VerifiedHeader, LedgerError> {
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply = stub.relay().status(pb::StatusRequest {}).await?.into_inner();
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
-        let tips = self.gather(question, |tips| tips.len() >= self.quorums.quorum).await?;
+        let tips = self.gather(request_fn, |tips| tips.len() >= self.quorums.quorum).await?;
         tips.into_iter()
             .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
     }
 
-    /// Takes the first reply that `question` can verify. It turns to the next replica as soon as one
-    /// misses, and also, without giving up on that one, when it takes unusually long.
+    /// Returns the first reply that `request_fn` can verify. The next replica is asked as soon as one
+    /// fails, and also, as a hedged request, when one takes unusually long.
     pub async fn ask<T, F>(
         &self,
         route: Route,
-        question: impl Fn(Stub) -> F,
+        request_fn: impl Fn(Stub) -> F,
     ) -> Result<T, LedgerError>
     where
         F: Future<Output = Result<T, ReplicaError>>,
     {
         let class = usize::from(matches!(route, Route::Bulk));
-        let (factor, greatest) = HEDGES[class];
-        let mut hedge = (LEAST_HEDGE + factor * self.usual.lock()[class]).min(greatest);
+        let (factor, greatest) = HEDGE_DELAYS[class];
+        let mut hedge =
+            (MIN_HEDGE_DELAY + factor * self.average_latency.lock()[class]).min(greatest);
         let deadline = Instant::now() + DEADLINE;
-        let mut line = self.line(route).into_iter();
-        let (mut asked, mut silent, mut misses) = (FuturesUnordered::new(), Vec::new(), Vec::new());
+        let mut order = self.order(route).into_iter();
+        let (mut asked, mut silent, mut errors) = (FuturesUnordered::new(), Vec::new(), Vec::new());
         loop {
-            if let Some(replica) = line.next() {
-                let reply = question([&self.small, &self.bulk][class][replica].clone());
+            if let Some(replica) = order.next() {
+                let reply = request_fn([&self.small, &self.bulk][class][replica].clone());
                 let began = Instant::now();
                 asked.push(async move { (replica, began, reply.await) });
                 silent.push(replica);
             }
-            // A silent replica may not hold up what a quorum of the others has said.
+            // Once a quorum has replied, a silent replica gets only one more hedging delay.
             let said =
-                misses.iter().filter(|miss| !matches!(miss, ReplicaError::Failed(_))).count();
-            let last = line.len() == 0 && said >= self.quorums.quorum;
-            let until = if line.len() > 0 || last { Instant::now() + hedge } else { deadline };
+                errors.iter().filter(|error| !matches!(error, ReplicaError::Failed(_))).count();
+            let last = order.len() == 0 && said >= self.quorums.quorum;
+            let until = if order.len() > 0 || last { Instant::now() + hedge } else { deadline };
             match timeout_at(until.min(deadline), asked.next()).await {
                 Ok(Some((replica, began, Ok(answer)))) => {
-                    silent.iter().take_while(|r| **r != replica).for_each(|r| self.disgrace(*r));
-                    let usual = &mut self.usual.lock()[class];
-                    *usual = (*usual * 3 + began.elapsed()) / 4;
+                    silent.iter().take_while(|r| **r != replica).for_each(|r| self.demote(*r));
+                    let average_latency = &mut self.average_latency.lock()[class];
+                    *average_latency = (*average_latency * 3 + began.elapsed()) / 4;
                     return Ok(answer);
                 }
-                Ok(Some((replica, _, Err(miss)))) => {
+                Ok(Some((replica, _, Err(error)))) => {
                     silent.retain(|other| *other != replica);
-                    if matches!(miss, ReplicaError::Failed(_)) {
-                        self.disgrace(replica);
+                    if matches!(error, ReplicaError::Failed(_)) {
+                        self.demote(replica);
                     }
-                    misses.push(miss);
-                    if matches!(route, Route::Spread)
-                        && self.quorums.absence(&misses) == LedgerError::NotYet
+                    errors.push(error);
+                    if matches!(route, Route::RoundRobin)
+                        && self.quorums.absence(&errors) == LedgerError::NotYet
                     {
                         return Err(LedgerError::NotYet);
                     }
                 }
-                Err(_) if Instant::now() >= deadline => return Err(self.quorums.absence(&misses)),
-                // If the link is full, the next copy only adds to it. So each wait is longer than the last.
-                Err(_) if line.len() > 0 && class == 1 => {
-                    let usual = &mut self.usual.lock()[class];
-                    *usual = hedge.max(*usual);
+                Err(_) if Instant::now() >= deadline => return Err(self.quorums.absence(&errors)),
+                // On a congested link another bulk request only adds load, so the delay doubles.
+                Err(_) if order.len() > 0 && class == 1 => {
+                    let average_latency = &mut self.average_latency.lock()[class];
+                    *average_latency = hedge.max(*average_latency);
                     hedge *= 2;
                 }
-                Err(_) if line.len() > 0 => {}
-                Ok(None) | Err(_) => return Err(self.quorums.absence(&misses)),
+                Err(_) if order.len() > 0 => {}
+                Ok(None) | Err(_) => return Err(self.quorums.absence(&errors)),
             }
         }
     }
 
-    /// Asks every replica, and gives the answers that have come once they are `enough`, or once
-    /// all have replied. Stragglers are not awaited for long after f + 1 have answered.
+    /// Asks every replica, and returns the answers once they are `enough` or all have replied.
+    /// After f + 1 answers it waits only briefly for the rest.
     pub async fn gather<T, F>(
         &self,
-        question: impl Fn(Stub) -> F,
+        request_fn: impl Fn(Stub) -> F,
         enough: impl Fn(&[T]) -> bool,
     ) -> Result<Vec<T>, LedgerError>
     where
         F: Future<Output = Result<T, ReplicaError>>,
     {
-        self.gather_at_least(self.witnesses(), question, enough).await
+        self.gather_at_least(self.weak_quorum(), request_fn, enough).await
     }
 
-    /// The same, but it waits until the deadline for the first `least` answers.
+    /// Like [`Self::gather`], but waits until the deadline for the first `least` answers.
     pub async fn gather_at_least<T, F>(
         &self,
         least: usize,
-        question: impl Fn(Stub) -> F,
+        request_fn: impl Fn(Stub) -> F,
         enough: impl Fn(&[T]) -> bool,
     ) -> Result<Vec<T>, LedgerError>
     where
         F: Future<Output = Result<T, ReplicaError>>,
     {
-        let mut asked: FuturesUnordered<_> = self.small.iter().cloned().map(question).collect();
-        let (began, mut answers, mut misses) = (Instant::now(), Vec::new(), Vec::new());
+        let mut asked: FuturesUnordered<_> = self.small.iter().cloned().map(request_fn).collect();
+        let (began, mut answers, mut errors) = (Instant::now(), Vec::new(), Vec::new());
         let mut until = began + DEADLINE;
         while let Ok(Some(reply)) = timeout_at(until, asked.next()).await {
             match reply {
                 Ok(answer) => answers.push(answer),
-                Err(miss) => misses.push(miss),
+                Err(error) => errors.push(error),
             }
             if enough(&answers) {
                 break;
             }
             if answers.len() >= least {
-                until = until.min(Instant::now() + began.elapsed() + LEAST_HEDGE);
+                until = until.min(Instant::now() + began.elapsed() + MIN_HEDGE_DELAY);
             }
         }
-        if answers.is_empty() { Err(self.quorums.absence(&misses)) } else { Ok(answers) }
+        if answers.is_empty() { Err(self.quorums.absence(&errors)) } else { Ok(answers) }
     }
 
-    /// The state as f + 1 replicas give it, no older than any block that anybody had been shown.
-    pub async fn agree<T, F>(&self, question: impl Fn(Stub) -> F) -> Result<T, LedgerError>
+    /// Returns a value of the ledger's state on which f + 1 replicas agree, and which is at least
+    /// as new as any block that any client has seen.
+    pub async fn agree<T, F>(&self, request_fn: impl Fn(Stub) -> F) -> Result<T, LedgerError>
     where
         T: PartialEq,
         F: Future<Output = Result<(Height, T), ReplicaError>>,
     {
         self.newest().await?;
-        self.agree_since_seen(question).await
+        self.agree_since_seen(request_fn).await
     }
 
-    /// The same, but only no older than any block that this client has verified. It needs no quorum.
+    /// Like [`Self::agree`], but only as new as the blocks that this client has verified. It needs
+    /// no quorum.
     pub async fn agree_since_seen<T, F>(
         &self,
-        question: impl Fn(Stub) -> F,
+        request_fn: impl Fn(Stub) -> F,
     ) -> Result<T, LedgerError>
     where
         T: PartialEq,
@@ -305,7 +315,7 @@ impl Replicas {
         let (_, floor) = *self.newest.lock();
         let is_stale = &AtomicBool::new(false);
         let fresh = |stub| {
-            let reply = question(stub);
+            let reply = request_fn(stub);
             async move {
                 let (height, answer) = reply.await?;
                 is_stale.fetch_or(height < floor, Relaxed);
@@ -324,26 +334,26 @@ impl Replicas {
                     Err(_) if is_stale.swap(false, Relaxed) => {}
                     Err(unanswered) => return Err(unanswered),
                 }
-                sleep(LEAST_HEDGE / 4).await;
+                sleep(MIN_HEDGE_DELAY / 4).await;
             }
         };
         let undecided = || LedgerError::Unavailable("too few replicas agree".into());
         timeout(DEADLINE, rounds).await.map_err(|_| undecided())?
     }
 
-    fn line(&self, route: Route) -> Vec<usize> {
+    fn order(&self, route: Route) -> Vec<usize> {
         let first = match route {
-            Route::Near => self.salt,
-            Route::Meeting(number) => number,
-            Route::Spread | Route::Bulk => self.salt + self.turn.fetch_add(1, Relaxed),
+            Route::Preferred => self.salt,
+            Route::Shared(number) => number,
+            Route::RoundRobin | Route::Bulk => self.salt + self.rotation.fetch_add(1, Relaxed),
         };
-        let mut line: Vec<_> = (0..self.len()).map(|step| (first + step) % self.len()).collect();
-        let (now, disgraced_until) = (Instant::now(), self.disgraced_until.lock());
-        line.sort_by_key(|replica| disgraced_until[*replica] > now);
-        line
+        let mut order: Vec<_> = (0..self.len()).map(|step| (first + step) % self.len()).collect();
+        let (now, demoted_until) = (Instant::now(), self.demoted_until.lock());
+        order.sort_by_key(|replica| demoted_until[*replica] > now);
+        order
     }
 
-    fn disgrace(&self, replica: usize) {
-        self.disgraced_until.lock()[replica] = Instant::now() + DISGRACE;
+    fn demote(&self, replica: usize) {
+        self.demoted_until.lock()[replica] = Instant::now() + DEMOTION;
     }
 }

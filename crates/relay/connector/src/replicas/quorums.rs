@@ -1,9 +1,10 @@
-//! The rules by which replicas' replies become a ledger's answer, when no reply proves itself. No I/O.
+//! The rules that combine replicas' replies when no reply carries a proof. No I/O.
 //!
-//! At most f replicas lie, and any number may be stale. So f + 1 are enough for what stays true once
-//! it is true, and "no" or "this is the newest" takes a quorum: any two quorums share an honest
-//! replica, and a quorum signed whatever anybody was shown. With fewer the answer is
-//! [`LedgerError::Unavailable`], which means "cannot tell" and must never be shown as a "no".
+//! At most f replicas are Byzantine, and any number may be stale. So f + 1 replies establish a fact
+//! that stays true once it is true. "No" and "this is the newest" need a quorum, because a quorum
+//! signed every final block and any two quorums share an honest replica. With fewer replies the
+//! answer is [`LedgerError::Unavailable`], which means "cannot tell" and must never be shown as
+//! "no".
 
 use super::ReplicaError;
 use crate::LedgerError;
@@ -12,8 +13,8 @@ use tidewater_protocol::{faults, quorum};
 /// The thresholds of one ledger.
 #[derive(Clone, Copy)]
 pub struct Quorums {
-    /// The fewest replicas among which one is honest.
-    pub witnesses: usize,
+    /// f + 1: the fewest replicas among which one is honest.
+    pub weak_quorum: usize,
     /// The fewest replicas among which one is honest and has signed any given final block.
     pub quorum: usize,
 }
@@ -21,36 +22,37 @@ pub struct Quorums {
 impl Quorums {
     /// Returns the thresholds of a ledger with this many replicas.
     pub fn of(replicas: usize) -> Self {
-        Self { witnesses: faults(replicas) + 1, quorum: quorum(replicas) }
+        Self { weak_quorum: faults(replicas) + 1, quorum: quorum(replicas) }
     }
 
     /// The index of an answer that f + 1 replicas gave.
     pub fn agreed<T: PartialEq>(self, answers: &[T]) -> Option<usize> {
         let votes = |answer| answers.iter().filter(|other| *other == answer).count();
-        answers.iter().position(|answer| votes(answer) >= self.witnesses)
+        answers.iter().position(|answer| votes(answer) >= self.weak_quorum)
     }
 
     /// The greatest number that f + 1 replicas have reached.
     pub fn reached(self, numbers: impl Iterator<Item = u64>) -> Option<u64> {
         let mut numbers = Vec::from_iter(numbers);
         numbers.sort_unstable();
-        numbers.into_iter().nth_back(self.witnesses - 1)
+        numbers.into_iter().nth_back(self.weak_quorum - 1)
     }
 
-    /// The answer when no replica had what was asked for. Even "pruned" needs a quorum's replies,
-    /// since it tells the asker to give up, and a silent replica may still have the record.
-    pub fn absence(self, misses: &[ReplicaError]) -> LedgerError {
+    /// Combines the errors when no replica had what was asked for. Even "pruned" needs replies from
+    /// a quorum, since it tells the caller to give up, and a silent replica may still have the
+    /// record.
+    pub fn absence(self, errors: &[ReplicaError]) -> LedgerError {
         let count =
-            |kind: fn(&ReplicaError) -> bool| misses.iter().filter(|miss| kind(miss)).count();
-        let not_yet = count(|miss| matches!(miss, ReplicaError::NotYet));
-        let pruned = count(|miss| matches!(miss, ReplicaError::Pruned));
+            |kind: fn(&ReplicaError) -> bool| errors.iter().filter(|error| kind(error)).count();
+        let not_yet = count(|error| matches!(error, ReplicaError::NotYet));
+        let pruned = count(|error| matches!(error, ReplicaError::Pruned));
         if not_yet >= self.quorum {
             return LedgerError::NotYet;
         }
-        if pruned >= self.witnesses && pruned + not_yet >= self.quorum {
+        if pruned >= self.weak_quorum && pruned + not_yet >= self.quorum {
             return LedgerError::Pruned;
         }
-        let failure = misses.iter().find_map(|miss| match miss {
+        let failure = errors.iter().find_map(|error| match error {
             ReplicaError::Failed(why) => Some(why.clone()),
             _ => None,
         });
@@ -66,8 +68,8 @@ mod tests {
     #[test]
     fn half_of_a_ledger_can_say_neither_no_nor_too_old() {
         let four = Quorums::of(4);
-        for misses in [&[NotYet, NotYet][..], &[Pruned, Pruned], &[NotYet, NotYet, Pruned]] {
-            assert!(matches!(four.absence(misses), LedgerError::Unavailable(_)), "{misses:?}");
+        for errors in [&[NotYet, NotYet][..], &[Pruned, Pruned], &[NotYet, NotYet, Pruned]] {
+            assert!(matches!(four.absence(errors), LedgerError::Unavailable(_)), "{errors:?}");
         }
         assert_eq!(four.absence(&[NotYet, Pruned, NotYet, NotYet]), LedgerError::NotYet);
         assert_eq!(four.absence(&[Pruned, NotYet, Pruned]), LedgerError::Pruned);

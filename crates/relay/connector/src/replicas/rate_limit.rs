@@ -24,7 +24,7 @@ impl RateLimit {
         self.paid_until <= now + BURST
     }
 
-    /// When the replica is next worth reading, with a second of its burst available.
+    /// Returns when one second of the burst will be available again.
     pub fn ready_at(&self, now: Instant) -> Instant {
         let owed = self.paid_until.saturating_duration_since(now);
         now + (owed + Duration::from_secs(1)).saturating_sub(BURST)

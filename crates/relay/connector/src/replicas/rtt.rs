@@ -1,7 +1,8 @@
-//! Which of a ledger's replicas are near, by how quickly each answers.
+//! Round-trip times to a ledger's replicas.
 //!
-//! A replica has a block's finality proof about as soon as another could pass it on. So the nearest is the best to hear.
-//! Distance only chooses among replicas: a liar gains no trust by being near. See journal/distance.md.
+//! Every replica has a block's finality proof at about the same time, so the nearest one delivers
+//! it first. Round-trip times only choose among replicas, and add no trust. See
+//! journal/distance.md.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,14 +15,14 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-/// Round trips that differ by no more are alike, and a shorter one is no distance at all.
-const SLACK: Duration = Duration::from_millis(20);
+/// Round-trip times within this much of each other count as equal, and shorter ones as zero.
+const TOLERANCE: Duration = Duration::from_millis(20);
 /// The pause before each measurement, so that a short command makes none.
 const PAUSE: Duration = Duration::from_secs(1);
-/// The same for a replica whose last answer showed no distance.
+/// The pause for a replica whose last round trip was within [`TOLERANCE`].
 const PAUSE_IF_NEAR: Duration = Duration::from_secs(3);
 
-/// By replica, its round trip, if it has ever answered.
+/// The round-trip time of each replica that has ever answered.
 #[derive(Clone)]
 pub struct RoundTrips(pub Vec<Option<Duration>>);
 
@@ -29,18 +30,19 @@ impl RoundTrips {
     /// Whether another replica is known to be clearly nearer.
     pub fn is_far(&self, replica: usize) -> bool {
         let nearest = self.0.iter().flatten().min();
-        nearest.zip(self.0[replica]).is_some_and(|(&nearest, own)| own > nearest + SLACK)
+        nearest.zip(self.0[replica]).is_some_and(|(&nearest, own)| own > nearest + TOLERANCE)
     }
 
-    /// The first of `others` that is near, if all of `ours` are far.
+    /// Returns the index of the first near replica in `others`, if all of `ours` are far.
     pub fn nearer(&self, mut ours: impl Iterator<Item = usize>, others: &[usize]) -> Option<usize> {
         ours.all(|replica| self.is_far(replica)).then_some(())?;
         others.iter().position(|&replica| self.0[replica].is_some() && !self.is_far(replica))
     }
 
-    /// The longest, but for f that may only pretend.
+    /// Returns the longest round-trip time, ignoring the f longest, which Byzantine replicas may
+    /// inflate.
     pub fn reach(&self) -> Duration {
-        let mut far = Vec::from_iter(self.0.iter().flatten().filter(|&&trip| trip > SLACK));
+        let mut far = Vec::from_iter(self.0.iter().flatten().filter(|&&trip| trip > TOLERANCE));
         far.sort_unstable();
         far.into_iter().nth_back(faults(self.0.len())).copied().unwrap_or_default()
     }
@@ -53,25 +55,26 @@ struct Samples {
     last_two: [Duration; 2],
 }
 
-/// Measures from the first question on, over connections of its own.
-pub struct Distances {
+/// Measures round-trip times over connections of its own, starting when they are first asked for.
+pub struct RttProbe {
     known: Arc<Mutex<Vec<Option<Samples>>>>,
     measuring: Mutex<(Vec<Stub>, JoinSet<()>)>,
 }
 
-impl Distances {
+impl RttProbe {
     /// Prepares to measure the round trips over these connections.
     pub fn new(stubs: Vec<Stub>) -> Self {
         let known = Arc::new(Mutex::new(vec![None; stubs.len()]));
         Self { known, measuring: Mutex::new((stubs, JoinSet::new())) }
     }
 
-    /// The shortest that were ever measured, which no load lengthens.
+    /// Returns each replica's minimum round-trip time, which load does not affect.
     pub fn round_trips(&self) -> RoundTrips {
         self.by(|it| it.shortest)
     }
 
-    /// The shorter of the last two, since a near replica can become slow to reach.
+    /// Returns the shorter of each replica's last two round trips, since a near replica can become
+    /// slow.
     pub fn recent_round_trips(&self) -> RoundTrips {
         self.by(|it| it.last_two[0].min(it.last_two[1]))
     }
@@ -88,7 +91,7 @@ impl Distances {
 async fn measure(replica: usize, stub: Stub, known: Arc<Mutex<Vec<Option<Samples>>>>) {
     let (mut shortest, mut last) = (DEADLINE, DEADLINE);
     loop {
-        sleep(if last > SLACK { PAUSE } else { PAUSE_IF_NEAR }).await;
+        sleep(if last > TOLERANCE { PAUSE } else { PAUSE_IF_NEAR }).await;
         let began = Instant::now();
         if let Ok(Ok(_)) = timeout(DEADLINE, stub.relay().status(pb::StatusRequest {})).await {
             let last_two = [std::mem::replace(&mut last, began.elapsed()), last];
@@ -118,7 +121,7 @@ pub mod tests {
     }
 
     #[test]
-    fn a_liar_who_dawdles_cannot_make_its_ledger_seem_far() {
+    fn a_byzantine_replica_that_delays_cannot_make_its_ledger_seem_far() {
         assert_eq!(round_trips([4_000, 1, 15, 15]).reach(), Duration::ZERO);
         assert_eq!(round_trips([4_000, 1, 80, 220]).reach(), Duration::from_millis(220));
     }

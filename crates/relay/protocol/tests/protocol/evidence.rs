@@ -18,14 +18,14 @@ fn convict(
     a: impl Into<Attestation>,
     b: impl Into<Attestation>,
     handovers: &[Handover],
-    excerpts: &[BatchWithProof],
+    batches: &[BatchWithProof],
 ) -> Option<VerifiedEvidence> {
     let (a, b) = (a.into(), b.into());
     let handovers = &handovers.to_vec().into();
-    let found = OfflineEvidence::find(&NET.genesis, a.clone(), b.clone(), handovers, excerpts);
+    let found = OfflineEvidence::find(&NET.genesis, a.clone(), b.clone(), handovers, batches);
     assert_eq!(
         found.is_some(),
-        OfflineEvidence::find(&NET.genesis, b, a, handovers, excerpts).is_some()
+        OfflineEvidence::find(&NET.genesis, b, a, handovers, batches).is_some()
     );
     found.map(|(evidence, _)| {
         OfflineEvidence::from_bytes(evidence.to_bytes()).unwrap().verify(&NET.genesis).unwrap()
@@ -35,7 +35,7 @@ fn convict(
 #[test]
 fn nothing_in_an_honest_history_convicts_anyone() {
     let mut source = source(&NET, 3);
-    let (mut attestations, mut handovers, mut excerpts) =
+    let (mut attestations, mut handovers, mut batches) =
         (Vec::<Attestation>::new(), vec![], vec![]);
     for epoch in 0..4 {
         for sent in [0, 2] {
@@ -46,7 +46,7 @@ fn nothing_in_an_honest_history_convicts_anyone() {
             attestations.push(vote(&header.checkpoint(), source.committee(), 1).into());
             attestations.push(finalize(&header).into());
             attestations.push(finalize_by(&header, 1..4).into());
-            excerpts.push(source.batch(TO, 1..size, size));
+            batches.push(source.batch(TO, 1..size, size));
         }
         let next = committee(epoch..epoch + 4);
         match epoch {
@@ -57,7 +57,7 @@ fn nothing_in_an_honest_history_convicts_anyone() {
     attestations.extend(handovers.iter().map(Handover::attestation));
     for (i, a) in attestations.iter().enumerate() {
         for b in &attestations[i..] {
-            assert_eq!(convict(a.clone(), b.clone(), &handovers, &excerpts), None);
+            assert_eq!(convict(a.clone(), b.clone(), &handovers, &batches), None);
         }
     }
 }
@@ -116,8 +116,8 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     let so_far = [excerpt.clone(), source.batch(TO, 0..3, 3)];
     assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
 
-    let clash = |header: &Header, excerpts: &[BatchWithProof]| {
-        convict(certificate.clone(), finalize(header), &[], excerpts).unwrap().conflict().clone()
+    let clash = |header: &Header, batches: &[BatchWithProof]| {
+        convict(certificate.clone(), finalize(header), &[], batches).unwrap().conflict().clone()
     };
     let mut busy_elsewhere = source.clone();
     busy_elsewhere.send(LedgerId(2), b"anything");
@@ -239,14 +239,14 @@ proptest! {
         let mut source = source(&NET, shared);
         let mut fork = forge(&source, lies);
         send(&mut source, truths);
-        let excerpts = [
+        let batches = [
             fork.batch(TO, before.min(shared)..shared + after.min(lies), shared + lies),
             source.batch(TO, shared..shared + 1, shared + truths),
         ];
         // The longer lane is at the greater height, so that only the messages give the lie away.
         if lies > truths { &mut fork } else { &mut source }.cut();
         let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
-        let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &excerpts).unwrap();
+        let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &batches).unwrap();
         let diverge = matches!(conviction.conflict(), ConflictKind::LanesDiverge { .. });
         prop_assert!(diverge && conviction.freezes());
     }

@@ -52,7 +52,7 @@ impl CheckpointCache {
         self.0.get(&height).is_some_and(|entry| entry.certified.is_some())
     }
 
-    pub fn final_at(&self, height: Height) -> Option<&VerifiedHeader> {
+    pub fn header_at(&self, height: Height) -> Option<&VerifiedHeader> {
         self.0.get(&height).map(|entry| &entry.finality)
     }
 
@@ -71,7 +71,7 @@ impl CheckpointCache {
     /// The tip, if the messages that come with `next` do not continue its lanes. Costs a few hashes for each lane.
     pub fn rewritten_by(&self, next: &CheckpointUpdate) -> Option<&VerifiedHeader> {
         let tip = self.0.values().next_back()?;
-        let rewrites = next.excerpts.iter().any(|excerpt| {
+        let rewrites = next.batches.iter().any(|excerpt| {
             let first = excerpt.messages.first().0;
             let head = tip.checkpoint.lane(excerpt.messages.lane().destination);
             head.filter(|head| head.size == first).is_some_and(|head| {

@@ -137,12 +137,12 @@ impl Monitor {
 
     /// The source finalized a checkpoint.
     pub fn on_finalized(&mut self, finalized: &CheckpointUpdate) {
-        let CheckpointUpdate { finality, excerpts, .. } = finalized;
+        let CheckpointUpdate { finality, batches, .. } = finalized;
         if !self.on_newest(finality) {
             return;
         }
         if let Some(tip) = self.checkpoint_cache.rewritten_by(finalized).cloned() {
-            self.accuse_replicas(&tip, finality, excerpts);
+            self.accuse_replicas(&tip, finality, batches);
         }
         self.checkpoint_cache.keep(finality);
         let arrived =
@@ -283,7 +283,7 @@ impl Monitor {
         let Some((mut key, mut suspect)) = key.and_then(|key| suspects.remove_entry(&key)) else {
             return;
         };
-        let streamed = self.checkpoint_cache.final_at(claimed.height).cloned();
+        let streamed = self.checkpoint_cache.header_at(claimed.height).cloned();
         if let Some((streamed, fetched)) = streamed.as_ref().zip(inputs.finality.as_ref()) {
             self.accuse_replicas(streamed, fetched, &[]);
         }
@@ -386,7 +386,7 @@ impl Monitor {
         let rivals = self.checkpoint_cache.rivals(claimed).chain(&request.rival).chain(others);
         let rivals = rivals.map(Attestation::from);
         let finals = [
-            self.checkpoint_cache.final_at(claimed.height),
+            self.checkpoint_cache.header_at(claimed.height),
             inputs.finality.as_ref(),
             inputs.ending.as_ref(),
         ];
@@ -410,11 +410,10 @@ impl Monitor {
         &mut self,
         a: &VerifiedHeader,
         b: &VerifiedHeader,
-        excerpts: &[BatchWithProof],
+        batches: &[BatchWithProof],
     ) {
         if self.forked != Some(a.header().era)
-            && let Some((evidence, conviction)) =
-                Evidence::find(&self.genesis, a, b, None, excerpts)
+            && let Some((evidence, conviction)) = Evidence::find(&self.genesis, a, b, None, batches)
         {
             self.forked = Some(conviction.era());
             self.found.push(Detection { evidence, conviction, destination: None });

@@ -104,10 +104,10 @@ impl LaneState {
     pub fn on_submit_result(&mut self, sequences: &Range<Sequence>, result: &SubmitResult) {
         self.backlog.on_submit_result(sequences.end, *result == SubmitResult::TryLater);
         let adjoins = sequences.start <= self.held.max(self.awaited().start);
-        if adjoins && matches!(result, SubmitResult::Taken | SubmitResult::Redundant) {
+        if adjoins && matches!(result, SubmitResult::Accepted | SubmitResult::Redundant) {
             self.held = self.held.max(sequences.end);
         }
-        if *result == SubmitResult::Taken && self.retransmit.on_taken(sequences) {
+        if *result == SubmitResult::Accepted && self.retransmit.on_taken(sequences) {
             self.backlog.count_as_lost();
         }
     }

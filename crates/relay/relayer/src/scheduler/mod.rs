@@ -69,7 +69,7 @@ impl DeliveryScheduler {
         let header = finalized.finality.header();
         let Some(source_state) = self.sources.get_mut(&header.ledger) else { return };
         source_state.pending.on_checkpoint(header.height);
-        for excerpt in finalized.excerpts {
+        for excerpt in finalized.batches {
             let destination = excerpt.messages.lane().destination;
             let head = header.outbound.get(destination.index());
             if let Some(((lane_state, _), head)) =

@@ -89,7 +89,7 @@ async fn upload(
         _ => None,
     };
     let result = context.destination(ledger).submit(submission).await;
-    if let SubmitResult::Refused(reason) = &result {
+    if let SubmitResult::Invalid(reason) = &result {
         context.metrics.refused.inc();
         tracing::debug!(%ledger, reason, "an upload was refused");
     }

@@ -86,15 +86,15 @@ pub(super) fn offer(
         loop {
             let result = destination.submit(submission.clone()).await;
             pause = match result {
-                SubmitResult::Redundant | SubmitResult::Refused(_)
+                SubmitResult::Redundant | SubmitResult::Invalid(_)
                     if history.borrow().era() > era =>
                 {
                     return;
                 }
                 SubmitResult::Redundant if !freezes => return,
                 SubmitResult::Redundant => TIMERS.evidence_reminder,
-                SubmitResult::Refused(_) => TIMERS.evidence_reminder.min(pause * 2),
-                SubmitResult::Taken | SubmitResult::NotYet | SubmitResult::TryLater => {
+                SubmitResult::Invalid(_) => TIMERS.evidence_reminder.min(pause * 2),
+                SubmitResult::Accepted | SubmitResult::NotYet | SubmitResult::TryLater => {
                     TIMERS.evidence_retry
                 }
             };

@@ -36,7 +36,7 @@ impl ForkDetector {
     /// Takes the stream's next item. Never waits.
     pub fn see(&mut self, item: &CheckpointUpdate) {
         let last = self.last.replace(item.finality.clone());
-        let (Some(old), None) = (last, &item.growth) else { return };
+        let (Some(old), None) = (last, &item.consistency_proofs) else { return };
         while self.inquiries.try_join_next().is_some() {}
         if self.inquiries.len() < AT_ONCE {
             let fork = fork(self.genesis.clone(), self.source.clone(), old, item.finality.clone());
@@ -57,7 +57,7 @@ async fn fork(
     old: VerifiedHeader,
     new: VerifiedHeader,
 ) -> Option<Evidence> {
-    let find = |excerpts: &[_]| Some(Evidence::find(&genesis, &old, &new, None, excerpts)?.0);
+    let find = |batches: &[_]| Some(Evidence::find(&genesis, &old, &new, None, batches)?.0);
     if let Some(evidence) = find(&[]) {
         return Some(evidence);
     }

@@ -156,7 +156,7 @@ async fn show(
     };
     // A true certificate costs no new keys, so true handovers to large committees delay nothing.
     if known.is_none()
-        && let Ok(truth) = context.source(lane.source).final_at(checkpoint.height).await
+        && let Ok(truth) = context.source(lane.source).header_at(checkpoint.height).await
         && truth.header().checkpoint() == *checkpoint
     {
         return None;
@@ -210,7 +210,7 @@ async fn fetch(
     let reads = request.reads.iter().cloned();
     let reads = reads.map(|(to, sequences, head)| source.read(to, sequences, head, 0));
     let height = request.suspect.checkpoint().height;
-    let (finality, read) = tokio::join!(source.final_at(height), join_all(reads));
+    let (finality, read) = tokio::join!(source.header_at(height), join_all(reads));
     let is_last_word = |read: &Result<_, _>| matches!(read, Ok(_) | Err(LedgerError::Pruned));
     // Nobody signs height 0.
     let never_comes = finality == Err(LedgerError::Pruned) || height.0 == 0;
@@ -232,7 +232,7 @@ async fn fetch(
 async fn ending(source: &dyn Source, epoch: Epoch) -> Option<VerifiedHeader> {
     let Handovers { certified, awaited, .. } = source.handovers(epoch).await.ok()?;
     match certified.iter().find(|it| it.epoch() == epoch) {
-        Some(handover) => source.final_at(handover.height()).await.ok(),
+        Some(handover) => source.header_at(handover.height()).await.ok(),
         None => awaited.into_iter().map(|it| it.finality).find(|it| it.header().epoch == epoch),
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewater_connector::Inbound;
+use tidewater_connector::InboundEvent;
 use tidewater_net::Dialer;
 use tidewater_protocol::{Epoch, LedgerId, Submission};
 use tidewater_validator::{CommitteeHistory, Finding, follow};
@@ -101,13 +101,13 @@ pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId)
         let mut inbound = context.destination(destination).inbound(&context.served);
         while let Some(event) = inbound.next().await {
             match event {
-                Inbound::Lane(inbound) => {
+                InboundEvent::Lane(inbound) => {
                     if inbound.frozen {
                         froze.notify_one();
                     }
                     context.scheduler.send(Event::Lane(destination, inbound)).await.ok();
                 }
-                Inbound::Accepted(certificate) => {
+                InboundEvent::Accepted(certificate) => {
                     context.notify_monitor(Event::Accepted(certificate))
                 }
             }

@@ -48,8 +48,8 @@ impl Post {
         let finality = finalize(&header).verify(&self.net.genesis).unwrap();
         self.monitor.on_finalized(&CheckpointUpdate {
             finality,
-            growth: None,
-            excerpts: Vec::new(),
+            consistency_proofs: None,
+            batches: Vec::new(),
         });
         header
     }
@@ -368,8 +368,8 @@ fn a_forked_source_convicts_its_replicas_and_no_validator() {
     (0..3).for_each(|_| _ = fork.send(TO, b"other"));
     fork.cut();
     let finality = finalize_by(&fork.cut(), 1..4).verify(&post.net.genesis).unwrap();
-    let excerpts = vec![fork.batch(TO, 2..3, 3)];
-    post.monitor.on_finalized(&CheckpointUpdate { finality, growth: None, excerpts });
+    let batches = vec![fork.batch(TO, 2..3, 3)];
+    post.monitor.on_finalized(&CheckpointUpdate { finality, consistency_proofs: None, batches });
     let [conviction] = &post.evidence()[..] else { panic!("not exactly one piece") };
     assert_eq!((conviction.replicas().len(), conviction.offenders().len()), (2, 0));
 }

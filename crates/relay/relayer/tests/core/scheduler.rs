@@ -86,8 +86,9 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
         source.send(to, b"body");
         let header = source.cut();
         let finality = finalize(&header).verify(&net.genesis).unwrap();
-        let excerpts = vec![source.batch(to, 0..1, 1)];
-        scheduler.on_finalized(STEP, CheckpointUpdate { finality, growth: None, excerpts });
+        let batches = vec![source.batch(to, 0..1, 1)];
+        scheduler
+            .on_finalized(STEP, CheckpointUpdate { finality, consistency_proofs: None, batches });
         if id != LedgerId(2) {
             let certificate = source.certify(&header.checkpoint());
             scheduler.on_certified(STEP, certificate.verify(source.committee()).unwrap());

@@ -87,12 +87,16 @@ impl SimulatedLane {
         let size = self.size();
         let gained = std::mem::replace(&mut self.cut_at, size)..size;
         let streamed = (1..=5_000).contains(&messages);
-        let excerpts = streamed.then(|| self.source.batch(LANE.destination, gained, size));
+        let batches = streamed.then(|| self.source.batch(LANE.destination, gained, size));
         let finality = finalize(&header).verify(&self.net.genesis).unwrap();
         let certificate = self.source.certify(&header.checkpoint());
         let certified = certificate.verify(self.source.committee()).unwrap();
         (
-            CheckpointUpdate { finality, growth: None, excerpts: excerpts.into_iter().collect() },
+            CheckpointUpdate {
+                finality,
+                consistency_proofs: None,
+                batches: batches.into_iter().collect(),
+            },
             certified,
         )
     }
@@ -210,7 +214,7 @@ impl SimulatedLane {
         let first = range.start.max(self.client.cursor());
         let mut runs = self.held.iter().map(|(proven, _)| proven.messages());
         let is_held = runs.any(|run| run.first() <= first && range.end <= run.end());
-        if is_held || range.end <= first { SubmitResult::Redundant } else { SubmitResult::Taken }
+        if is_held || range.end <= first { SubmitResult::Redundant } else { SubmitResult::Accepted }
     }
 
     pub fn grant(&mut self, size: u64) -> ClaimResponse {

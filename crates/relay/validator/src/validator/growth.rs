@@ -15,8 +15,8 @@ pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = CheckpointU
     let complete = move |mut item: CheckpointUpdate| {
         let previous = last.replace(item.finality.clone());
         async move {
-            if let (None, Some(previous)) = (&item.growth, previous) {
-                item.growth = fetch(source, &previous, &item.finality).await;
+            if let (None, Some(previous)) = (&item.consistency_proofs, previous) {
+                item.consistency_proofs = fetch(source, &previous, &item.finality).await;
             }
             item
         }

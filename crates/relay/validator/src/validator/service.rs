@@ -73,7 +73,7 @@ impl Validator for Service {
             let (node, source) = (self.0.clone(), source.clone());
             // In a task of its own, or a caller could free the place by hanging up.
             tokio::spawn(self.0.cpu[ledger.index()].clone().run(async move {
-                if let Ok(block) = source.final_at(height).await {
+                if let Ok(block) = source.header_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;
                 }
                 tokio::time::sleep(TIMERS.sign_request_pause).await;

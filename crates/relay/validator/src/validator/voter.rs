@@ -154,7 +154,9 @@ impl Voter {
             let mut checkpoints =
                 growth::checkpoints(source).inspect(|item| latest.see(&item.finality));
             let mut next = checkpoints.next().await;
-            while let Some(CheckpointUpdate { finality, growth, .. }) = next.take() {
+            while let Some(CheckpointUpdate { finality, consistency_proofs: growth, .. }) =
+                next.take()
+            {
                 let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
                 let header = finality.header();
                 self.heard.lock().insert(header.ledger, Instant::now());
@@ -169,7 +171,11 @@ impl Voter {
                     report(header.height, outcome);
                 }
                 if let Some(retry) = retry {
-                    next = Some(CheckpointUpdate { finality, growth: None, excerpts: Vec::new() });
+                    next = Some(CheckpointUpdate {
+                        finality,
+                        consistency_proofs: None,
+                        batches: Vec::new(),
+                    });
                     let until = Instant::now() + retry;
                     while let Ok(Some(newer)) = timeout_at(until, checkpoints.next()).await {
                         next = Some(newer);

@@ -44,7 +44,8 @@ impl Source for Ledger {
     }
 
     fn checkpoints(&self, _: bool) -> BoxStream<'static, CheckpointUpdate> {
-        let item = |finality| CheckpointUpdate { finality, growth: None, excerpts: Vec::new() };
+        let item =
+            |finality| CheckpointUpdate { finality, consistency_proofs: None, batches: Vec::new() };
         if let Some(height) = self.hangs_at {
             let last = item(self.history.borrow().blocks[height - 1].clone());
             return stream::iter([last]).chain(stream::pending()).boxed();
@@ -53,7 +54,7 @@ impl Source for Ledger {
         histories.flat_map(move |mut history| stream::iter(history.blocks.pop().map(item))).boxed()
     }
 
-    async fn final_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
+    async fn header_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
         self.history.borrow().blocks.get(height.0 as usize - 1).cloned().ok_or(LedgerError::NotYet)
     }
 
@@ -121,12 +122,12 @@ impl Destination for Ledger {
             }
             _ => return SubmitResult::Redundant,
         }
-        SubmitResult::Taken
+        SubmitResult::Accepted
     }
 
     fn send_bundle(&self, _: Vec<tidewater_protocol::Delivery>) {}
 
-    fn inbound(&self, _: &[LedgerId]) -> BoxStream<'static, Inbound> {
+    fn inbound(&self, _: &[LedgerId]) -> BoxStream<'static, InboundEvent> {
         stream::pending().boxed()
     }
 

@@ -21,9 +21,9 @@ impl Falsify for pb::FinalBlock {
 /// A block that is not final, or a final one with false trimmings.
 impl Falsify for pb::CheckpointUpdate {
     fn falsify(&mut self, liar: &Liar) {
-        self.excerpts.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));
+        self.batches.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));
         match rand::random_range(0..4) {
-            0 => self.growth.falsify(liar),
+            0 => self.consistency_proofs.falsify(liar),
             1 => self.height = inflated(self.height),
             _ => {
                 liar.recode::<SignedHeader>(&mut self.finality);
@@ -94,7 +94,7 @@ impl Falsify for pb::ConsistencyReply {
 
 impl Falsify for pb::ReadMessagesReply {
     fn falsify(&mut self, liar: &Liar) {
-        liar.recode::<BatchWithProof>(&mut self.excerpt);
+        liar.recode::<BatchWithProof>(&mut self.batch);
     }
 }
 
@@ -111,9 +111,11 @@ impl Falsify for pb::HandoversReply {
 
 impl Falsify for pb::SubmitReply {
     fn falsify(&mut self, _: &Liar) {
-        self.set_relayed(match self.relayed() {
-            pb::SubmitResult::Taken => either(pb::SubmitResult::Refused, pb::SubmitResult::NotYet),
-            _ => pb::SubmitResult::Taken,
+        self.set_result(match self.result() {
+            pb::SubmitResult::Accepted => {
+                either(pb::SubmitResult::Invalid, pb::SubmitResult::NotYet)
+            }
+            _ => pb::SubmitResult::Accepted,
         });
     }
 }

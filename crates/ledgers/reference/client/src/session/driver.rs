@@ -187,7 +187,7 @@ impl Driver {
     }
 
     fn on_tick(&mut self) {
-        let round_trip = self.replicas.distances.round_trips().reach();
+        let round_trip = self.replicas.rtt.round_trips().reach();
         self.dispatch.timing = Timing::new(self.replicas.checkpoint_interval, round_trip);
         self.dispatch.on_tick(Instant::now());
         while self.has_room_for(Sought::Transaction(Digest::default()))

@@ -79,7 +79,7 @@ impl<'a> Settle<'a> {
                 self.events.extend(pending.tags().map(event));
             } else if is_unknown
                 && let Some(pending) = self.dispatch.get(&id)
-                && pending.declined(reason) >= self.replicas.witnesses()
+                && pending.declined(reason) >= self.replicas.weak_quorum()
             {
                 doubtful.extend(pending.transaction().cloned());
             }

@@ -108,8 +108,8 @@ async fn a_source_yields_only_what_is_final() {
             assert_eq!(*checkpoints.next().await.unwrap().finality.proof(), chain.tip());
         }
         let tip = chain.tip();
-        assert_eq!(*source.final_at(tip.header.height).await.unwrap().proof(), tip);
-        assert_eq!(source.final_at(Height(99)).await, Err(LedgerError::NotYet));
+        assert_eq!(*source.header_at(tip.header.height).await.unwrap().proof(), tip);
+        assert_eq!(source.header_at(Height(99)).await, Err(LedgerError::NotYet));
         let read = source.read(LedgerId(1), Sequence(2)..Sequence(6), tip.header.outbound[1], 4096);
         assert_eq!(read.await.unwrap().messages, chain.run(2, 6));
     })

@@ -265,7 +265,7 @@ serving! { Relay {
         let end = end.min(request.get_ref().size);
         let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
         let excerpt = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
-        self.reply(pb::ReadMessagesReply { excerpt: excerpt.expect("held").to_bytes() }).await
+        self.reply(pb::ReadMessagesReply { batch: excerpt.expect("held").to_bytes() }).await
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {

@@ -22,19 +22,19 @@ const LOOK_BACK: usize = 4096;
 pub struct Checkpoints {
     newest: Mutex<Option<pb::CheckpointUpdate>>,
     lean: broadcast::Sender<pb::CheckpointUpdate>,
-    with_excerpts: broadcast::Sender<pb::CheckpointUpdate>,
+    with_messages: broadcast::Sender<pb::CheckpointUpdate>,
 }
 
 impl Default for Checkpoints {
     fn default() -> Self {
         let channel = || broadcast::Sender::new(SLACK);
-        Self { newest: Mutex::default(), lean: channel(), with_excerpts: channel() }
+        Self { newest: Mutex::default(), lean: channel(), with_messages: channel() }
     }
 }
 
 impl Checkpoints {
-    pub fn subscribe(&self, with_excerpts: bool) -> Frames<pb::CheckpointUpdate> {
-        let later = if with_excerpts { &self.with_excerpts } else { &self.lean }.subscribe();
+    pub fn subscribe(&self, with_messages: bool) -> Frames<pb::CheckpointUpdate> {
+        let later = if with_messages { &self.with_messages } else { &self.lean }.subscribe();
         let newest = self.newest.lock().clone();
         Box::pin(live(newest, later, |frame| frame.height).map(Ok))
     }
@@ -83,15 +83,16 @@ impl RpcState {
         if let Some(growth) =
             lanes.iter().map(|&(to, old, new)| self.growth(to, old, new)).collect()
         {
-            (frame.previous, frame.growth) = (previous.map(|previous| previous.height.0), growth);
+            (frame.previous, frame.consistency_proofs) =
+                (previous.map(|previous| previous.height.0), growth);
         }
-        let Checkpoints { newest, lean, with_excerpts } = &self.checkpoints;
+        let Checkpoints { newest, lean, with_messages } = &self.checkpoints;
         *newest.lock() = Some(frame.clone());
         _ = lean.send(frame.clone());
-        if with_excerpts.receiver_count() > 0 {
-            frame.excerpts =
+        if with_messages.receiver_count() > 0 {
+            frame.batches =
                 lanes.iter().filter_map(|&(to, old, new)| self.gain(to, old, new)).collect();
-            _ = with_excerpts.send(frame);
+            _ = with_messages.send(frame);
         }
     }
 

@@ -199,9 +199,8 @@ impl RpcState {
                 let (parts, visitor) = (self.clone(), visitor.clone());
                 visitor.quota.clone().spawn(async move {
                     let (_turn, size) = (turn, submission.len());
-                    let relayed =
-                        visitor.charged(size, parts.take_submission(&visitor, submission));
-                    slot.send(relayed.await.map(|relayed| verdict(tag, relayed)));
+                    let result = visitor.charged(size, parts.take_submission(&visitor, submission));
+                    slot.send(result.await.map(|result| verdict(tag, result)));
                 });
             }
         });
@@ -265,7 +264,7 @@ impl RpcState {
             }
         };
         let mut standing = *visitor.relayer.standing.lock();
-        let relayed = match submission {
+        let result = match submission {
             Ok(submission) => {
                 let is_order = matches!(
                     submission,
@@ -282,29 +281,28 @@ impl RpcState {
                 let replica = self.replica_for(visitor);
                 let relay =
                     async move { (replica.relay(submission, &mut standing).await, standing) };
-                let relayed;
-                (relayed, standing) = unscheduled(relay).await?;
-                if let (SubmitResult::Taken, Some(relayer), Some((source, first))) =
-                    (&relayed, visitor.identity, large)
+                let result;
+                (result, standing) = unscheduled(relay).await?;
+                if let (SubmitResult::Accepted, Some(relayer), Some((source, first))) =
+                    (&result, visitor.identity, large)
                 {
                     self.replica.on_delivered(relayer, source, first);
                 }
                 // Governors take this verdict as confirmation, and the books are ahead of the disk.
-                if is_order && relayed == SubmitResult::Redundant && !self.are_books_sealed().await
-                {
+                if is_order && result == SubmitResult::Redundant && !self.are_books_sealed().await {
                     SubmitResult::TryLater
                 } else {
-                    relayed
+                    result
                 }
             }
             Err(malformed) => {
                 standing = Standing::Caught;
-                SubmitResult::Refused(malformed.into())
+                SubmitResult::Invalid(malformed.into())
             }
         };
         visitor.relayer.update_standing(standing);
         // Until then it keeps what it can use, but its verdict might rest on an old cursor.
-        Ok(if self.replica.knows_its_lanes() { relayed } else { SubmitResult::TryLater })
+        Ok(if self.replica.knows_its_lanes() { result } else { SubmitResult::TryLater })
     }
 }
 
@@ -317,15 +315,15 @@ async fn unscheduled<T: Send + 'static>(
     done.ok_or_else(stopping)
 }
 
-fn verdict(tag: u64, relayed: SubmitResult) -> pb::SubmitReply {
-    let (relayed, detail) = match relayed {
-        SubmitResult::Taken => (pb::SubmitResult::Taken, String::new()),
+fn verdict(tag: u64, result: SubmitResult) -> pb::SubmitReply {
+    let (result, detail) = match result {
+        SubmitResult::Accepted => (pb::SubmitResult::Accepted, String::new()),
         SubmitResult::Redundant => (pb::SubmitResult::Redundant, String::new()),
         SubmitResult::NotYet { awaited } => {
             (pb::SubmitResult::NotYet, format!("message {awaited} is awaited"))
         }
         SubmitResult::TryLater => (pb::SubmitResult::TryLater, String::new()),
-        SubmitResult::Refused(refusal) => (pb::SubmitResult::Refused, refusal.to_string()),
+        SubmitResult::Invalid(refusal) => (pb::SubmitResult::Invalid, refusal.to_string()),
     };
-    pb::SubmitReply { tag, relayed: relayed.into(), detail }
+    pb::SubmitReply { tag, result: result.into(), detail }
 }

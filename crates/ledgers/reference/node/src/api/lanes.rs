@@ -12,7 +12,7 @@ use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof};
 use super::{Answer, Connection, RpcState, here};
 
 impl RpcState {
-    pub(super) async fn final_at(
+    pub(super) async fn header_at(
         self: &Arc<Self>,
         visitor: &Connection,
         request: pb::HeaderAtRequest,
@@ -69,7 +69,7 @@ impl RpcState {
         let read = self.query(visitor, move |parts| {
             let excerpt = parts
                 .stored(|store| store.excerpt(destination, sequences.into(), size, max_bytes))?;
-            Ok(pb::ReadMessagesReply { excerpt: here(excerpt)?.to_bytes() })
+            Ok(pb::ReadMessagesReply { batch: here(excerpt)?.to_bytes() })
         });
         read.await?
     }

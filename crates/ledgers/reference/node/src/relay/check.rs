@@ -24,17 +24,17 @@ pub fn known_verdict(node: &Node, submission: &Submission) -> Option<SubmitResul
 fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
     let mut pool = node.pool.lock();
     let Submission::Delivery(delivery) = submission else {
-        return pool.holds_twin_of(submission).then_some(SubmitResult::Taken);
+        return pool.holds_twin_of(submission).then_some(SubmitResult::Accepted);
     };
     if block_limits::weight(&delivery.batch.messages) > block_limits::LARGEST_DELIVERY {
-        return Some(SubmitResult::Refused(VerifyError::DeliveryTooLarge));
+        return Some(SubmitResult::Invalid(VerifyError::DeliveryTooLarge));
     }
     let found = delivery.lane();
     let is_ours = found.destination == node.ledger && found.source != node.ledger;
     match pool.lane(found.source).filter(|_| is_ours).map(|lane| lane.room(&delivery.range())) {
         Some(Room::Wanted) => None,
         Some(room) => Some(verdict(room, found.source)),
-        None => Some(SubmitResult::Refused(VerifyError::WrongLane { found })),
+        None => Some(SubmitResult::Invalid(VerifyError::WrongLane { found })),
     }
 }
 
@@ -46,7 +46,7 @@ pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
         let checked = check(node, submission);
         let is_false = checked.as_ref().is_err_and(|refusal| !refusal.is_transient());
         passed.push(
-            checked.unwrap_or_else(|refusal| Checked::Decided(SubmitResult::Refused(refusal))),
+            checked.unwrap_or_else(|refusal| Checked::Decided(SubmitResult::Invalid(refusal))),
         );
         if is_false {
             break;
@@ -56,7 +56,7 @@ pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
         let mut pool = node.pool.lock();
         Vec::from_iter(passed.into_iter().map(|checked| hold(&mut pool, checked)))
     };
-    if verdicts.contains(&SubmitResult::Taken) {
+    if verdicts.contains(&SubmitResult::Accepted) {
         node.wake_consensus.notify_one();
     }
     verdicts
@@ -117,10 +117,10 @@ fn hold(pool: &mut Mempool, checked: Checked) -> SubmitResult {
         Checked::Delivery(proven) => {
             let found = proven.messages().lane();
             let held = pool.lane(found.source).map(|lane| verdict(lane.hold(proven), found.source));
-            held.unwrap_or(SubmitResult::Refused(VerifyError::WrongLane { found }))
+            held.unwrap_or(SubmitResult::Invalid(VerifyError::WrongLane { found }))
         }
         Checked::Other(submission) => match pool.hold(*submission) {
-            true => SubmitResult::Taken,
+            true => SubmitResult::Accepted,
             false => SubmitResult::TryLater,
         },
         Checked::Decided(verdict) => verdict,
@@ -129,9 +129,9 @@ fn hold(pool: &mut Mempool, checked: Checked) -> SubmitResult {
 
 fn verdict(room: Room, source: LedgerId) -> SubmitResult {
     match room {
-        Room::Wanted => SubmitResult::Taken,
+        Room::Wanted => SubmitResult::Accepted,
         Room::AlreadyApplied | Room::AlreadyHeld => SubmitResult::Redundant,
-        Room::Paused => SubmitResult::Refused(VerifyError::Paused { ledger: source }),
+        Room::Paused => SubmitResult::Invalid(VerifyError::Paused { ledger: source }),
         Room::NotYet { awaited } => SubmitResult::NotYet { awaited },
     }
 }

@@ -23,7 +23,7 @@ use check::{admit, known_verdict};
 #[derive(Debug, PartialEq, Eq)]
 pub enum SubmitResult {
     /// It waits for a block.
-    Taken,
+    Accepted,
     /// It has been applied or is waiting, or it would change nothing.
     Redundant,
     /// It begins too far beyond the lane's cursor.
@@ -34,7 +34,7 @@ pub enum SubmitResult {
     /// There is no room.
     TryLater,
     /// It is invalid, or untimely.
-    Refused(VerifyError),
+    Invalid(VerifyError),
 }
 
 /// What one relayer has submitted so far.
@@ -130,7 +130,7 @@ impl Replica {
             return 0;
         }
         let verdicts = self.admit_from(standing, bundle, first).await;
-        verdicts.iter().filter(|verdict| **verdict == SubmitResult::Taken).count()
+        verdicts.iter().filter(|verdict| **verdict == SubmitResult::Accepted).count()
     }
 
     /// Checks submissions on a worker, when the relayer's standing allows, and updates that standing.
@@ -151,12 +151,12 @@ impl Replica {
         };
         let verdicts = self.node.workers.run(work).await;
         match verdicts.last() {
-            Some(SubmitResult::Refused(refusal)) if !refusal.is_transient() => {
+            Some(SubmitResult::Invalid(refusal)) if !refusal.is_transient() => {
                 self.refused.count(refusal);
                 *standing = Standing::Caught;
                 self.node.workers.sleep(TIMERS.false_submission_penalty).await;
             }
-            _ if *standing == Standing::Stranger && verdicts.contains(&SubmitResult::Taken) => {
+            _ if *standing == Standing::Stranger && verdicts.contains(&SubmitResult::Accepted) => {
                 *standing = Standing::Proven;
             }
             _ => {}

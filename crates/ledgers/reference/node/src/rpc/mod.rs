@@ -201,12 +201,12 @@ impl Relay for Api {
         request: Request<pb::CheckpointsRequest>,
     ) -> Reply<Self::CheckpointsStream> {
         let (_, request) = self.greet(request)?;
-        Ok(Response::new(self.0.checkpoints.subscribe(request.with_excerpts)))
+        Ok(Response::new(self.0.checkpoints.subscribe(request.with_messages)))
     }
 
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
         let (visitor, request) = self.greet(request)?;
-        self.0.final_at(&visitor, request).await.map(Response::new)
+        self.0.header_at(&visitor, request).await.map(Response::new)
     }
 
     async fn consistency(

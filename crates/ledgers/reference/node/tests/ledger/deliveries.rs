@@ -17,15 +17,15 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
         let mut relay =
             async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
 
-        assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Taken);
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Accepted);
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, SubmitResult::Redundant);
         rig.sleep(2000).await;
         assert_eq!(replica.books().header().applied[1], 0);
 
         let mut forged = source.delivery(&checkpoint, HERE, 0..5);
         forged.certificate.checkpoint.height.0 += 1;
-        assert_eq!(relay(forged).await, SubmitResult::Refused(VerifyError::BadSignature));
-        assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, SubmitResult::Taken);
+        assert_eq!(relay(forged).await, SubmitResult::Invalid(VerifyError::BadSignature));
+        assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, SubmitResult::Accepted);
         rig.sleep(2000).await;
         assert_eq!(rig.replica(1).books().header().applied[1], 10);
     });
@@ -46,7 +46,7 @@ fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
         let verdicts = tokio::join!(relay(forged), relay(honest));
         assert_eq!(
             verdicts,
-            (SubmitResult::Refused(VerifyError::BadSignature), SubmitResult::Taken)
+            (SubmitResult::Invalid(VerifyError::BadSignature), SubmitResult::Accepted)
         );
     });
 }
@@ -60,7 +60,7 @@ fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_s
         let early = Submission::Acknowledgement(source.certify(&checkpoint));
         let mut standing = Standing::Proven;
         let verdict = rig.replica(0).relay(early, &mut standing).await;
-        assert_eq!(verdict, SubmitResult::Refused(VerifyError::NeverSent { found: 1, sent: 0 }));
+        assert_eq!(verdict, SubmitResult::Invalid(VerifyError::NeverSent { found: 1, sent: 0 }));
         assert_eq!(standing, Standing::Proven);
     });
 }
@@ -80,7 +80,7 @@ fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_ar
             let (door, standing) = (rig.replica(sequence as usize % 3), &mut Standing::Proven);
             assert_eq!(
                 door.relay(Submission::Delivery(delivery), standing).await,
-                SubmitResult::Taken
+                SubmitResult::Accepted
             );
             while (0..3).any(|index| rig.replica(index).books().header().applied[1] <= sequence) {
                 rig.sleep(30).await;
@@ -101,7 +101,7 @@ fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
         for index in 0..4 {
             let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
             let verdict = rig.replica(index).relay(delivery, &mut Standing::Proven).await;
-            assert_eq!(verdict, SubmitResult::Taken);
+            assert_eq!(verdict, SubmitResult::Accepted);
         }
     });
 }
@@ -125,7 +125,7 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
         let (replica, finished) = (rig.replica(0), parking_lot::Mutex::new(Vec::new()));
         let relay = async |submission: &Submission| {
             let verdict = replica.relay(submission.clone(), &mut Standing::Stranger).await;
-            assert!(matches!(verdict, SubmitResult::Taken | SubmitResult::Redundant));
+            assert!(matches!(verdict, SubmitResult::Accepted | SubmitResult::Redundant));
             finished.lock().push(*submission == freezing);
         };
         futures::future::join_all([&replayed; 20].into_iter().chain([&freezing]).map(relay)).await;

@@ -75,20 +75,20 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
     net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
     let applied = &receipt(&net.carry(A, B), 0);
-    let excerpts = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
+    let batches = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
     let returned = &receipt(&net.carry(B, A), 0);
     let [refund, anothers, third] =
-        &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: returned.clone() });
+        &batches.map(|excerpt| BoundReceipt { excerpt, receipt: returned.clone() });
 
     // B's cap falls below its position, so the refund of its own transfer goes to suspense.
     net.govern(LimitChange::SetCap { asset: 0, cap: 0 });
     net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
     let returning = delivery(&net, B, A, 5);
     let turned_back = &receipt(&net.carry(B, A), 0);
-    let excerpts = [5, 6].map(|number| delivery(&net, A, B, number).batch);
+    let batches = [5, 6].map(|number| delivery(&net, A, B, number).batch);
     let arrival = receipt(&net.carry(A, B), 0);
     let [suspended, anothers_suspended] =
-        &excerpts.map(|excerpt| BoundReceipt { excerpt, receipt: arrival.clone() });
+        &batches.map(|excerpt| BoundReceipt { excerpt, receipt: arrival.clone() });
 
     let sent = |it: &Delivery| OutcomeProof::Sent {
         finality: finality.clone(),

@@ -49,9 +49,9 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     send(&mut honest, 4);
     let (true_2, false_2, true_3) = (honest.cut(), fork.cut(), honest.cut());
     let shrank = LaneShrank { destination: TO };
-    let excerpts = [honest.batch(TO, 5..6, 11)];
+    let batches = [honest.batch(TO, 5..6, 11)];
     let (diverge, _) =
-        OfflineEvidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &excerpts)
+        OfflineEvidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &batches)
             .unwrap();
 
     let mut convicts = |about, seats: &[u16], evidence: &OfflineEvidence| {
