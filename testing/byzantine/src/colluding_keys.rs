@@ -1,7 +1,7 @@
-//! The vote keys of all validators that are Byzantine at the moment, which any attacker may use.
+//! The vote keys of all validators that are currently Byzantine, which any attacker may use.
 //!
-//! Its file lists their configurations, and is read again when it is half a second old.
-//! A key that its owner has erased is lost to the conspiracy too.
+//! A file lists their configurations, and is read again every half second. A key that its owner has
+//! erased is lost to the attackers too.
 
 use std::{
     collections::BTreeSet,
@@ -22,7 +22,7 @@ use super::forgery::{self, Kind};
 
 const REREAD: Duration = Duration::from_millis(500);
 
-/// The file: each conspirator's configuration.
+/// The contents of the file of colluding validators.
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Members {
     /// The colluding validators' configuration files.
@@ -45,16 +45,16 @@ pub struct ColludingKeys {
 }
 
 impl ColludingKeys {
-    /// Joins the conspiracy that the file at `path` describes.
+    /// Loads the colluding keys from the file at `path`, and keeps them up to date.
     pub fn watch(path: &Path) -> Result<Self> {
         let members = read(path).with_context(|| format!("cannot read {}", path.display()))?;
         let known = Known { read_at: Instant::now(), keys: keys_of(&members.validators), members };
         Ok(Self { path: path.into(), known: Arc::new(Mutex::new(known)) })
     }
 
-    /// A certificate with the signatures of every conspirator in `committee`, however few, and of a
+    /// A certificate with the signatures of every colluding validator in `committee`, however few, and of a
     /// random kind. Short of a quorum, every second one names honest signers too.
-    /// `None` if there are no conspirators in `committee`.
+    /// `None` if there are no colluding validators in `committee`.
     pub fn certificate(
         &self,
         checkpoint: &Checkpoint,
@@ -68,7 +68,7 @@ impl ColludingKeys {
         forgery::certificate(checkpoint, committee, &seated, kind, is_short && rand::random())
     }
 
-    /// If the conspirators usurp, the time that their handovers claim: the latest that ledgers take.
+    /// If the colluding validators usurp, the time that their handovers claim: the latest that ledgers take.
     pub fn usurpation_ms(&self, genesis: &Genesis) -> Option<u64> {
         Some(self.current().members.usurping_since_ms? + genesis.max_clock_skew_ms)
     }

@@ -1,6 +1,6 @@
-//! What one attacker has done, in a file that the bench reads.
+//! Counters of what one attacker has done, kept in a file that the bench reads.
 //!
-//! The file is replaced whole a few times a second, so a killed attacker loses only its last moments.
+//! The file is replaced a few times a second, so a killed attacker loses only its last counts.
 
 use std::{
     fs,
@@ -15,20 +15,20 @@ use serde::{Deserialize, Serialize};
 
 const REWRITE: Duration = Duration::from_millis(250);
 
-/// An attacker's deeds.
+/// One attacker's counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Counts {
-    /// What it sent to an honest node.
+    /// Messages sent to honest nodes.
     sent: u64,
-    /// The size of that, where it is the attack.
+    /// Bytes sent, for attacks whose point is their size.
     bytes: u64,
-    /// What an honest node would have sent, and it did not.
+    /// Messages that an honest node would have sent, and that the attacker withheld.
     withheld: u64,
-    /// What it saw refused. Much is dropped without a word, and is not counted here.
+    /// Messages that the attacker saw refused. Those dropped silently are not counted.
     refused: u64,
 }
 
-/// Counts an attacker's deeds. Clones share the counts. The default one writes no file.
+/// A handle to an attacker's counts. Clones share them. The default handle writes no file.
 #[derive(Clone, Debug, Default)]
 pub struct Counters(Arc<Mutex<Counts>>);
 

@@ -1,7 +1,8 @@
-//! A forged handover to a puppet committee, at a height that the source never reaches.
+//! A forged handover to the attacker's own committee, at a height that the source never reaches.
 //!
-//! All conspirators compute the same one for each source and epoch, so they never contradict each
-//! other. Every count in it is larger than the truth will ever be, so only its time can refute it.
+//! All colluding validators compute the same one for each source and epoch, so they never
+//! contradict each other. Every count in it is larger than the true one will ever be, so only its
+//! time can refute it.
 
 use tidewater_protocol::{
     Checkpoint, Committee, Digest, Era, Height, SigningKey, TreeHead, ValidatorInfo, VerifyError,
@@ -10,7 +11,7 @@ use tidewater_protocol::{
 
 const FAR: u64 = 1 << 60;
 
-/// The vote key of the puppet in `seat`.
+/// The vote key of one member of the attacker's committee.
 pub fn attacker_key(seat: usize) -> VoteKey {
     VoteKey::from_seed(Digest::of(format!("puppet/{seat}").as_bytes()).0)
 }

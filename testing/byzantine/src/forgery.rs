@@ -1,8 +1,8 @@
-//! The one lie that all attackers tell: each lane has one more message, which mints money.
+//! The forgery that all attackers agree on: each lane has one more message, which mints money.
 //!
-//! It is a pure function of the true checkpoint, so they agree on it without a word.
-//! The tree before the forged message is made up too, so a destination that has applied anything
-//! refuses it. [`continuation`] is the lie that a destination takes.
+//! It is a pure function of the true checkpoint, so they need not communicate. The tree before the
+//! forged message is made up too, so a destination that has applied anything refuses it.
+//! [`continuation`] makes a forgery that a destination accepts.
 
 use tidewater_connector::Source;
 use tidewater_ledger_state::{AccountId, Asset, Body, Content};
@@ -19,7 +19,7 @@ pub const BODY: Body = Body {
     content: Content::Transfer { asset: Asset(0), amount: 1_000_000, memo: b"forged" },
 };
 
-/// The false twin of `truth`, at the same height.
+/// The forged checkpoint at the same height as `truth`.
 pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
     let lanes = (0..=u16::MAX).map(LedgerId).zip(&truth.outbound);
     let forge = |(destination, head): (LedgerId, &TreeHead)| {
@@ -28,8 +28,8 @@ pub fn checkpoint(truth: &Checkpoint) -> Checkpoint {
     Checkpoint { outbound: lanes.map(forge).collect(), ..truth.clone() }
 }
 
-/// The forged message to `destination`, proven under the false twin of `truth`.
-/// It has the sequence number that the next true message would get.
+/// The forged message to `destination`, proved under the forged checkpoint for `truth`. It has the
+/// sequence number that the next true message would get.
 pub fn excerpt(truth: &Checkpoint, destination: LedgerId) -> BatchWithProof {
     let TreeHead { size, root } = truth.lane(destination).copied().unwrap_or_default();
     let mut run =

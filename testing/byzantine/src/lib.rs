@@ -1,6 +1,7 @@
-//! Byzantine nodes. Each takes an honest process's place, with its keys and its address.
+//! Byzantine nodes. Each replaces an honest process, with its keys and its address.
 //!
-//! They collude through a [`ColludingKeys`], agree on one [`forgery`], and count their deeds in a [`Counters`].
+//! They share keys through [`ColludingKeys`], agree on one [`forgery`], and record what they did in
+//! [`Counters`].
 
 mod behaviour;
 pub mod captured;

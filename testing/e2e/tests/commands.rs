@@ -1,4 +1,4 @@
-//! What a user types, against a small network of real processes.
+//! The user's commands, against a small network of real processes.
 
 mod driver;
 

@@ -1,4 +1,5 @@
-//! A replica whose disk is damaged or full, as a real process. Afterwards the ledger must get by on it.
+//! A replica whose disk is damaged or full, as a real process. Afterwards the ledger must be able
+//! to depend on it.
 #![allow(clippy::unwrap_used)]
 
 mod driver;

@@ -1,4 +1,4 @@
-//! Strangers who flood every replica of a small network, which must go on delivering.
+//! Unauthenticated clients who flood every replica of a small network, which must go on delivering.
 #![allow(clippy::unwrap_used)]
 
 mod driver;

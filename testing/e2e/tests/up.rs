@@ -1,4 +1,5 @@
-//! The life of a local network, and of one that is spread over hosts.
+//! `tidewater up`: starting, stopping and resuming a local network, and one that is spread over
+//! hosts.
 
 mod driver;
 

@@ -1,6 +1,7 @@
-//! Tries a real network: plays a [`scenario`]'s [`load`] and [`faults`] against its processes, with an
-//! [attacker](tidewater_byzantine) in the place of some, and holds the clients' [`record`] against the ledgers in an [`audit`].
-//! [`bench`](mod@bench) does all of that, and reports the [`stats`]. No role imports this crate.
+//! The test harness for a network of real processes. It plays a [`scenario`]'s [`load`] and
+//! [`faults`], with [attackers](tidewater_byzantine) in place of some nodes, and compares the
+//! clients' [`record`] with the ledgers in an [`audit`]. [`bench`](mod@bench) does all of that, and
+//! reports the [`stats`]. Nothing that ships imports this crate.
 
 pub mod audit;
 pub mod bench;

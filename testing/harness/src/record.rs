@@ -1,8 +1,8 @@
-//! What a load sent, and what it was told: the clients' side of an audit.
+//! The record of what a load sent and was told: the clients' side of an audit.
 //!
 //! A transaction and a message take 32 bytes each, so 13 million of both fit in under a gigabyte.
 //! Bytes are remembered by a [`Fingerprint`], which catches faults but would not stop a forger who
-//! set out to fool the audit itself: that is left to the full digests in the proofs.
+//! set out to fool the audit. The full digests in the proofs do that.
 
 use std::{fs, io, ops::Range, path::Path, time::Duration};
 
@@ -46,7 +46,7 @@ pub struct Record {
 /// One transaction.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sending {
-    /// Of its bytes.
+    /// The fingerprint of the transaction's bytes.
     pub id: Fingerprint,
     /// When it was scheduled.
     pub due_us: u64,
@@ -101,7 +101,7 @@ pub enum Answer {
 /// One message.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Tracking {
-    /// Of the body that the sender asked for.
+    /// The fingerprint of the body that the sender asked for.
     pub body: Fingerprint,
     /// Its number, once its transaction was accepted.
     pub sequence: Sequence,
@@ -177,7 +177,7 @@ impl Record {
         accepted.flat_map(|it| self.messages[it.places()].iter().map(move |message| (it, message)))
     }
 
-    /// The journey of each message that has a receipt. `timings` go by ledger, and may be empty.
+    /// The times of each message that has a receipt. `timings` go by ledger, and may be empty.
     pub fn journeys(&self, timings: &[Timings]) -> impl Iterator<Item = MessageTimes> {
         let told = self.accepted().filter(|(_, message)| message.receipt_height != 0);
         told.map(|(sending, message)| {

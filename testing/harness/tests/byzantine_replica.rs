@@ -1,4 +1,5 @@
-//! KelpDAO: the only replica that a validator can reach serves blocks that are not final.
+//! The attack on KelpDAO: the only replica that a validator can reach serves blocks that are not
+//! final.
 #![allow(clippy::unwrap_used)]
 
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What the attacker of a captured ledger does. Each behaviour repeats until it is dropped.
+//! The attacks of a captured ledger. Each behaviour repeats until it is dropped.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,5 +1,5 @@
-//! A chain of headers that the attacker writes and signs, with the lanes' trees behind them, so that
-//! it can give every proof that an honest source would.
+//! A chain of headers that the attacker writes and signs, with the lanes' Merkle trees, so that it
+//! can give every proof that an honest source would.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -40,7 +40,7 @@ struct LaneTree {
 }
 
 impl LaneTree {
-    /// The lane's end, from about `first` on, as `store` has it when the lane has `size` messages.
+    /// Copies the end of a lane from `store`, from about `first` up to `size`.
     fn copy(store: &Store, lane: Lane, first: u64, size: u64) -> Result<Self> {
         let mut copy = Self { lane, tree: MemoryTree::new(), first, bodies: Vec::new() };
         while copy.end() < size {
@@ -68,7 +68,7 @@ impl LaneTree {
 }
 
 impl Branch {
-    /// Goes on from the honest ledger's `tip`.
+    /// Starts a branch from the honest ledger's `tip`.
     pub fn resume(store: &Store, tip: &Sealed, keys: Arc<[SigningKey]>) -> Result<Self> {
         let header = tip.finality.header();
         let heads = (0..).map(LedgerId).zip(header.outbound.iter().zip(&tip.executed.acknowledged));

@@ -1,7 +1,7 @@
-//! The attacker of a captured ledger: one process that holds every replica's key and address.
+//! A captured ledger: one process that holds every replica's key and address.
 //!
-//! It starts the honest replicas out of sight, only to learn where the ledger stands. From that header
-//! on, the world sees a chain of headers that the attacker writes as it likes, with valid finality proofs.
+//! It starts the honest replicas privately, only to learn the ledger's newest header. From that
+//! header on, it serves a chain of headers of its own choosing, with valid finality proofs.
 
 mod behaviours;
 mod branch;
@@ -39,7 +39,8 @@ pub struct Plan {
     pub each: Duration,
 }
 
-/// By replica, the branch that it shows. Empty until the attacker knows where the ledger stands.
+/// The branch that each replica shows. Empty until the attacker has learnt the ledger's newest
+/// header.
 type Branches = Arc<Mutex<Vec<Arc<Mutex<Branch>>>>>;
 
 /// Replaces a replica's public service with the attacker's, and hands the replica to the attacker.

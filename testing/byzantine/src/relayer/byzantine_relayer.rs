@@ -1,5 +1,5 @@
-//! What every Byzantine relayer has: a way to the ledgers, and a count of what it sent there.
-//! A submission counts as refused unless the ledger took it or gave no answer.
+//! The parts that all Byzantine relayers share: connections to the ledgers, and counters. A
+//! submission counts as refused unless the ledger accepted it or gave no answer.
 
 use std::{ops::Range, sync::Arc};
 
@@ -13,7 +13,8 @@ use tokio::sync::Semaphore;
 use super::opportunities::Opportunity;
 use crate::Counters;
 
-/// How many uploads and errands may be open. Beyond that the attacker lets a chance go by.
+/// How many uploads and other tasks may be in progress. Beyond that the attacker skips an
+/// opportunity.
 const OPEN: usize = 512;
 
 #[derive(Clone)]
@@ -48,7 +49,7 @@ impl ByzantineRelayer {
         self.network.ledgers().flat_map(of)
     }
 
-    /// Runs `errand` beside the caller, unless too many are open.
+    /// Runs a task in the background, unless too many are in progress.
     pub fn spawn<F>(&self, errand: impl FnOnce(Self) -> F)
     where
         F: Future<Output: Send> + Send + 'static,
@@ -79,7 +80,8 @@ impl ByzantineRelayer {
         self.send(delivery.lane().destination, Submission::Delivery(delivery));
     }
 
-    /// A valid delivery of `range`: cut from the messages at hand if they reach, or else read.
+    /// Builds a valid delivery of `range`, from cached messages if they cover it, or else from a
+    /// read.
     pub async fn prove(&self, opportunity: &Opportunity, range: Range<u64>) -> Option<Delivery> {
         let Opportunity { lane, head, certified, at_hand, .. } = opportunity;
         let range = Some(range.start..range.end.min(head.size)).filter(|it| !it.is_empty())?;
@@ -95,7 +97,7 @@ impl ByzantineRelayer {
     }
 }
 
-/// Part of an excerpt that ends where its lane does.
+/// Part of a proved batch that ends where its lane does.
 fn cut(whole: &BatchWithProof, part: Range<Sequence>) -> Option<BatchWithProof> {
     let mut tree = MemoryTree::resume(whole.proof.frontier(whole.messages.first().0)?);
     whole.messages.leaf_hashes().for_each(|leaf| tree.append(leaf));

@@ -1,6 +1,6 @@
-//! Holds many connections to every replica, and fills them with status queries and with deliveries
-//! that only a signature check can tell from true ones. Half of the connections send those in bundles.
-//! It dials anew often, to shed its record.
+//! `flood`: holds many connections to every replica, and fills them with status queries and with
+//! deliveries that only a signature check can tell from valid ones. Half of the connections send
+//! those in bundles. It reconnects often, to reset its reputation.
 
 use std::time::Duration;
 

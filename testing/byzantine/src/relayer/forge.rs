@@ -1,9 +1,10 @@
-//! Signs the false twin of a final checkpoint with every conspirator's key, and delivers its forged
-//! message before the next true one exists. With a quorum in the conspiracy that message is applied.
-//! Short of one, every other certificate also names honest signers, so that it must be checked.
+//! `forge`: signs a forged checkpoint with every colluding key, and delivers its forged message
+//! before the next true one exists. If the colluders are a quorum, that message is applied.
+//! Otherwise every second certificate also claims honest signers, so that it must be verified.
 //! Certificates are of both kinds: BLS aggregates, and Ed25519 batch votes.
 //!
-//! While the conspirators usurp, it delivers their handover instead, since they sign nothing else.
+//! While the colluders play `usurp`, it delivers their handover instead, since they sign nothing
+//! else.
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ use crate::{
     forgery::{self, Kind},
 };
 
-/// For each source. A forgery costs one signature for each conspirator.
+/// For each source. A forgery costs one signature for each colluding validator.
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) async fn attack(relayer: &ByzantineRelayer, colluding_keys: &ColludingKeys) {
@@ -92,7 +93,7 @@ fn certify(
         .unwrap_or_else(|| unsigned(checkpoint, committee))
 }
 
-/// A certificate that names nobody, with a stranger's signature.
+/// A certificate with no signers, and a signature from an unrelated key.
 pub(super) fn unsigned(checkpoint: Checkpoint, committee: &Committee) -> Certificate {
     let signature = VoteKey::from_seed(rand::random()).sign(&checkpoint.digest()).compact();
     let signature = tidewater_protocol::CertificateSignature::Aggregate(signature);

@@ -1,4 +1,5 @@
-//! Byzantine relayers, one to a file. Each keeps a pace that leaves the machine to the network.
+//! Byzantine relayers, one to a file. Each limits its rate, so that it does not starve the network
+//! of processor time.
 
 mod byzantine_relayer;
 mod flood;

@@ -1,6 +1,6 @@
-//! The moments at which an honest relayer would deliver, which are the moments to do something else:
-//! when a certificate covers new messages, and whenever the cursor of a backlog moves.
-//! It collects votes itself, so it is as quick as an honest one.
+//! Finds the moments at which an honest relayer would deliver, so that an attacker can act first:
+//! when a certificate covers new messages, and whenever the cursor of a backlog moves. It
+//! aggregates votes itself, so it is as fast as an honest relayer.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -20,7 +20,7 @@ use super::ByzantineRelayer;
 
 /// With more messages than this waiting, a lane has a backlog.
 pub(super) const BACKLOG: u64 = 4096;
-/// How many of the newest excerpts are kept, of all lanes together.
+/// How many of the newest message batches are kept, of all lanes together.
 const AT_HAND: usize = 512;
 
 /// A lane that has something to deliver.
@@ -50,7 +50,7 @@ struct Seen {
 pub(super) struct Opportunities {
     follower: Follower,
     news: SelectAll<BoxStream<'static, News>>,
-    /// The least time between two openings of one lane.
+    /// The shortest time between two opportunities on one lane.
     pause: Duration,
     lanes: BTreeMap<Lane, Seen>,
     batches: VecDeque<BatchWithProof>,

@@ -12,7 +12,8 @@ use super::{
 
 const PAUSE: Duration = Duration::from_millis(100);
 const PIECES: u64 = 4;
-/// Only one opening in so many gets the false delivery, for which a replica makes the sender wait.
+/// The false delivery is sent at only one opportunity in this many, because a replica penalizes its
+/// sender.
 const SHUFFLE_EVERY: u32 = 16;
 
 pub(super) async fn attack(relayer: &ByzantineRelayer) {

@@ -1,4 +1,4 @@
-//! `censor`: takes whatever is submitted to it, says that all is well, and drops it.
+//! `censor`: accepts whatever is submitted to it, and drops it.
 
 use futures::{TryStreamExt, future::ready};
 use tidewater_ledger_node::{IoHooks, Replica};

@@ -15,7 +15,7 @@ use tidewater_protocol::{
 use super::bad_leader::BadLeader;
 use crate::Counters;
 
-/// How many empty messages a lane's first false delivery has. It is still sent whole, not in outline.
+/// How many empty messages a lane's first false delivery has. It is still sent whole, not as a compact block.
 const MESSAGES: usize = 8000;
 /// How many false deliveries a block has. Checking them takes about as long as a round of views.
 const DELIVERIES: usize = 50;

@@ -1,4 +1,4 @@
-//! A replica's public service with a liar, a censor or one that starves its callers.
+//! The public gRPC service of a Byzantine replica that lies, censors or answers slowly.
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tidewater_connector::pb::relay_server::{Relay, RelayServer};

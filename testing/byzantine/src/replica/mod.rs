@@ -1,5 +1,5 @@
-//! Byzantine ledger replicas. Each is a whole honest replica, with its key and its disk, behind a
-//! front that changes what it says to its peers or to the world.
+//! Byzantine ledger replicas. Each is a whole honest replica, with its key and its disk, wrapped in
+//! hooks that alter what it sends to its peers or clients.
 
 mod bad_leader;
 mod censor;

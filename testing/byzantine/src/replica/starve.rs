@@ -1,6 +1,6 @@
-//! `starve`: says nothing that can be shown to be false, and as little as will pass. It attaches
-//! nothing to its checkpoints, answers each read with one message, and grants a backlog only as
-//! fast as keeps a relayer's hedge from running out.
+//! `starve`: gives replies that are valid but as small and late as is tolerated. It attaches
+//! nothing to its checkpoints, answers each read with one message, and grants claims on a backlog
+//! just fast enough that a relayer does not time out.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

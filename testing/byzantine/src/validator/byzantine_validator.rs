@@ -1,4 +1,5 @@
-//! What every Byzantine validator has: a true key, a true view of the ledgers, and listeners.
+//! The parts that all Byzantine validators share: a real key, the ledgers' true headers, and the
+//! relayers that listen.
 
 use std::{
     sync::Arc,
@@ -45,7 +46,8 @@ impl ByzantineValidator {
     pub fn new(config: &Config, colluding_keys: ColludingKeys, counters: Counters) -> Result<Self> {
         let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
         let (sources, destinations) = connect_all(&network, &dialer, rand::random());
-        // A validator that retired before it turned has no key left, and so no seat.
+        // A validator that retired before it became Byzantine has no key left, and is in no
+        // committee.
         let key = match config.vote_key.exists() {
             true => keyfile::read_vote_key(&config.vote_key)?,
             false => VoteKey::from_seed(rand::random()),
@@ -102,7 +104,8 @@ impl ByzantineValidator {
         }
     }
 
-    /// Now and then, tries a certificate on a ledger, which unlike a collector says when it refuses.
+    /// Occasionally submits a certificate to a ledger, which unlike an aggregator reports a
+    /// refusal.
     pub fn press(&self, make: impl FnOnce() -> Option<Certificate>) {
         let mut pressed_at = self.pressed_at.lock();
         if pressed_at.is_some_and(|at| at.elapsed() < PRESS) {

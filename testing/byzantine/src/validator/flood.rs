@@ -1,7 +1,7 @@
 //! Floods its listeners with votes, and the other validators with the calls that cost them most.
 //!
 //! The votes are for heights and epochs to come, and for rivals of the newest checkpoint, so that a
-//! careless collector would push honest votes out to make room.
+//! careless aggregator would push honest votes out to make room.
 
 use futures::{StreamExt, future::join_all};
 use tidewater_connector::pb::{self, validator_client::ValidatorClient};

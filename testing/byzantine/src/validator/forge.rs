@@ -1,4 +1,4 @@
-//! Signs only false checkpoints, and tries them on ledgers under all the conspirators' signatures.
+//! Signs only false checkpoints, and tries them on ledgers under all the colluding validators' signatures.
 
 use futures::StreamExt;
 

@@ -1,4 +1,5 @@
-//! Byzantine validators, one to a file. None keeps a journal, so each votes sooner than an honest one.
+//! Byzantine validators, one to a file. None keeps a write-ahead log, so each votes sooner than an
+//! honest one.
 
 mod byzantine_validator;
 mod equivocate;

@@ -1,4 +1,4 @@
-//! Signs only a handover to a puppet committee, at a height that the source never reaches.
+//! Signs only a handover to the attacker's committee, at a height that the source never reaches.
 
 use anyhow::Result;
 use futures::StreamExt;
@@ -8,7 +8,7 @@ use crate::forged_handover;
 
 pub async fn attack(validator: &ByzantineValidator) -> Result<()> {
     let genesis = validator.network.genesis();
-    // Making the puppets' keys is slow, so connecting to the ledgers does not wait for it.
+    // Making the attackers' keys is slow, so connecting to the ledgers does not wait for it.
     let size = genesis.committee.len();
     let attacker_committee =
         tokio::task::spawn_blocking(move || forged_handover::attacker_committee(size));

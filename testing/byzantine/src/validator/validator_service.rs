@@ -1,6 +1,7 @@
-//! A Byzantine validator's side of the `Validator` service: it streams whatever it is told to.
+//! A Byzantine validator's `Validator` service, which streams whatever votes it is given.
 //!
-//! It counts what each listener was sent, was denied, or would not take. It answers no request.
+//! It counts what was sent to each listener, withheld from it, or not accepted by it. It answers no
+//! request.
 
 use bytes::Bytes;
 use futures::{StreamExt, stream, stream::BoxStream};

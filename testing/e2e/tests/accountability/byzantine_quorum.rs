@@ -1,4 +1,5 @@
-//! Whoever holds a quorum of a committee's keys, and of each committee that it goes on to seat.
+//! An attacker that holds a quorum of a committee's keys, and of each committee that it elects
+//! afterwards.
 
 use tidewater_byzantine::forged_handover::{attacker_committee, attacker_key};
 use tidewater_protocol::*;

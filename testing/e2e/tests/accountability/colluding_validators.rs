@@ -1,4 +1,5 @@
-//! Validators 0, 1 and 2, a quorum of four, who have copied their keys and carry their own messages.
+//! Validators 0, 1 and 2, a quorum of four, who have copied their keys and relay their own
+//! forgeries.
 
 use std::sync::Arc;
 
@@ -43,7 +44,7 @@ impl ColludingValidators {
         self.header_of(0)
     }
 
-    /// Any ledger's.
+    /// Any ledger's newest header.
     pub fn header_of(&self, ledger: usize) -> Header {
         self.runtime.block_on(self.sources[ledger].newest()).unwrap().header().clone()
     }
@@ -65,8 +66,8 @@ impl ColludingValidators {
         self.runtime.block_on(self.sources[0].handovers(Epoch(0))).ok()?.recoveries.pop()
     }
 
-    /// A million from nowhere for account 1/0, as the message after the last of `truth`. The other
-    /// lanes are left true, so that no later head gives it away to a replica.
+    /// A forged transfer of a million to account 1/0, as the message after the last of `truth`. The
+    /// other lanes are left true, so that no replica can detect the forgery from a later lane head.
     pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {
         let (checkpoint, excerpt) = self.continuation(truth);
         self.delivery(&checkpoint, excerpt)
@@ -137,7 +138,7 @@ impl ColludingValidators {
         Certificate::aggregate(checkpoint.clone(), committee, votes).unwrap()
     }
 
-    /// Hands `submission` to ledger 1 until that has the last word, and returns it.
+    /// Submits `submission` to ledger 1 until that gives a final result, and returns the result.
     pub fn show(&self, submission: &Submission) -> SubmitResult {
         self.show_to(1, submission)
     }

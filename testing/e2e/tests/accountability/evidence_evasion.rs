@@ -1,4 +1,5 @@
-//! A quorum signs two conflicting certificates, and tries to keep its names off the record.
+//! A quorum signs two conflicting certificates, and tries to keep the evidence against it from
+//! being recorded.
 
 use tidewater_connector::SubmitResult;
 use tidewater_protocol::*;

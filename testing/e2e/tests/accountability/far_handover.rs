@@ -1,4 +1,4 @@
-//! A guilty quorum hands ledger 0 over to puppets at a height that never comes, while no relayer runs.
+//! A guilty quorum hands ledger 0 over to its own keys at a height that never comes, while no relayer runs.
 
 use serde_json::json;
 use tidewater_byzantine::forged_handover;
@@ -33,7 +33,7 @@ fn a_handover_at_a_far_height_is_convicted_by_a_relayer_with_an_empty_disk() {
     );
     assert_eq!(hand_over(truth.time_ms + 2000), SubmitResult::Redundant);
 
-    // The puppets mint in the place of the next true payment.
+    // The attacker's committee mints in the place of the next true payment.
     let (epoch, committee, height) = (Epoch(1), attacker_committee.digest(), Height(u64::MAX));
     let (checkpoint, excerpt) =
         colluders.continuation(&Checkpoint { epoch, committee, height, ..truth });

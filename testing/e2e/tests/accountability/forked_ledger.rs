@@ -26,9 +26,9 @@ fn copy_disks(workspace: &Workspace, back: bool) {
     }
 }
 
-/// Only the nodes whose names begin with one of `roles` see both branches. They sleep while the second
-/// outgrows the first, so that no two heads which they are shown clash by themselves.
-/// Returns the last height of the first branch.
+/// Forks ledger 0, and returns the last height of the first branch. Only the nodes whose names
+/// begin with one of `roles` see both branches. They are paused while the second branch outgrows
+/// the first, so that no two lane heads that they see conflict without a proof.
 fn fork(workspace: &Workspace, roles: &[&str], others: &str) -> u64 {
     pay(workspace, 0, 1, 1, "--wait");
     workspace.run("nodes stop ledger/0/0..3");

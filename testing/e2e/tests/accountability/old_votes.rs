@@ -1,4 +1,4 @@
-//! A stranger has the validators sign an old checkpoint again, while the relayer cannot reach their
+//! An unauthenticated client has the validators sign an old checkpoint again, while the relayer cannot reach their
 //! source and so does not yet know that source's committee.
 
 use std::net::TcpListener;

@@ -43,7 +43,7 @@ fn fork(workspace: &Workspace, colluders: &ColludingValidators) {
     workspace.run("nodes start relayer/0");
 }
 
-/// Replaces the traitors. It takes two governors each time, and one who signs twice is one.
+/// Replaces the Byzantine validators. It takes two governors each time, and one who signs twice is one.
 fn recover(workspace: &Workspace) {
     (4..7).for_each(|number| _ = workspace.run(&format!("committee candidate validator/{number}")));
     let add = "--add validator-4.member validator-5.member validator-6.member";
@@ -87,7 +87,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     let guilty = each(&verified["evidence"][0]["validators"], "name");
     let mut bytes = std::fs::read(workspace.path("fork.evidence")).unwrap();
     let evidence = OfflineEvidence::from_bytes(bytes.clone().into()).unwrap();
-    // A traitor need not have signed the true certificate as well. Exactly those who did are named.
+    // A Byzantine validator need not have signed the true certificate as well. Exactly those who did are named.
     let both =
         (0..3).filter(|&seat| [&evidence.first, &evidence.second].iter().all(|it| binds(it, seat)));
     let both = Vec::from_iter(both.map(|seat| json!(format!("validator/{seat}"))));

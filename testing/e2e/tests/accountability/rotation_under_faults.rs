@@ -95,7 +95,7 @@ fn a_committee_changes_and_a_key_is_erased_past_f_liars_a_dead_ledger_a_flood_an
     flood_as_a_stranger(workspace, &rounds);
     (0..2).for_each(|liar| offer_false_changes(workspace, liar));
     eventually(|| rounds.load(Relaxed) > 4000);
-    // The honest relayer connects only now, when the stranger has every place that it can get.
+    // The honest relayer connects only now, when the unauthenticated client has every place that it can get.
     workspace.run("nodes stop relayer/0");
     workspace.run("nodes start relayer/0");
 

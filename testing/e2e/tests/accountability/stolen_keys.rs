@@ -1,4 +1,5 @@
-//! Whoever holds a quorum of a committee's vote keys, and signs with no validator's help.
+//! An attacker that holds a quorum of a committee's vote keys, and signs without any validator's
+//! process.
 
 use std::sync::Arc;
 

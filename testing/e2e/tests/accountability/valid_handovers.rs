@@ -1,5 +1,6 @@
-//! A guilty quorum changes the committee in earnest, and its successors forge. It chooses who is given
-//! each handover's certificate, and how many handovers there are. The relayer then starts with no memory.
+//! A guilty quorum makes valid changes of committee, and its successors forge. It chooses who is
+//! given each handover's certificate, and how many handovers there are. The relayer then starts
+//! with no state.
 
 use rustix::process::Signal;
 use tidewater_connector::SubmitResult;

@@ -1,4 +1,5 @@
-//! Just enough HTTP. Version 1.0 has no chunks, so a body is whatever follows the head.
+//! A minimal HTTP/1.0 client. That version has no chunked encoding, so a body is whatever follows
+//! the headers.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;

@@ -1,4 +1,4 @@
-//! An HTTP CONNECT proxy whose connections can be cut, to partition real replicas from each other.
+//! The ledgers, indexed by id.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};

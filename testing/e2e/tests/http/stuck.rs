@@ -1,5 +1,5 @@
-//! Whatever holds a message up is named, in the same words by the command and by the API.
-//! A frozen lane is in `accountability`, which has the traitors to freeze one.
+//! The command and the API name the cause of a message's delay, in the same words. Frozen lanes are
+//! tested in `accountability`, which has the Byzantine validators to freeze one.
 
 use std::time::SystemTime;
 

@@ -1,8 +1,8 @@
-//! Checks one block as a stranger would: its finality proof, its entries, and for each run of
-//! applied messages a delivery in the block with a sound range proof and a valid certificate.
+//! Verifies one block with no trust in its ledger: its finality proof, its events, and for each
+//! batch of applied messages a delivery in the block with a valid range proof and certificate.
 //!
-//! Blocks can be examined on any thread. Whether a certified checkpoint is the source's own is
-//! judged later, when the source's chain is known.
+//! Blocks can be verified on any thread. Whether a certified checkpoint is the source's own is
+//! checked later, when the source's chain is known.
 
 use std::{
     collections::HashMap,

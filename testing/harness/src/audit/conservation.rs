@@ -1,5 +1,5 @@
-//! Value: each balance and suspense account is what the messages and pay-outs make it, and each asset
-//! adds up to what genesis gave.
+//! Audits the conservation of value: each balance and suspense account equals what the messages and
+//! pay-outs make it, and each asset adds up to its total at genesis.
 
 use tidewater_ledger_state::Asset;
 
@@ -15,7 +15,8 @@ fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&Witness, &Vec<u64>)> {
     ledger.witnesses.iter().filter(is_current).filter_map(|it| Some((it, it.balances.as_ref()?)))
 }
 
-/// Works every balance out from the ledger's messages, and holds each replica's against that.
+/// Computes every balance from the ledger's messages, and compares each replica's balances with the
+/// result.
 pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Findings) {
     let description = case.network.description();
     let assets = usize::from(description.parameters.assets);
@@ -86,7 +87,7 @@ pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i12
             *sum += sign * i128::from(gist.amount);
         }
     };
-    // A captured ledger's own books are unknown. The others' balances and positions are judged instead.
+    // A captured ledger's own balances are unknown. The others' balances and positions are judged instead.
     if !case.circumstances.captured.is_empty() {
         return forged;
     }

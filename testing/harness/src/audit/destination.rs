@@ -1,6 +1,6 @@
-//! A ledger as a destination: it applied its sources' messages, all of them, once and in order,
-//! under their own checkpoints, and with the outcomes that were intended and reported. And its
-//! replicas all say so.
+//! Audits a ledger as a destination: it applied all of its sources' messages, once and in order,
+//! under their own checkpoints, and with the outcomes that were intended and reported. All its
+//! replicas must agree.
 
 use std::cmp::Ordering;
 
@@ -54,7 +54,7 @@ fn check_order(case: Case, lane: Lane, findings: &mut Findings) {
     }
 }
 
-/// A committee that is lost can certify anything, but only a committee of the source's can.
+/// A guilty quorum can certify anything, but its committee must be one of the source's.
 fn check_origin(case: Case, lane: Lane, findings: &mut Findings) {
     let (source, lost) = (&case.contents.ledgers[lane.source.index()], case.committee_is_lost());
     for (_, entry, checkpoint) in &case.contents.inbox(lane).entries {

@@ -1,5 +1,6 @@
-//! Evidence: each piece is valid, accuses a real committee and names nobody honest, a conflict between two
-//! certificates names all who must have signed both, and nothing else freezes a lane.
+//! Audits the evidence: each piece is valid, accuses a real committee and names nobody honest. A
+//! conflict between two certificates names all who must have signed both, and nothing else freezes
+//! a lane.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,5 @@
-//! Broken promises. One bug can break a promise millions of times, so each keeps a few examples.
+//! The audit's violations. One bug can break a promise millions of times, so only a few examples of
+//! each are kept.
 
 use std::{collections::BTreeMap, fmt};
 
@@ -50,11 +51,11 @@ pub enum Promise {
 /// One promise that was broken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Violation {
-    /// Which.
+    /// The promise.
     pub promise: Promise,
-    /// How often.
+    /// How often the promise was broken.
     pub count: u64,
-    /// The first few times.
+    /// The first few occurrences.
     pub examples: Vec<String>,
 }
 

@@ -1,5 +1,5 @@
-//! What the ledgers hold, boiled down to 32 bytes a message at each end of its lane.
-//! Every proof behind it has been checked: what failed is in [`LedgerContents::flaws`].
+//! The contents of all ledgers, reduced to 32 bytes for each message at each end of its lane. Every
+//! proof has been verified, and the failures are in [`LedgerContents::flaws`].
 
 use std::collections::BTreeMap;
 
@@ -13,10 +13,10 @@ use tidewater_protocol::{
 use super::Findings;
 use crate::record::{Answer, Fingerprint};
 
-/// A whole network's holdings.
+/// The contents of all ledgers.
 #[derive(Clone, Debug, Default)]
 pub struct LedgerContents {
-    /// By id.
+    /// The ledgers, indexed by id.
     pub ledgers: Vec<Ledger>,
     /// What any replica has on record, by id. Not yet verified.
     pub evidence: BTreeMap<Digest, Evidence>,
@@ -26,10 +26,10 @@ pub struct LedgerContents {
     pub unread: Vec<String>,
 }
 
-/// One ledger's.
+/// One ledger's contents.
 #[derive(Clone, Debug, Default)]
 pub struct Ledger {
-    /// Which.
+    /// The ledger's id.
     pub id: LedgerId,
     /// Its chain, from height 1.
     pub headers: Vec<Header>,
@@ -43,18 +43,18 @@ pub struct Ledger {
     pub inboxes: Vec<Inbox>,
     /// What each replica that was read says.
     pub witnesses: Vec<Witness>,
-    /// What the deliveries in its blocks weighed.
+    /// The total size of the deliveries in the ledger's blocks.
     pub carried: Carried,
 }
 
 /// A transaction's entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExecutedTransaction {
-    /// Of the transaction's bytes.
+    /// The fingerprint of the transaction's bytes.
     pub id: Fingerprint,
     /// Where the entry is.
     pub height: Height,
-    /// What it says.
+    /// The transaction's outcome.
     pub answer: Answer,
 }
 
@@ -71,7 +71,7 @@ pub struct Inbox {
     pub frozen: bool,
 }
 
-/// One replica's account of its ledger.
+/// What one replica reports about its ledger.
 #[derive(Clone, Debug)]
 pub struct Witness {
     /// The replica.
@@ -98,7 +98,7 @@ pub struct Carried {
 /// As much of a message as the audit needs. What a kind of message lacks is 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MessageSummary {
-    /// Of the whole body.
+    /// The fingerprint of the message's body.
     pub body: Fingerprint,
     /// What it does.
     pub kind: Kind,
@@ -126,7 +126,7 @@ pub enum Kind {
 }
 
 impl MessageSummary {
-    /// The gist of any bytes.
+    /// Summarizes a body, valid or not.
     pub fn of(bytes: &[u8]) -> Self {
         let body = Body::parse(bytes);
         let (kind, asset, amount) = match body.map(|body| body.content) {

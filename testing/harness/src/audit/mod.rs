@@ -1,11 +1,12 @@
-//! Holds what clients sent and were told against what the ledgers hold.
+//! The audit: compares what clients sent and were told with what the ledgers hold.
 //!
-//! [`survey`] reads the replicas through their public API and checks every proof again, with no
-//! help from the code that executed the blocks. [`judge`] then compares, and does no I/O.
+//! [`survey`] reads the replicas through their public API and verifies every proof again, without
+//! the code that executed the blocks. [`judge`] then compares, and does no I/O.
 //!
-//! Assumes that the load has stopped, and that each ledger's whole history is in the [`Archive`] or
-//! within the retention of some replica. If it is not, the audit fails and says that it could not be
-//! made. It does not follow a recovery that moved a cursor back, and reports one as messages applied out of order.
+//! It assumes that the load has stopped, and that each ledger's whole history is in the [`Archive`]
+//! or within the retention of some replica. Otherwise the audit fails and says that it could not be
+//! made. It does not follow a recovery that moved a cursor back, and reports one as messages
+//! applied out of order.
 
 mod archive;
 mod block_verifier;

@@ -1,5 +1,5 @@
-//! One replica, as the audit questions it. A question that fails is asked again a few times, since
-//! a busy machine drops connections. Nothing here verifies an answer.
+//! The audit's client of one replica. A request that fails is retried a few times, since a busy
+//! machine drops connections. Nothing here verifies a reply.
 
 use std::{ops::Range, time::Duration};
 

@@ -1,5 +1,6 @@
-//! A ledger as a source: it holds each valid transaction once and no invalid one, and its outboxes
-//! hold what was sent, the refunds, replies and announcements that it owed, and nothing else.
+//! Audits a ledger as a source: it holds each valid transaction once and no invalid one. Its
+//! outbound lanes hold what was sent, the refunds, replies and announcements that it owed, and
+//! nothing else.
 
 use std::collections::BTreeMap;
 
@@ -60,7 +61,7 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
     outboxes.leave_nothing(case.circumstances.shared);
 }
 
-/// Holds what was meant, what the sender was told and what the ledger has against each other.
+/// Compares what the load intended, what the sender was told, and what the ledger holds.
 fn compare(
     sending: &Sending,
     ruling: Option<ExecutedTransaction>,

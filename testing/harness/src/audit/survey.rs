@@ -19,7 +19,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 use super::{Archive, Ledger, LedgerContents, Promise, Witness, outbox, replica::Replica};
 use crate::stats::Reading;
 
-/// How many blocks or excerpts of one stream are being checked at once.
+/// How many blocks or message batches of one stream are being checked at once.
 pub(super) const IN_PARALLEL: usize = 12;
 /// How often, and how long apart, the replicas are asked whether they have come to rest.
 const SETTLING: (u32, Duration) = (300, Duration::from_millis(100));
@@ -140,7 +140,7 @@ impl Survey {
         let witnesses = replicas.iter().map(|it| tokio::spawn(self.clone().witness(it.clone())));
         let witnesses = Vec::from_iter(witnesses);
 
-        // Whichever replica gives out, the next goes on from there.
+        // If a replica fails, the next one continues from there.
         let mut read = Ok(());
         for replica in &replicas {
             read = self.archive.read_chain(replica, tip, &mut ledger).await;

@@ -1,7 +1,8 @@
-//! Plays a scenario from start to end: makes a network, loads it, hurts it, drains it, audits it.
+//! Runs a scenario from start to end: makes a network, loads it, injects the faults, drains it and
+//! audits it.
 //!
-//! Every node is a process of one of the given binaries on this machine. They all end when [`play`] does,
-//! also if its future is dropped. The folder is the caller's to remove.
+//! Every node is a process of one of the given binaries on this machine. They all end when [`play`]
+//! does, even if its future is dropped. The caller must remove the folder.
 
 mod catch_up;
 mod page;

@@ -40,7 +40,7 @@ pub struct Report {
     pub usage: BTreeMap<&'static str, Usage>,
     /// CPU, memory and disk, second by second.
     pub resources: Vec<ResourceSample>,
-    /// What the ledgers and relayers did for it.
+    /// The rates of blocks and checkpoints, and the bytes that were delivered.
     pub pulse: Pulse,
     /// What the load sent and heard.
     pub load: Progress,
@@ -61,11 +61,11 @@ pub struct Report {
     pub audit_s: f64,
     /// What it found.
     pub audit: Audit,
-    /// The faults as they fell, and the attackers' tallies.
+    /// The faults as they occurred, and the attackers' counters.
     pub faults: faults::Report,
 }
 
-/// An expectation, and how it fared.
+/// An expectation, and whether it held.
 #[derive(Debug, Serialize)]
 pub struct Judged {
     /// Its key.

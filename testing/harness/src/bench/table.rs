@@ -1,4 +1,4 @@
-//! A [`Report`] as people read it: the details first, and the verdict last, where the eye ends.
+//! Prints a [`Report`] as text, with the details first and the verdict last.
 
 use std::fmt::{Display, Formatter, Result};
 

@@ -1,4 +1,4 @@
-//! `tidewater audit`: holds the records of `tidewater load` against a running network.
+//! `tidewater audit`: compares the records of `tidewater load` with a running network.
 
 use std::fs;
 use std::path::PathBuf;
@@ -20,7 +20,8 @@ use tidewater_cli::Output;
 For example: tidewater audit load-0.record load-1.record load-2.record"
 )]
 pub struct Args {
-    /// What `tidewater load --record` saved. With none, the ledgers are held against each other
+    /// What `tidewater load --record` saved. With none, the ledgers are only compared with each
+    /// other
     records: Vec<PathBuf>,
 
     /// The records hold all that was ever sent, so any other message is a violation

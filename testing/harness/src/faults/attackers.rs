@@ -1,7 +1,7 @@
-//! Launches attackers in honest nodes' places, tells them of each other, and adds up their tallies.
+//! Starts attackers in place of honest nodes, tells them of each other, and adds up their counters.
 //!
-//! The conspiracy holds only those who are Byzantine at the moment, so it never has more keys than
-//! the scenario gives it at one time.
+//! Only the validators that are Byzantine at the moment collude, so the attackers never hold more
+//! keys than the scenario gives them at one time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -18,18 +18,18 @@ use tidewater_validator::Config;
 
 use crate::scenario::{Action, Behaviour, Episode};
 
-/// What an attacker did, by the names in its tally file: `sent`, `withheld`, `refused`.
+/// What an attacker did, by the names in its counter file: `sent`, `withheld`, `refused`.
 pub type Counters = BTreeMap<String, u64>;
 
 pub struct Attackers {
     host: Host,
     binary: PathBuf,
     folder: PathBuf,
-    /// The moment of the scenario that the conspiracy's file speaks of.
+    /// The scenario time that the file of colluding validators describes.
     convened: Mutex<Option<Duration>>,
     /// When the first validator began to usurp, in Unix milliseconds.
     usurped_ms: OnceLock<u64>,
-    /// Every launch, in order. Each has a tally of its own, since each counts from zero.
+    /// Every launch, in order. Each has counters of its own, since each counts from zero.
     launched: Mutex<Vec<(NodeName, Behaviour)>>,
 }
 
@@ -46,7 +46,8 @@ impl Attackers {
         Ok(attackers)
     }
 
-    /// An honest validator erases its key when it retires. One that will turn has kept a copy.
+    /// An honest validator erases its key when it retires, so one that will become Byzantine keeps
+    /// a copy.
     fn copy_vote_key(&self, name: NodeName) -> Result<()> {
         if let NodeName::Validator(_) = name {
             let honest = Config::load(self.host.config(name))?;
@@ -64,7 +65,8 @@ impl Attackers {
         }
     }
 
-    /// Writes down who conspires at `time`, unless a later moment was written already.
+    /// Writes the list of validators that collude at `time`, unless a later list was already
+    /// written.
     pub fn write_colluders(&self, episodes: &[Episode], time: Duration) -> Result<()> {
         let mut convened = self.convened.lock();
         if *convened >= Some(time) {
@@ -127,7 +129,7 @@ impl Attackers {
         Ok(Launch { program: self.binary.clone(), args, log: self.host.log(name) })
     }
 
-    /// A tally for hostile users, which goes by the name of the first replica of the ledger that they attack.
+    /// Counters for hostile users, which goes by the name of the first replica of the ledger that they attack.
     pub fn user_counters(
         &self,
         name: NodeName,

@@ -1,4 +1,5 @@
-//! What the player's threads share: the script, the processes, and the record of what was done when.
+//! The state that the fault player's threads share: the episodes, the processes, and the record of
+//! what was done when.
 
 use std::collections::BTreeSet;
 use std::net::TcpStream;

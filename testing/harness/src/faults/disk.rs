@@ -1,7 +1,7 @@
-//! What becomes of a killed node's data folder.
+//! Disk faults: what happens to a killed node's data folder.
 //!
-//! A stale copy is the folder as it stood at one instant, so it is old but never torn. Most of it is
-//! copied while the node runs, and only what changed meanwhile while the node is held still.
+//! A stale copy is the folder as it was at one instant, so it is old but never torn. Most of it is
+//! copied while the node runs, and only what changed meanwhile is copied while the node is paused.
 
 use std::fs;
 use std::io::{ErrorKind, Result};
@@ -100,7 +100,7 @@ fn changed(file: &fs::Metadata) -> SystemTime {
         + Duration::from_nanos(file.ctime_nsec().unsigned_abs())
 }
 
-/// A running node removes files under the copier's hands.
+/// Ignores a missing file, since a running node may remove files during the copy.
 fn unless_gone(result: Result<()>) -> Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

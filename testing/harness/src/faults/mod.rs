@@ -1,8 +1,8 @@
-//! Plays a scenario's faults against a local network's real processes, without root.
+//! Injects a scenario's faults into a local network's real processes, without root.
 //!
-//! What a node or a link suffers at any moment is a pure function of the episodes in force, so faults
-//! combine in any way. Each node has a thread of its own, so that a slow disk delays nobody else's
-//! fault. The player judges only what it alone can see: the audit judges the rest.
+//! The state of a node or link at any moment is a pure function of the episodes in force, so faults
+//! can be combined in any way. Each node has a thread of its own, so that a slow disk delays no
+//! other node's fault. The player checks only what it alone can see, and the audit checks the rest.
 
 mod abuse;
 mod allowance;
@@ -57,7 +57,7 @@ pub struct Binaries {
 }
 
 impl Player {
-    /// Starts every process of the site's genesis, honest and unhindered.
+    /// Starts every process of the network's genesis, honest and unhindered.
     pub fn prepare(
         dir: &NetworkDir,
         binaries: &Binaries,

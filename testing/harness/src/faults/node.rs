@@ -1,8 +1,8 @@
-//! One node's part: its kills, pauses and betrayals, in the order of time.
+//! Applies one node's faults in order: kills, pauses and Byzantine periods.
 //!
-//! At each turning point the node's process is brought to the stance that the episodes in force ask
-//! for. So a node that two faults hold down stays down until both end, and an attacker that is killed
-//! comes back as an attacker.
+//! Whenever an episode begins or ends, the node's process is brought to the state that the episodes
+//! in force ask for. So a node that two faults hold down stays down until both end, and an attacker
+//! that is killed restarts as an attacker.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -197,8 +197,8 @@ impl Actor {
         Ok(())
     }
 
-    /// An honest process takes a moment to replace an attacker. Turning traitor within that moment
-    /// would give the network more faults than the scenario asks it to bear.
+    /// An honest process takes a moment to replace an attacker. If another node became Byzantine
+    /// within that moment, the network would have more faults than the scenario asks for.
     fn let_the_reformed_return(&self, time: Duration) {
         let deadline = Instant::now() + PATIENCE;
         for (number, episode) in self.cluster.episodes.iter().enumerate() {

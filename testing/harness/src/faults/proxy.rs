@@ -83,7 +83,7 @@ impl Proxy {
         Ok(Self { conditions, doors, runtime: Some(runtime) })
     }
 
-    /// Where `dialler` must knock, and to reach whom.
+    /// The proxy address that a node must dial, and the peers that it reaches through it.
     pub fn route(&self, dialler: NodeName) -> Option<(SocketAddr, Vec<NodeName>)> {
         let reached = self.conditions.keys().filter(|link| link.0 == dialler).map(|link| link.1);
         Some((*self.doors.get(&dialler)?, reached.collect()))
@@ -107,7 +107,7 @@ impl Drop for Proxy {
     }
 }
 
-/// Serves one connection. Any failure closes it, which the dialler takes as a refusal.
+/// Serves one connection. Any failure closes it, which the caller takes as a refusal.
 async fn tunnel(
     dialler: NodeName,
     mut near: TcpStream,
@@ -121,7 +121,7 @@ async fn tunnel(
 
     let ways = [*outward.borrow(), *inward.borrow()];
     if ways.iter().any(|way| way.cut) {
-        // The handshake is lost. Only the dialler's own patience ends this attempt.
+        // The handshake is lost. Only the caller's own timeout ends this attempt.
         tokio::io::copy(&mut near, &mut tokio::io::sink()).await?;
         return Ok(());
     }
@@ -144,7 +144,7 @@ async fn tunnel(
     Ok(())
 }
 
-/// Whom the dialler wants, and at which address. It sends nothing more until it is answered.
+/// Whom the caller wants, and at which address. It sends nothing more until it is answered.
 async fn read_request(near: &mut TcpStream) -> Result<(NodeName, String)> {
     let mut request = Vec::with_capacity(LONGEST_REQUEST);
     while !request.ends_with(b"\r\n\r\n") {

@@ -1,4 +1,5 @@
-//! What the player did and saw: the faults as they really fell, and what only it can hold against a run.
+//! The fault player's report: the faults as they really occurred, and the violations that only it
+//! can see.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,16 +15,17 @@ use super::rotation::{self, Rotation};
 use super::tolerance::tolerates;
 use crate::scenario::{Action, Behaviour, Disk, Episode};
 
-/// An episode that has begun. Times are Unix microseconds, read when the deed was done.
+/// An episode that has begun. Times are Unix microseconds, read when the fault was applied.
 #[derive(Clone, Debug, Serialize)]
 pub struct Played {
     /// The fault, in words.
     pub what: String,
-    /// Whom it struck.
+    /// The nodes that it affected.
     pub who: Vec<NodeName>,
-    /// When it struck the first of them.
+    /// When it was applied to the first node.
     pub began_us: u64,
-    /// When it let the last go. A rotation ends when every source holds its certified handover.
+    /// When it ended for the last node. A rotation ends when every source holds its certified
+    /// handover.
     pub ended_us: Option<u64>,
 }
 
@@ -46,7 +48,8 @@ pub struct Report {
     pub counters: BTreeMap<NodeName, Counters>,
     /// What the hostile users counted, by ledger and behaviour.
     pub hostile_users: BTreeMap<String, Counters>,
-    /// Processes that died unbidden, attackers that did nothing, and faults that could not be played.
+    /// Processes that exited unexpectedly, attackers that did nothing, and faults that could not be
+    /// injected.
     pub violations: Vec<String>,
 }
 

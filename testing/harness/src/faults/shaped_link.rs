@@ -1,8 +1,8 @@
-//! One direction of one connection, carried under its link's condition.
+//! One direction of one proxied connection, with its link's delay, rate limit or cut applied.
 //!
-//! Bytes leave in the order in which they came, never before their delay is over and, on an idle
-//! machine, within about two milliseconds of it. While the link is cut nothing passes, not even the
-//! news that the other end has closed: the bytes wait, as they would for TCP to send them again.
+//! Bytes leave in order, never before their delay is over and, on an idle machine, within about two
+//! milliseconds of it. While the link is cut nothing passes, not even a close: the bytes wait, as
+//! they would for a TCP retransmission.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -1,4 +1,5 @@
-//! Writes and signs the transaction that a draft stands for. Any thread may, in any order.
+//! Builds and signs the transaction for a scheduled [`Draft`]. This can run on any thread, in any
+//! order.
 
 use std::sync::{Arc, OnceLock};
 

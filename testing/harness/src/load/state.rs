@@ -23,7 +23,7 @@ pub struct Progress {
     pub transactions: u64,
     /// The valid ones.
     pub valid: u64,
-    /// Those that were accepted, rejected or turned away.
+    /// Those that were accepted, rejected or found invalid.
     pub answered: u64,
     /// Messages in the valid transactions.
     pub messages: u64,

@@ -1,4 +1,5 @@
-//! A scenario's faults as they fall under one seed: every repetition unrolled, every `pick` drawn.
+//! A scenario's faults as they occur under one seed, with every repetition expanded and every
+//! `pick` drawn.
 
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ pub struct Episode {
     pub end: Option<Duration>,
     /// What happens.
     pub action: Action,
-    /// To whom, in the order in which the file names them.
+    /// The nodes that are affected, in the order in which the file names them.
     pub who: Vec<NodeName>,
 }
 
@@ -28,7 +29,8 @@ impl Episode {
         self.start <= time && self.end.is_none_or(|end| time < end)
     }
 
-    /// Whether it kills, pauses or turns `node`, as opposed to touching its links or its seat.
+    /// Whether the episode kills or pauses `node` or makes it Byzantine, as opposed to affecting
+    /// its links or its membership.
     pub fn disables(&self, node: NodeName) -> bool {
         matches!(
             self.action,

@@ -13,7 +13,7 @@ use super::{
     spanned::{Key, SpannedError, bounded, moment, or, seconds},
 };
 
-/// More repetitions than this are taken for a slip of the pen.
+/// More repetitions than this are treated as a mistake in the file.
 const MAX_REPETITIONS: usize = 100_000;
 
 /// A fault as written. [`Scenario::episodes`](super::Scenario::episodes) draws its occurrences.
@@ -27,7 +27,7 @@ pub struct Fault {
     pub every: Option<Duration>,
     /// What happens.
     pub action: Action,
-    /// To whom.
+    /// The nodes that the fault affects.
     pub who: Vec<NodeName>,
     /// How many of the [`targets`](Self::targets) are hit: all, unless the file says `pick`.
     pub pick: usize,

@@ -16,7 +16,7 @@ pub struct Size {
     pub ledgers: u16,
     /// Processes in each ledger.
     pub replicas: u16,
-    /// Seats in the committee.
+    /// Members of the committee.
     pub validators: u16,
     /// Relayers.
     pub relayers: u16,

@@ -1,7 +1,7 @@
 //! Composes a scenario at random: traffic from a trickle to bursts, several faults at once.
 //!
 //! Whatever is drawn, the promises must hold, and no second may be much slower than the faults explain.
-//! Liars stay within what the network tolerates, and so do lost disks, which count as a ledger's one
+//! Byzantine nodes stay within what the network tolerates, and so do lost disks, which count as a ledger's one
 //! fault. Crashes, pauses, cuts and slowness may go far beyond it, but they end.
 
 use std::fmt::Write;

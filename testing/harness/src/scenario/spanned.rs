@@ -1,4 +1,4 @@
-//! Values that remember where in the file they stand, so that a mistake can name its line.
+//! Values that remember their position in the file, so that an error can name its line.
 
 use std::{
     fmt::Display,

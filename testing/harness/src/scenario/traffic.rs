@@ -51,7 +51,7 @@ pub struct Traffic {
     pub resubmitted: f64,
     /// Whether a transaction that is told "try later" is dropped, and not sent again.
     pub give_up: bool,
-    /// Extra transactions that the source must turn away, for each valid one.
+    /// Extra transactions that the source must find invalid, for each valid one.
     pub invalid: f64,
     /// Status queries for each message.
     pub polls: f64,

@@ -1,8 +1,8 @@
-//! How far each replica's clock was from a load's, and how sure we can be of that.
+//! Estimates the offset of each replica's clock from the load's, with an error bound.
 //!
-//! A replica read its clock between the load's question and its answer, so half of that round trip
-//! bounds the error, however unequal the two ways are. Assumes that the replica is honest.
-//! A clock that drifts or jumps for more than a few readings is not followed: it widens the error.
+//! A replica read its clock between the load's request and the reply, so half of that round trip
+//! bounds the error, however asymmetric the path is. The replica is assumed to be honest. A clock
+//! that drifts or jumps for more than a few readings is not tracked, and widens the error.
 
 use tidewater_net::NodeName;
 use tidewater_protocol::{LedgerId, canonical};

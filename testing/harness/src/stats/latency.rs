@@ -9,7 +9,7 @@ use crate::record::Record;
 
 const SECOND_US: u64 = 1_000_000;
 
-/// A lane with fewer messages than this has no 99th percentile worth the name.
+/// A lane with fewer messages than this has no meaningful 99th percentile.
 const FEWEST_ON_A_LANE: u64 = 100;
 
 /// The moments in one message's life, in Unix microseconds.
@@ -41,11 +41,11 @@ pub struct Calendar {
 pub struct Latency {
     /// From the scheduled time until the sender knows.
     pub end_to_end: Option<Distribution>,
-    /// Its first stage.
+    /// From the scheduled time until the message is final on its source.
     pub send_to_final: Option<Distribution>,
-    /// Its second stage, the relay's part.
+    /// From final on the source until applied on the destination. This is the relay's part.
     pub final_to_applied: Option<Distribution>,
-    /// Its last stage.
+    /// From applied until the sender has the receipt.
     pub applied_to_receipt: Option<Distribution>,
     /// The lane with the worst 99th percentile from final to applied.
     pub worst_lane: Option<(String, Distribution)>,
@@ -117,7 +117,7 @@ impl Calendar {
 }
 
 impl Latency {
-    /// Counts the journeys.
+    /// Computes the figures from the messages' times.
     pub fn of(journeys: impl Iterator<Item = MessageTimes>, calendar: &Calendar) -> Self {
         let [mut whole, mut first, mut relay, mut last] = std::array::from_fn(|_| Times::default());
         let mut lanes = BTreeMap::<_, Times>::new();

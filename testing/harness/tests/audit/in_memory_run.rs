@@ -1,4 +1,5 @@
-//! A whole run in memory: the real load, the real books and real proofs, with no socket or clock.
+//! A whole run in memory: the real load, the real ledger state and real proofs, with no socket or
+//! clock.
 
 use std::sync::Arc;
 
@@ -32,7 +33,7 @@ const SCENARIO: &str = "
     traffic = { accounts = 60, batch = 3, refused = 0.2, invalid = 0.3, lane_skew = 0 }
     phase = [{ seconds = 1, rate = 300, mix = { transfer = 0.6, notice = 0.1, call = 0.3 } }]";
 
-/// A finished run, open to doctoring at every stage of its audit.
+/// A finished run, which a test can tamper with at every stage of its audit.
 #[derive(Clone)]
 pub struct InMemoryRun {
     pub network: Network,
@@ -227,7 +228,7 @@ impl InMemoryRun {
         judge(&self.network, std::slice::from_ref(&self.record), contents, &self.circumstances)
     }
 
-    /// The promises that the audit finds broken, once `doctor` has had its way.
+    /// The promises that the audit finds broken after `doctor` has tampered with the run.
     pub fn broken(&self, doctor: impl FnOnce(&mut Record, &mut LedgerContents)) -> Vec<Promise> {
         let (mut record, mut contents) = (self.record.clone(), self.contents().unwrap());
         doctor(&mut record, &mut contents);

@@ -1,4 +1,4 @@
-//! The audit passes an honest run, and catches each way of doctoring one.
+//! The audit passes an honest run, and catches each way of tampering with one.
 #![allow(clippy::unwrap_used)]
 
 mod beyond_tolerance;

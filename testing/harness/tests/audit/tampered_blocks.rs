@@ -1,4 +1,4 @@
-//! The replicas serve something else than they should, and where they can, they all sign for it.
+//! The replicas serve altered blocks, and where they can, they all sign them.
 
 use tidewater_harness::audit::Promise;
 use tidewater_ledger_rpc::pb::FinalBlock;

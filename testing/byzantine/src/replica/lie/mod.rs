@@ -1,7 +1,7 @@
-//! `lie`: serves blocks that are not final, or altered ones, to whoever asks.
+//! `lie`: serves blocks that are not final, or altered ones, to every caller.
 //!
-//! It tells the truth now and then, so that it cannot be told from an honest replica by its first
-//! word. It votes honestly: a liar that the ledger depends on is asked more than one that is gone.
+//! It sometimes tells the truth, so that its first reply does not give it away. It votes honestly,
+//! because a replica that the ledger depends on gets more requests than one that is absent.
 
 mod to_clients;
 mod to_peers;
@@ -24,7 +24,7 @@ use crate::{Counters, forgery};
 
 const SHARE_OF_LIES: f64 = 0.75;
 
-/// What can be made false. Where it can be in several ways, one is drawn.
+/// A value that can be falsified. If there are several ways, one is chosen at random.
 pub trait Falsify {
     fn falsify(&mut self, liar: &Liar);
 }
@@ -90,8 +90,9 @@ fn inflated(truth: u64) -> u64 {
     either(truth.saturating_add(rand::random_range(1..1000)), u64::MAX)
 }
 
-/// The forged message on every lane and everything applied, at the true height or a later one,
-/// under the true header's signatures, the liar's alone, or the liar's in every seat.
+/// Adds the forged message to every lane and marks everything as applied, at the true height or a
+/// later one. The signatures are the true header's, this replica's alone, or this replica's under
+/// every index.
 impl Falsify for SignedHeader {
     fn falsify(&mut self, liar: &Liar) {
         let header = &mut self.header;
@@ -136,7 +137,7 @@ impl Falsify for BatchWithProof {
     }
 }
 
-/// Bytes with no meaning to the liar: a hash in a proof, a part of a snapshot.
+/// Corrupts opaque bytes, such as a hash in a proof or a part of a snapshot.
 impl Falsify for Bytes {
     fn falsify(&mut self, _: &Liar) {
         let mut bytes = self.to_vec();
@@ -148,7 +149,7 @@ impl Falsify for Bytes {
     }
 }
 
-/// The first ones are true.
+/// Leaves the first items true.
 impl<T: Falsify> Falsify for Vec<T> {
     fn falsify(&mut self, liar: &Liar) {
         let first = rand::random_range(0..self.len().max(1));

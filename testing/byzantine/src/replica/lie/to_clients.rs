@@ -1,4 +1,4 @@
-//! What a liar tells clients, validators and relayers: something false in answer to every call.
+//! The false replies that a Byzantine replica gives to clients, validators and relayers.
 
 use bytes::Bytes;
 use tidewater_ledger_rpc::pb;
@@ -18,7 +18,7 @@ impl Falsify for pb::FinalBlock {
     }
 }
 
-/// A block that is not final, or a final one with false trimmings.
+/// A block that is not final, or a final one with false proofs or messages attached.
 impl Falsify for pb::CheckpointUpdate {
     fn falsify(&mut self, liar: &Liar) {
         self.batches.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));

@@ -1,4 +1,5 @@
-//! What a liar tells the replicas that are catching up: false heights, blocks and snapshots.
+//! The false heights, blocks and snapshots that a Byzantine replica gives to peers that are
+//! catching up.
 
 use bytes::Bytes;
 use tidewater_ledger_node::Links;
@@ -51,7 +52,7 @@ impl Falsify for Response {
     }
 }
 
-/// A snapshot newer than anybody's, or other books at the true height.
+/// A snapshot newer than any real one, or another state at the true height.
 impl Falsify for Manifest {
     fn falsify(&mut self, _: &Liar) {
         self.height = either(self.height, Height(inflated(self.height.0)));
