@@ -31,8 +31,8 @@ impl ChangeArgs {
             ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
         }
         let read = |file: &PathBuf| -> Result<ValidatorEntry> {
-            let parse = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
-            parse().with_context(|| format!("cannot read a candidate from {}", file.display()))
+            versioned_toml::load(file)
+                .with_context(|| format!("cannot read a candidate from {}", file.display()))
         };
         let mut added = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
         let seat = |it: &ValidatorEntry| match removed.contains(&&it.name) {

@@ -1,22 +1,20 @@
 //! Small files that survive a power loss, and errors that name them.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::Write;
+use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
-use tidewater_net::versioned_toml;
+use tidewater_net::{durable_file, versioned_toml};
 
 use crate::error::{At, Result};
 
 pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
-    let mut file = File::create(path).at(path)?;
-    file.write_all(content.as_ref()).and_then(|()| file.sync_all()).at(path)
+    durable_file::create(path, content.as_ref()).at(path)
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    versioned_toml::from_str(&fs::read_to_string(path).at(path)?).at(path)
+    versioned_toml::load(path).at(path)
 }
 
 /// Makes a folder that only its owner can enter, inside one that exists.

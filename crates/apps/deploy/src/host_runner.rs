@@ -79,9 +79,7 @@ impl HostRunner {
 
     fn publish(&self, pids: &BTreeMap<NodeName, u32>) -> Result<()> {
         let path = self.host.pids_file();
-        let draft = path.with_extension("draft");
-        fs::write(&draft, toml::to_string(pids).at(&path)?).at(&draft)?;
-        fs::rename(draft, &path).at(path)
+        crate::files::write(&path, toml::to_string(pids).at(&path)?)
     }
 }
 

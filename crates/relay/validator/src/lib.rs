@@ -16,7 +16,6 @@
 mod aggregate;
 mod collector;
 mod committee_sync;
-mod durable_file;
 mod follower;
 mod journal;
 mod pledges;

@@ -6,7 +6,7 @@
 //! have decided on it.
 
 use std::{
-    fs, io,
+    io,
     path::{Path, PathBuf},
 };
 
@@ -78,15 +78,13 @@ impl ProposalFile {
 
     /// Reads a proposal's file.
     pub fn load(path: &Path) -> Result<Self, ProposalError> {
-        let read =
-            || versioned_toml::from_str(&fs::read_to_string(path)?).map_err(io::Error::other);
-        read().map_err(|error| ProposalError::File(path.into(), error))
+        versioned_toml::load(path).map_err(|error| ProposalError::File(path.into(), error))
     }
 
     /// Writes it, replacing what was there.
     pub fn save(&self, path: &Path) -> Result<(), ProposalError> {
         let text = versioned_toml::to_string(self).map_err(io::Error::other);
-        text.and_then(|text| crate::durable_file::create(path, text.as_bytes()))
+        text.and_then(|text| tidewater_net::durable_file::create(path, text.as_bytes()))
             .map_err(|error| ProposalError::File(path.into(), error))
     }
 

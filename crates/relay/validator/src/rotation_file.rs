@@ -12,7 +12,8 @@ use std::{
 use tidewater_net::keyfile;
 use tidewater_protocol::{Bytes, Decode, Digest, Encode, NetworkId, PublicKey};
 
-use crate::{TrustAnchor, durable_file};
+use crate::TrustAnchor;
+use tidewater_net::durable_file;
 
 const VERSION: u32 = 1;
 

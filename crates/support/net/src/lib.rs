@@ -9,6 +9,7 @@ mod channel;
 mod codec;
 mod credit;
 mod dialer;
+pub mod durable_file;
 pub mod keyfile;
 mod metrics;
 mod name;

@@ -3,6 +3,9 @@
 //! A file that names no version has the first, so that people can write one by hand. Any other
 //! version is an error of its own, which is reported before any field is looked at.
 
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
@@ -13,6 +16,23 @@ pub const VERSION: i64 = 1;
 #[derive(Deserialize)]
 struct Header {
     version: Option<Spanned<i64>>,
+}
+
+/// Reads and parses a file.
+pub fn load<T: DeserializeOwned>(file: &Path) -> io::Result<T> {
+    from_str(&fs::read_to_string(file)?).map_err(io::Error::other)
+}
+
+/// Reads a node's configuration, and resolves the `paths` in it against the file's directory.
+pub fn load_config<T: DeserializeOwned>(
+    file: &Path,
+    paths: impl FnOnce(&mut T) -> Vec<&mut PathBuf>,
+) -> io::Result<T> {
+    let mut config = load(file)?;
+    for path in paths(&mut config) {
+        *path = file.with_file_name("").join(&*path);
+    }
+    Ok(config)
 }
 
 /// Parses a file's text.

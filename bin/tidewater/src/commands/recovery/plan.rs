@@ -8,7 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_net::{ValidatorEntry, keyfile, versioned_toml};
+use tidewater_net::{ValidatorEntry, durable_file, keyfile, versioned_toml};
 use tidewater_protocol::{
     Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
     Signature, SigningKey, VerifyingKey,
@@ -69,9 +69,8 @@ impl Plan {
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
-        let read = || anyhow::Ok(versioned_toml::from_str(&std::fs::read_to_string(file)?)?);
-        let plan: Self =
-            read().with_context(|| format!("cannot read the plan {}", file.display()))?;
+        let plan: Self = versioned_toml::load(file)
+            .with_context(|| format!("cannot read the plan {}", file.display()))?;
         ensure!(
             plan.network == genesis.network,
             "the plan is for another network, {}",
@@ -81,9 +80,8 @@ impl Plan {
     }
 
     pub fn save(&self, file: &Path) -> Result<()> {
-        let (text, draft) = (versioned_toml::to_string(self)?, file.with_added_extension("draft"));
-        let written = std::fs::write(&draft, text).and_then(|()| std::fs::rename(&draft, file));
-        written.with_context(|| format!("cannot write {}", file.display()))
+        durable_file::create(file, versioned_toml::to_string(self)?.as_bytes())
+            .with_context(|| format!("cannot write {}", file.display()))
     }
 
     pub fn committee(&self) -> Result<(Committee, Addresses)> {

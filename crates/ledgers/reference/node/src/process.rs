@@ -67,14 +67,13 @@ impl Config {
 
     /// Reads the file, whose paths are relative to its own folder.
     pub fn load(file: &Path) -> Result<Self, FatalError> {
-        let read =
-            || versioned_toml::from_str(&std::fs::read_to_string(file)?).map_err(io::Error::other);
-        let mut config: Self = read().map_err(|error| FatalError::File(file.into(), error))?;
-        let paths = [&mut config.network, &mut config.key, &mut config.data];
-        for path in paths.into_iter().chain(&mut config.timings) {
-            *path = file.with_file_name("").join(&*path);
-        }
-        Ok(config)
+        versioned_toml::load_config(file, |it: &mut Self| {
+            [&mut it.network, &mut it.key, &mut it.data]
+                .into_iter()
+                .chain(&mut it.timings)
+                .collect()
+        })
+        .map_err(|error| FatalError::File(file.into(), error))
     }
 }
 

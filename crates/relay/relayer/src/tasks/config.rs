@@ -46,15 +46,10 @@ impl Config {
     /// Reads the file at `path`, in which paths are relative to the file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
-        let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
-        let mut config: Self = versioned_toml::from_str(&text)
-            .map_err(|error| Error::Config(path.into(), Box::new(error)))?;
-        for relative in
-            [&mut config.network, &mut config.data].into_iter().chain(&mut config.identity_key)
-        {
-            *relative = path.with_file_name("").join(&relative);
-        }
-        Ok(config)
+        versioned_toml::load_config(path, |it: &mut Self| {
+            [&mut it.network, &mut it.data].into_iter().chain(&mut it.identity_key).collect()
+        })
+        .map_err(Error::file(path))
     }
 
     /// Dials under the identity key if there is one, and otherwise anonymously.
@@ -83,9 +78,6 @@ impl Config {
 /// Why a relayer did not start, or stopped. Nothing that another node does is among the reasons.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The configuration does not parse.
-    #[error("{0} is not a relayer's configuration: {1}")]
-    Config(PathBuf, Box<toml::de::Error>),
     /// The network's description is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),

@@ -1,12 +1,11 @@
 //! A relayer's files: one for each piece of evidence. Each is synced, and appears whole.
 
 use std::{
-    fs::{self, File},
-    io::Write,
+    fs,
     path::{Path, PathBuf},
 };
 
-use tidewater_net::stored;
+use tidewater_net::{durable_file, stored};
 use tidewater_protocol::Evidence;
 use tokio::task::spawn_blocking;
 
@@ -37,16 +36,9 @@ impl Storage {
     }
 
     pub async fn keep(&self, evidence: &Evidence) -> Result<(), Error> {
-        let (storage, bytes) = (self.0.clone(), stored::encode(VERSION, evidence));
-        let path = storage.join(format!("{}.{EXTENSION}", evidence.id()));
-        let write = move || {
-            let draft = path.with_extension("draft");
-            let mut file = File::create(&draft)?;
-            file.write_all(&bytes)?;
-            file.sync_all()?;
-            fs::rename(draft, path)?;
-            File::open(storage)?.sync_all()
-        };
+        let bytes = stored::encode(VERSION, evidence);
+        let path = self.0.join(format!("{}.{EXTENSION}", evidence.id()));
+        let write = move || durable_file::create(&path, &bytes);
         spawn_blocking(write).await.map_err(|_| Error::Ended)?.map_err(Error::file(&self.0))
     }
 }

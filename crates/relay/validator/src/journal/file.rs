@@ -13,7 +13,7 @@ use std::{
 use tidewater_protocol::Genesis;
 
 use super::{Journal, JournalError, Medium, new_journal};
-use crate::durable_file;
+use tidewater_net::durable_file;
 
 /// A preallocated file, held by this process alone.
 #[derive(Debug)]

@@ -37,14 +37,10 @@ impl Config {
     /// Reads the file at `path`, in which paths are relative to the file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
-        let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
-        let mut config: Self = versioned_toml::from_str(&text)
-            .map_err(|error| Error::Config(path.into(), Box::new(error)))?;
-        let Self { network, vote_key, identity_key, data, .. } = &mut config;
-        for relative in [network, vote_key, identity_key, data] {
-            *relative = path.with_file_name("").join(&relative);
-        }
-        Ok(config)
+        versioned_toml::load_config(path, |it: &mut Self| {
+            vec![&mut it.network, &mut it.vote_key, &mut it.identity_key, &mut it.data]
+        })
+        .map_err(Error::file(path))
     }
 
     /// Dials as this validator.

@@ -10,8 +10,8 @@ use std::{io, path::PathBuf};
 use tokio::time::sleep;
 
 use super::{Config, Node, rotation_task::now_ms};
-use crate::durable_file;
 use crate::timing::TIMERS;
+use tidewater_net::durable_file;
 
 /// Tells a restart that the key is missing on purpose. It lies beside the key, and so outlives a lost disk.
 fn marker(config: &Config) -> PathBuf {

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tidewater_net::stored;
 use tidewater_protocol::{Genesis, LedgerId, SignedHeader, VerifiedHeader};
 
-use crate::durable_file;
 use crate::timing::TIMERS;
+use tidewater_net::durable_file;
 
 const VERSION: u16 = 1;
 

@@ -50,9 +50,6 @@ const CORES_PER_SOURCE: f64 = 0.15;
 /// Why a validator cannot start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Its configuration is not valid TOML of the right shape.
-    #[error("cannot understand {}: {}", .0.display(), .1)]
-    Config(PathBuf, Box<toml::de::Error>),
     /// The network's description is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),
