@@ -17,7 +17,7 @@ use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Accepted, Client, Error, TransactionId};
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{
-    Action, Body, LedgerEvent, Receipt, Transaction, TransactionEvent, Verdict,
+    Action, Body, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
 };
 use tidewater_net::keyfile;
 use tidewater_protocol::SigningKey;
@@ -139,15 +139,16 @@ impl Sender {
         ours: &Transaction,
         rival: Receipt,
     ) -> Result<Sent> {
-        let (header, nonce) = (rival.finality.header, ours.nonce());
-        let LedgerEvent::Transaction(TransactionEvent { id, verdict, .. }) = rival.entry else {
+        let (header, nonce) = (rival.signed_header.header, ours.nonce());
+        let LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) = rival.event
+        else {
             bail!("a stray receipt")
         };
         let id = TransactionId { ledger: header.ledger, hash: id };
-        if let Verdict::Rejected(why) = &verdict {
+        if let TransactionResult::Failed(why) = &verdict {
             bail!("nonce {nonce} was used by transaction {id}, which the ledger rejected: {why}");
         }
-        if let (Verdict::Accepted(spans), [order]) = (&verdict, ours.orders())
+        if let (TransactionResult::Accepted(spans), [order]) = (&verdict, ours.requests())
             && let ([span], [name]) = (&spans[..], &verdict.messages(ours)[..])
             && span.sequences.end == name.sequence.next()
         {

@@ -6,7 +6,7 @@ use driver::{SMALL, Workspace, eventually};
 use tidewater_connector::replicas::Stub;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb::{self, lookup_request::Subject};
-use tidewater_ledger_state::{Block, Item, LedgerEvent, Receipt, entries_head};
+use tidewater_ledger_state::{Block, Item, LedgerEvent, Receipt, events_head};
 use tidewater_net::tonic::Code;
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
@@ -58,7 +58,7 @@ fn streams_lead_from_the_past_into_the_present_without_a_gap() {
         let block = runtime.block_on(blocks.message()).unwrap().unwrap();
         let (header, entries) =
             (header(&block.finality), block.entries.iter().map(read::<LedgerEvent>));
-        assert_eq!(entries_head(&Vec::from_iter(entries)), header.entries);
+        assert_eq!(events_head(&Vec::from_iter(entries)), header.entries);
         assert!(parent.map_or(header.height.0 == 1, |parent| parent.digest() == header.parent));
         parent = Some(header);
     }
@@ -98,7 +98,9 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             .into_inner();
         let (finality, entry, path) =
             (read(&found.finality), read(&found.entry), read(&found.path));
-        Receipt { finality, index: found.index, entry, path }.verify(network.genesis()).unwrap();
+        Receipt { signed_header: finality, index: found.index, event: entry, path }
+            .verify(network.genesis())
+            .unwrap();
 
         let inbound = |ledger| Subject::Inbound(pb::LanePlace { ledger, sequence: u64::MAX });
         let unheard_of = Subject::TransactionId(vec![0; 32].into());

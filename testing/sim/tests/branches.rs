@@ -28,14 +28,20 @@ impl Branch {
     fn cut(&mut self, greeting: u64) -> VerifiedHeader {
         let Header { block: parent, height, .. } = *self.books.header();
         let (height, greetings) = (height.next(), vec![greeting]);
-        let block = Block { parent, height, cut: true, greetings, ..Block::default() };
+        let block = Block {
+            parent,
+            height,
+            checkpoint_requested: true,
+            recovery_nonces: greetings,
+            ..Block::default()
+        };
         let executed = self.books.execute(&block, &mut UncachedVerifier);
         executed
             .sent
             .iter()
             .flat_map(MessageBatch::leaf_hashes)
             .for_each(|leaf| self.trail.append(leaf));
-        testing::finalize(&executed.header).verify(&self.books.charter().genesis).unwrap()
+        testing::finalize(&executed.header).verify(&self.books.config().genesis).unwrap()
     }
 
     /// Offers `block` with whatever proofs this branch can give.

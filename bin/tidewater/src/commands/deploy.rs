@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use tidewater_ledger_state::{Action, Verdict, assemble};
+use tidewater_ledger_state::{Action, TransactionResult, assemble};
 
 use crate::address::Address;
 use crate::connection::with_client;
@@ -31,7 +31,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let code = assemble(&source).with_context(|| format!("{file} cannot be deployed"))?;
     with_client(&args.dir_arg, async |dir, client| {
         let sent = args.sender.send(dir, client, Action::Deploy { code }).await?;
-        let Verdict::Deployed(account) = sent.accepted.verdict else {
+        let TransactionResult::Deployed(account) = sent.accepted.verdict else {
             bail!("the ledger deployed no contract");
         };
         let contract = Address { ledger: args.sender.from.ledger, account };

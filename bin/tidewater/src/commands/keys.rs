@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Result, bail};
 use serde_json::json;
 use tidewater_deploy::{Names, PublicKeys};
-use tidewater_ledger_state::{Action, Verdict};
+use tidewater_ledger_state::{Action, TransactionResult};
 use tidewater_net::keyfile;
 use tidewater_protocol::{SigningKey, VerifyingKey};
 
@@ -97,7 +97,7 @@ fn show(file: &Path, out: Output) -> Result<()> {
 fn open(key: VerifyingKey, sender: &Sender, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     with_client(dir_arg, async |dir, client| {
         let sent = sender.send(dir, client, Action::Open { key }).await?;
-        let Verdict::Opened(account) = sent.accepted.verdict else {
+        let TransactionResult::Opened(account) = sent.accepted.verdict else {
             bail!("the ledger opened no account");
         };
         let account = Address { ledger: sender.from.ledger, account };

@@ -13,7 +13,7 @@ use tidewater_gateway::Contents;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
-    Verdict, VerifiedOutcome,
+    TransactionResult, VerifiedOutcome,
 };
 use tidewater_protocol::{Bytes, Decode, Era};
 
@@ -137,10 +137,11 @@ pub fn transaction_outcome(
     receipt: &Receipt,
 ) -> Option<(TransactionId, &str, Option<&ExecutionError>)> {
     let id = TransactionId::in_receipt(receipt)?;
-    Some(match &receipt.entry {
-        LedgerEvent::Transaction(TransactionEvent { verdict: Verdict::Rejected(why), .. }) => {
-            (id, "rejected", Some(why))
-        }
+    Some(match &receipt.event {
+        LedgerEvent::Transaction(TransactionEvent {
+            result: TransactionResult::Failed(why),
+            ..
+        }) => (id, "rejected", Some(why)),
         _ => (id, "accepted", None),
     })
 }
@@ -148,7 +149,7 @@ pub fn transaction_outcome(
 fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<ExitCode> {
     let (id, outcome, reason) =
         transaction_outcome(verified).context("this receipt is not a transaction's")?;
-    let (asked, header) = (args.transaction.unwrap_or(id), &verified.finality.header);
+    let (asked, header) = (args.transaction.unwrap_or(id), &verified.signed_header.header);
     ensure!(id == asked, "this receipt is about {id}, and proves nothing about {asked}");
     let text = format!(
         "Transaction {id}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",

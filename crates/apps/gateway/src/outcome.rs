@@ -35,9 +35,7 @@ impl Observer {
         };
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
-            Ok(sent) if sent.messages == applied.excerpt.messages => {
-                Ok(Resolution::Applied(applied))
-            }
+            Ok(sent) if sent.messages == applied.batch.messages => Ok(Resolution::Applied(applied)),
             Ok(_) | Err(Error::Unanswered(LedgerError::NotYet)) => Ok(Resolution::Displaced),
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;

@@ -4,7 +4,7 @@
 use serde::Serialize;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
-    BoundReceipt, LedgerEvent, Receipt, Refused, TransactionEvent, Verdict,
+    BoundReceipt, LedgerEvent, MessageFailure, Receipt, TransactionEvent, TransactionResult,
 };
 use tidewater_protocol::{Encode, Lane, MessageId, Sequence};
 use utoipa::ToSchema;
@@ -51,7 +51,7 @@ pub struct RefusedMessage {
 }
 
 impl RefusedMessage {
-    fn of(refused: &Refused, reverse: Lane) -> Self {
+    fn of(refused: &MessageFailure, reverse: Lane) -> Self {
         Self {
             sequence: refused.sequence.0,
             reason: refused.reason.to_string(),
@@ -82,7 +82,8 @@ pub struct BurnedFuel {
 impl MessageReceipt {
     /// Converts a receipt. Returns `None` if it proves another kind of event.
     pub fn of(receipt: &Receipt) -> Option<Self> {
-        let (LedgerEvent::Applied(applied), header) = (&receipt.entry, &receipt.finality.header)
+        let (LedgerEvent::Applied(applied), header) =
+            (&receipt.event, &receipt.signed_header.header)
         else {
             return None;
         };
@@ -97,7 +98,7 @@ impl MessageReceipt {
             end: applied.sequences.end.0,
             height: header.height.0,
             time_ms: header.time_ms,
-            refusals: applied.refusals.iter().map(refusal).collect(),
+            refusals: applied.failures.iter().map(refusal).collect(),
             replies: applied.replies.iter().map(reply).collect(),
             burned: applied.burned.iter().map(burned).collect(),
             receipt: hex::encode(receipt.to_bytes()),
@@ -106,7 +107,7 @@ impl MessageReceipt {
     }
 
     /// Converts a receipt, together with the proof of the message that it is about.
-    pub fn bound(BoundReceipt { excerpt, receipt }: &BoundReceipt) -> Option<Self> {
+    pub fn bound(BoundReceipt { batch: excerpt, receipt }: &BoundReceipt) -> Option<Self> {
         Some(Self { excerpt: Some(hex::encode(excerpt.to_bytes())), ..Self::of(receipt)? })
     }
 
@@ -163,24 +164,28 @@ pub struct Span {
 impl TransactionReceipt {
     /// Converts a receipt. Returns `None` if it proves another kind of event.
     pub fn of(receipt: &Receipt) -> Option<Self> {
-        let LedgerEvent::Transaction(TransactionEvent { account, nonce, verdict, .. }) =
-            &receipt.entry
+        let LedgerEvent::Transaction(TransactionEvent { account, nonce, result: verdict, .. }) =
+            &receipt.event
         else {
             return None;
         };
         let (outcome, spans, created, reason) = match verdict {
-            Verdict::Accepted(spans) => (Outcome::Accepted, &spans[..], None, None),
-            Verdict::Deployed(contract) => (Outcome::Deployed, &[][..], Some(contract.0), None),
-            Verdict::Opened(account) => (Outcome::Opened, &[][..], Some(account.0), None),
-            Verdict::Removed(_) => (Outcome::Removed, &[][..], None, None),
-            Verdict::Rejected(why) => (Outcome::Rejected, &[][..], None, Some(why.to_string())),
+            TransactionResult::Accepted(spans) => (Outcome::Accepted, &spans[..], None, None),
+            TransactionResult::Deployed(contract) => {
+                (Outcome::Deployed, &[][..], Some(contract.0), None)
+            }
+            TransactionResult::Opened(account) => (Outcome::Opened, &[][..], Some(account.0), None),
+            TransactionResult::Removed(_) => (Outcome::Removed, &[][..], None, None),
+            TransactionResult::Failed(why) => {
+                (Outcome::Rejected, &[][..], None, Some(why.to_string()))
+            }
         };
         let spans = spans.iter().map(|span| Span {
             destination: span.destination.0,
             start: span.sequences.start.0,
             end: span.sequences.end.0,
         });
-        let header = &receipt.finality.header;
+        let header = &receipt.signed_header.header;
         Some(Self {
             id: TransactionId::in_receipt(receipt)?.to_string(),
             ledger: header.ledger.0,

@@ -64,14 +64,14 @@ impl Status {
 
     fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>) {
         let receipt = &bound.receipt;
-        let (MessageId { lane, sequence }, header) = (self.message, &receipt.finality.header);
-        let LedgerEvent::Applied(applied) = &receipt.entry else { return };
+        let (MessageId { lane, sequence }, header) = (self.message, &receipt.signed_header.header);
+        let LedgerEvent::Applied(applied) = &receipt.event else { return };
         let certified = Step::by(Stage::Certified, lane.source, header.time_ms);
         let certified = certified.refined(Clock::Votes, certified_ms);
         self.reach(Step { height: Some(applied.certified.0), ..certified });
         self.reach(Step::at(stage_of(applied.outcome(sequence)), header));
         self.receipt = MessageReceipt::bound(bound);
-        self.body = bound.excerpt.messages.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
+        self.body = bound.batch.messages.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
     }
 
     /// Lowers each time that is only an upper bound to the time of the following step.
@@ -210,7 +210,7 @@ impl Observer {
                     }
                     _ => return,
                 };
-                status.reach(Step::at(stage, &bound.receipt.finality.header));
+                status.reach(Step::at(stage, &bound.receipt.signed_header.header));
             }
             Ok(Resolution::Pruned) => status.stage = Stage::Pruned,
             Ok(_) => {}

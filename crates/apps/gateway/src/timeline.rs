@@ -126,14 +126,14 @@ impl Observer {
                 let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;
                 // An acknowledgement from before the message was applied is for a forgery under the
                 // same sequence number.
-                if matches!(receipt.entry, LedgerEvent::Acknowledged { certified, .. } if certified.0 >= applied.height)
+                if matches!(receipt.event, LedgerEvent::Acknowledged { certified, .. } if certified.0 >= applied.height)
                 {
                     return Some(receipt);
                 }
-                first = first.max(receipt.finality.header.height).next();
+                first = first.max(receipt.signed_header.header.height).next();
             }
         };
         let receipt = timeout(SEARCH, search).await.ok()??;
-        Some(Step::at(Stage::Acknowledged, &receipt.finality.header))
+        Some(Step::at(Stage::Acknowledged, &receipt.signed_header.header))
     }
 }

@@ -32,7 +32,7 @@ impl Observer {
         let (ledger, arrived_ms) = (id.ledger, self.client.surely_arrived_ms(id).await);
         let (stage, timeline, waiting, receipt) = match self.client.transaction_by_id(id).await {
             Ok(receipt) => {
-                let block = &receipt.finality.header;
+                let block = &receipt.signed_header.header;
                 let steps = [self.submitted(id, block).await, Step::at(Stage::Final, block)];
                 (Stage::Final, steps.into(), None, TransactionReceipt::of(&receipt))
             }

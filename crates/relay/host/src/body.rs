@@ -3,7 +3,7 @@
 
 use tidewater_protocol::{Announcement, Budget, Encode, MAX_BODY, Sequence};
 
-use crate::budget::{Answer, MessageCost};
+use crate::budget::{MessageCost, Response};
 use crate::{AccountId, Asset};
 
 /// The longest memo, notice or call input that any ledger may take: 1 MiB. With its fields, such a body is deliverable.
@@ -97,12 +97,12 @@ impl<'a> Content<'a> {
     /// What it counts for against its lane's budget, at both ends.
     #[inline]
     pub fn cost(&self) -> MessageCost {
-        let answer = match self {
-            Self::Transfer { .. } => Answer::Refund,
-            Self::Call { .. } => Answer::Reply,
-            _ => Answer::None,
+        let response = match self {
+            Self::Transfer { .. } => Response::Refund,
+            Self::Call { .. } => Response::Reply,
+            _ => Response::None,
         };
-        MessageCost::new(self.data().len() as u64, self.fuel().into(), answer)
+        MessageCost::new(self.data().len() as u64, self.fuel().into(), response)
     }
 
     /// The most fuel that it can burn.

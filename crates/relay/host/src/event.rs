@@ -25,14 +25,14 @@ pub enum Event<T> {
         committee: Digest,
     },
     /// This ledger followed another's handover, or adopted its recovery.
-    Followed {
+    HandoverFollowed {
         /// The other ledger.
         source: LedgerId,
         /// The epoch that it is now known to be in.
         epoch: Epoch,
     },
     /// Evidence was put on record.
-    Convicted {
+    EvidenceRecorded {
         /// The ledger whose checkpoints or headers it is about.
         source: LedgerId,
         /// The evidence's id.
@@ -67,8 +67,8 @@ canonical!(enum Event<T> {
     0 => Transaction(event),
     1 => Applied(applied),
     2 => HandedOver { epoch, committee },
-    3 => Followed { source, epoch },
-    4 => Convicted { source, evidence },
+    3 => HandoverFollowed { source, epoch },
+    4 => EvidenceRecorded { source, evidence },
     5 => Frozen { source },
     6 => Acknowledged { source, certified, count },
     7 => LimitsChanged { source, number, change },
@@ -76,14 +76,14 @@ canonical!(enum Event<T> {
 
 /// The numbers that a transaction's messages to one destination got, in the order given.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Span {
+pub struct SequenceRange {
     /// The destination.
     pub destination: LedgerId,
     /// The numbers.
     pub sequences: Range<Sequence>,
 }
 
-canonical!(struct Span { destination, sequences });
+canonical!(struct SequenceRange { destination, sequences });
 
 /// What became of consecutive inbound messages. All that are not refused succeeded.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,14 +98,14 @@ pub struct Applied {
     /// The lane's head in that checkpoint.
     pub head: TreeHead,
     /// Those that had no effect, in ascending order.
-    pub refusals: Vec<Refused>,
+    pub failures: Vec<MessageFailure>,
     /// Each call that made its contract send a message, and that message, in ascending order.
     pub replies: Vec<(Sequence, MessageId)>,
     /// Each call that succeeded, and the fuel that it burned, in ascending order.
     pub burned: Vec<(Sequence, u32)>,
 }
 
-canonical!(struct Applied { source, sequences, certified, head, refusals, replies, burned });
+canonical!(struct Applied { source, sequences, certified, head, failures, replies, burned });
 
 impl Applied {
     /// Whether `delivery`, if it proves itself, holds these very messages to `destination`.
@@ -121,13 +121,13 @@ impl Applied {
 
     /// The outcome of message `sequence`, which is one of these.
     pub fn outcome(&self, sequence: Sequence) -> Outcome {
-        self.refusal(sequence).map_or(Outcome::Delivered, |refused| Outcome::Failed(*refused))
+        self.failure(sequence).map_or(Outcome::Delivered, |failure| Outcome::Failed(*failure))
     }
 
     /// Why message `sequence` was refused, if it was.
-    pub fn refusal(&self, sequence: Sequence) -> Option<&Refused> {
-        let found = self.refusals.binary_search_by_key(&sequence, |refused| refused.sequence);
-        self.refusals.get(found.ok()?)
+    pub fn failure(&self, sequence: Sequence) -> Option<&MessageFailure> {
+        let found = self.failures.binary_search_by_key(&sequence, |failure| failure.sequence);
+        self.failures.get(found.ok()?)
     }
 
     /// The message that call `sequence` made its contract send, if any.
@@ -139,7 +139,7 @@ impl Applied {
 
 /// A message that took its number and had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Refused {
+pub struct MessageFailure {
     /// Its number.
     pub sequence: Sequence,
     /// Why.
@@ -148,7 +148,7 @@ pub struct Refused {
     pub refund: Option<Sequence>,
 }
 
-canonical!(struct Refused { sequence, reason, refund });
+canonical!(struct MessageFailure { sequence, reason, refund });
 
 /// What a destination did with a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,22 +156,22 @@ pub enum Outcome {
     /// It had its effect.
     Delivered,
     /// It had no effect.
-    Failed(Refused),
+    Failed(MessageFailure),
 }
 
 /// The head of the tree over a block's entries, as its header has it.
-pub fn entries_head<T: Encode>(entries: &[Event<T>]) -> TreeHead {
+pub fn events_head<T: Encode>(events: &[Event<T>]) -> TreeHead {
     let mut frontier = Frontier::new();
-    entry_leaves(entries).for_each(|leaf| frontier.append(leaf));
+    event_leaves(events).for_each(|leaf| frontier.append(leaf));
     frontier.head()
 }
 
 /// The leaves of the tree over a block's entries.
-pub fn entry_leaves<T: Encode>(entries: &[Event<T>]) -> impl Iterator<Item = Digest> {
+pub fn event_leaves<T: Encode>(events: &[Event<T>]) -> impl Iterator<Item = Digest> {
     let mut bytes = Vec::new();
-    entries.iter().map(move |entry| {
+    events.iter().map(move |event| {
         bytes.clear();
-        entry.encode(&mut bytes);
+        event.encode(&mut bytes);
         leaf_hash(&bytes)
     })
 }

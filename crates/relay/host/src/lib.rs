@@ -32,12 +32,14 @@ mod verifier;
 pub use body::{Body, Content, MAX_DATA, MAX_FUEL};
 pub use config::HostConfig;
 pub use error::{InvalidSend, MessageError, SendError};
-pub use event::{Applied, Event, Outcome, Refused, Span, entries_head, entry_leaves};
+pub use event::{
+    Applied, Event, MessageFailure, Outcome, SequenceRange, event_leaves, events_head,
+};
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::{Host, genesis_digest};
 pub use ids::{AccountId, Asset};
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
-pub use relay_state::{Ending, EraStart, History, RelayState, ScheduledRecovery};
+pub use relay_state::{EpochChange, EraStart, History, RelayState, ScheduledRecovery};
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;
 pub use verifier::{UncachedVerifier, Verifier};

@@ -15,7 +15,7 @@ pub(crate) fn extend(frontiers: &mut [Frontier], header: &mut Header) -> Message
     let id = MessageId { lane, sequence: Sequence(trail.size()) };
     trail.append(id.leaf_hash(&header.block.0));
     header.outbound[header.ledger.index()] = trail.head();
-    let mut run = MessageBatchBuilder::new(lane, id.sequence);
-    run.push(&header.block.0);
-    run.finish()
+    let mut batch = MessageBatchBuilder::new(lane, id.sequence);
+    batch.push(&header.block.0);
+    batch.finish()
 }

@@ -9,7 +9,7 @@ use tidewater_protocol::{
 /// Verifies certificates and range proofs, or recalls that they were verified.
 pub trait Verifier {
     /// The result of [`Certificate::verify`].
-    fn certify(
+    fn verify_certificate(
         &mut self,
         certificate: &Certificate,
         committee: &Committee,
@@ -18,7 +18,7 @@ pub trait Verifier {
     }
 
     /// The result of [`Delivery::prove`].
-    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+    fn verify_delivery(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         delivery.clone().prove()
     }
 }

@@ -21,11 +21,11 @@ type Edit = dyn Fn(&mut Block, u64) + Send + Sync;
 
 /// Each way to leave one kind of work out.
 const OMISSIONS: [fn(&mut Block); 5] = [
-    |block| block.greetings.clear(),
+    |block| block.recovery_nonces.clear(),
     |block| block.items.retain(|item| !matches!(item, Item::Transaction(_))),
     |block| block.items.retain(|item| item.delivery().is_none()),
     |block| block.items.retain(|it| matches!(it, Item::Transaction(_)) || it.delivery().is_some()),
-    |block| block.cut = false,
+    |block| block.checkpoint_requested = false,
 ];
 
 #[derive(Clone)]

@@ -50,9 +50,9 @@ impl IoHooks for Forger {
 /// False deliveries, each of which costs its own check of a BLS signature.
 fn forgeries(replica: &Replica, view: u64) -> Vec<Item> {
     let books = replica.books().clone();
-    let sources = books.charter().genesis.ledger_ids();
+    let sources = books.config().genesis.ledger_ids();
     let clients = Vec::from_iter(sources.filter_map(|source| books.light_client(source)));
-    let committee = books.trust().committee();
+    let committee = books.relay_state().committee();
     let signature = VoteKey::from_seed([1; 32]).sign(&Digest::default());
     let forge = |(number, client): (usize, &&LightClient)| {
         let messages = if number < clients.len() { MESSAGES } else { 1 };

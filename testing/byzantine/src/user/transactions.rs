@@ -20,8 +20,8 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, MAX_FUEL, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Payload,
-    SendRequest, Transaction, Verdict,
+    AccountId, Action, Asset, MAX_FUEL, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL,
+    Payload, SendRequest, Transaction, TransactionResult,
 };
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
@@ -118,7 +118,7 @@ impl Accounts {
                 let (transaction, _) = self.sign(ledger, number, action, 0).ok()?;
                 let accepted =
                     timeout(DEPLOY_TIMEOUT, client.send(transaction)).await.ok()?.ok()?;
-                let Verdict::Deployed(contract) = accepted.verdict else { return None };
+                let TransactionResult::Deployed(contract) = accepted.verdict else { return None };
                 self.contracts.lock().entry((ledger, *behaviour)).or_default().push(contract);
                 Some(())
             },
@@ -222,7 +222,7 @@ impl<'a> Composer<'a> {
 
     fn request(&self, number: usize, in_flight: &InFlight) -> Result<Vec<Bytes>> {
         let filled = |payload, size: usize| {
-            let count = MAX_ORDERS.min((MAX_TRANSACTION - 256) / (size + ORDER_OVERHEAD));
+            let count = MAX_SEND_REQUESTS.min((MAX_TRANSACTION - 256) / (size + ORDER_OVERHEAD));
             Action::Send(vec![self.order(number, payload); count])
         };
         let mut skipped = 0;
@@ -231,7 +231,7 @@ impl<'a> Composer<'a> {
                 let size = rand::random_range(1..=LARGEST_JUNK_BATCH >> rand::random_range(0..=10));
                 return Ok(self.badly_signed[..size].to_vec());
             }
-            Behaviour::Rejects => filled(transfer(u64::MAX / MAX_ORDERS as u64, DATA), DATA),
+            Behaviour::Rejects => filled(transfer(u64::MAX / MAX_SEND_REQUESTS as u64, DATA), DATA),
             Behaviour::Bulk if rand::random() => filled(transfer(1, 0), 0),
             Behaviour::Bulk => filled(Payload::Notice { text: vec![0; DATA].into() }, DATA),
             Behaviour::Deploy => {

@@ -8,7 +8,7 @@ use axum::body::Bytes;
 use futures::{StreamExt, stream};
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    AccountId, Action, Applied, LedgerEvent, MessageError, Refused, Transaction, entries_head,
+    AccountId, Action, Applied, LedgerEvent, MessageError, MessageFailure, Transaction, events_head,
 };
 use tidewater_net::MAX_ITEMS;
 use tidewater_protocol::*;
@@ -102,7 +102,7 @@ fn lists_within_a_reply_are_bounded_as_well() {
 #[test]
 fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
     let capture = Capture::after(|_| {});
-    let refused = |number| Refused {
+    let refused = |number| MessageFailure {
         sequence: Sequence(number),
         reason: MessageError::Malformed,
         refund: None,
@@ -113,7 +113,7 @@ fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
             sequences: Sequence(0)..Sequence(100_000),
             certified: Height(1),
             head: TreeHead { size: u64::MAX, root: Digest::default() },
-            refusals: (0..100_000).map(refused).collect(),
+            failures: (0..100_000).map(refused).collect(),
             replies: Vec::new(),
             burned: Vec::new(),
         })
@@ -127,7 +127,7 @@ fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
         let blocks = stream::iter(1..=300).map(move |number: u16| {
             let entries = [entry(if number.is_multiple_of(2) { 1 } else { 2 + number })];
             let height = Height(tip.height.0 + u64::from(number));
-            let header = Header { height, entries: entries_head(&entries), ..tip.clone() };
+            let header = Header { height, entries: events_head(&entries), ..tip.clone() };
             count.fetch_max(number, Relaxed);
             let (finality, entries) =
                 (finalize(&keys, header).to_bytes(), vec![entries[0].to_bytes()]);

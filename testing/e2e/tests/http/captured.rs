@@ -9,7 +9,8 @@ use tidewater_ledger_rpc::pb::{
     ledger_server::{Ledger, LedgerServer},
 };
 use tidewater_ledger_state::{
-    AccountId, ExecutionError, LedgerEvent, Receipt, TransactionEvent, Verdict, entries_head,
+    AccountId, ExecutionError, LedgerEvent, Receipt, TransactionEvent, TransactionResult,
+    events_head,
 };
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
 use tidewater_net::{async_trait, keyfile, listen, serve};
@@ -34,7 +35,7 @@ macro_rules! refusing {
             type FollowStream = Frames<pb::FinalBlock>;
 
             async fn lookup(&self, _: Request<pb::LookupRequest>) -> Reply<pb::LookupReply> {
-                let Receipt { finality, entry, path, .. } = &self.0;
+                let Receipt { signed_header: finality, event: entry, path, .. } = &self.0;
                 let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
                 let held = pb::Held::Here.into();
                 Ok(Response::new(pb::LookupReply { held, finality, entry, path, ..Default::default() }))
@@ -52,7 +53,7 @@ macro_rules! refusing {
             type InboundStream = Frames<pb::InboundUpdate>;
 
             async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
-                Ok(Response::new(pb::HeaderReply { finality: self.0.finality.to_bytes() }))
+                Ok(Response::new(pb::HeaderReply { finality: self.0.signed_header.to_bytes() }))
             }
 
             $(async fn $relay_call(&self, _: Request<$request>) -> Reply<$reply> {
@@ -89,14 +90,14 @@ refusing! {
 }
 
 fn rejection(hash: Digest, header: Header, keys: &[SigningKey]) -> Receipt {
-    let verdict = Verdict::Rejected(ExecutionError::DeadlinePassed);
+    let verdict = TransactionResult::Failed(ExecutionError::DeadlinePassed);
     let entries = [LedgerEvent::Transaction(TransactionEvent {
         account: AccountId(1),
         nonce: 0,
         id: hash,
-        verdict,
+        result: verdict,
     })];
-    let header = Header { entries: entries_head(&entries), ..header };
+    let header = Header { entries: events_head(&entries), ..header };
     let signatures = (0..).zip(keys).map(|(index, key)| (index, header.sign(key))).collect();
     Receipt::build(&SignedHeader { header, signatures }, &entries, 0).unwrap()
 }
@@ -110,7 +111,7 @@ fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
     let id = sent["transaction"].as_str().unwrap();
     let applied = gateway.get("/v1/messages/0/1/0/receipt").ok();
     let applied = hex::decode(applied["receipt"].as_str().unwrap()).unwrap();
-    let header = Receipt::from_bytes(applied.into()).unwrap().finality.header;
+    let header = Receipt::from_bytes(applied.into()).unwrap().signed_header.header;
 
     workspace.run("nodes stop ledger/1/0..3");
     let keys = [0, 1, 2, 3].map(|index| {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tidewater_deploy::{Shape, Topology};
 use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient};
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, MAX_ORDERS, Payload, SendRequest, Transaction,
+    AccountId, Action, Asset, MAX_SEND_REQUESTS, Payload, SendRequest, Transaction,
 };
 use tidewater_net::Dialer;
 use tidewater_protocol::LedgerId;
@@ -186,7 +186,7 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
     let mut nonce = 0;
     eventually(|| {
         nonce += 1;
-        send(nonce, Payload::Notice { text: Default::default() }, MAX_ORDERS);
+        send(nonce, Payload::Notice { text: Default::default() }, MAX_SEND_REQUESTS);
         gateway.get(&by_id).status == 410
     });
     gateway.get(&format!("{by_id}/status")).refused(410, "pruned");

@@ -42,7 +42,7 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     let proven = decode::<Receipt>(&sent["receipt"]).verify(network.genesis()).unwrap();
     let id = decode::<Transaction>(&signed["transaction"]).id();
     assert!(
-        matches!(proven.entry(), LedgerEvent::Transaction(TransactionEvent { id: found, .. }) if *found == id)
+        matches!(proven.event(), LedgerEvent::Transaction(TransactionEvent { id: found, .. }) if *found == id)
     );
     for again in [
         gateway.post("/v1/transactions", &signed),

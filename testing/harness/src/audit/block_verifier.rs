@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    Applied, Block, ExecutionError, Item, LedgerEvent, TransactionEvent, Verdict,
+    Applied, Block, ExecutionError, Item, LedgerEvent, TransactionEvent, TransactionResult,
 };
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Frontier, Genesis,
@@ -66,7 +66,10 @@ impl BlockVerifier {
     /// before that block is examined.
     pub fn learn_committees(&self, block: &pb::FinalBlock) {
         let is_handover = |entry: &Bytes| {
-            matches!(LedgerEvent::from_bytes(entry.clone()), Ok(LedgerEvent::Followed { .. }))
+            matches!(
+                LedgerEvent::from_bytes(entry.clone()),
+                Ok(LedgerEvent::HandoverFollowed { .. })
+            )
         };
         if block.entries.iter().any(is_handover)
             && let Ok(block) = Block::from_bytes(block.block.clone())
@@ -108,7 +111,9 @@ impl BlockVerifier {
         let (mut limits, mut unrecorded) = (Vec::new(), Vec::new());
         for entry in &block.entries {
             match LedgerEvent::from_bytes(entry.clone())? {
-                LedgerEvent::Transaction(TransactionEvent { id, verdict, account, .. }) => {
+                LedgerEvent::Transaction(TransactionEvent {
+                    id, result: verdict, account, ..
+                }) => {
                     if self.hostile.contains(&account.0) {
                         unrecorded.extend(self.asked_for(&content, id, &verdict)?);
                     }
@@ -124,8 +129,8 @@ impl BlockVerifier {
                 }
                 LedgerEvent::Frozen { source } => frozen.push(source),
                 LedgerEvent::HandedOver { .. }
-                | LedgerEvent::Followed { .. }
-                | LedgerEvent::Convicted { .. }
+                | LedgerEvent::HandoverFollowed { .. }
+                | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. } => {}
                 LedgerEvent::LimitsChanged { source, change, .. } => limits.push((source, change)),
             }
@@ -146,7 +151,7 @@ impl BlockVerifier {
         &self,
         block: &Block,
         id: Digest,
-        verdict: &Verdict,
+        verdict: &TransactionResult,
     ) -> anyhow::Result<Vec<(MessageId, Fingerprint)>> {
         let transaction = block.items.iter().find_map(|item| match item {
             Item::Transaction(transaction) if transaction.id() == id => Some(transaction),
@@ -156,12 +161,12 @@ impl BlockVerifier {
         transaction
             .verify(self.genesis.network)
             .context("a badly signed transaction was executed")?;
-        let Verdict::Accepted(spans) = verdict else { return Ok(Vec::new()) };
+        let TransactionResult::Accepted(spans) = verdict else { return Ok(Vec::new()) };
         let mut messages = Vec::new();
         for span in spans {
             let lane = Lane { source: transaction.ledger(), destination: span.destination };
             let orders =
-                transaction.orders().iter().filter(|it| it.destination == lane.destination);
+                transaction.requests().iter().filter(|it| it.destination == lane.destination);
             messages.extend((span.sequences.start.0..span.sequences.end.0).zip(orders).map(
                 |(sequence, order)| {
                     let body = order.body(transaction.account()).to_bytes();
@@ -169,7 +174,7 @@ impl BlockVerifier {
                 },
             ));
         }
-        ensure!(messages.len() == transaction.orders().len(), "an order became no message");
+        ensure!(messages.len() == transaction.requests().len(), "an order became no message");
         Ok(messages)
     }
 
@@ -204,13 +209,14 @@ impl BlockVerifier {
     }
 }
 
-fn answer(verdict: &Verdict) -> Answer {
+fn answer(verdict: &TransactionResult) -> Answer {
     match verdict {
-        Verdict::Accepted(_) | Verdict::Deployed(_) | Verdict::Opened(_) | Verdict::Removed(_) => {
-            Answer::Accepted
-        }
-        Verdict::Rejected(ExecutionError::LaneFull { .. }) => Answer::LaneFull,
-        Verdict::Rejected(_) => Answer::Rejected,
+        TransactionResult::Accepted(_)
+        | TransactionResult::Deployed(_)
+        | TransactionResult::Opened(_)
+        | TransactionResult::Removed(_) => Answer::Accepted,
+        TransactionResult::Failed(ExecutionError::LaneFull { .. }) => Answer::LaneFull,
+        TransactionResult::Failed(_) => Answer::Rejected,
     }
 }
 

@@ -79,7 +79,7 @@ fn check_outcome(case: Case, name: MessageId, message: &Tracking, findings: &mut
     let place = inbox.entries.partition_point(|(_, entry, _)| entry.sequences.end <= name.sequence);
     let entry = inbox.entries.get(place).filter(|it| it.1.sequences.contains(&name.sequence));
     let held =
-        entry.map(|(height, entry, _)| (*height, entry.refusal(name.sequence).map(|it| it.reason)));
+        entry.map(|(height, entry, _)| (*height, entry.failure(name.sequence).map(|it| it.reason)));
     let told = (message.receipt_height != 0)
         .then_some((Height(message.receipt_height.into()), message.told));
     // What the destination holds under a displaced message's number is no receipt of that message.

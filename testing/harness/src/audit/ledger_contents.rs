@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use tidewater_ledger_state::limits::LaneSummary;
-use tidewater_ledger_state::{Applied, Asset, Body, Content, MessageError, Outcome, Refused};
+use tidewater_ledger_state::{
+    Applied, Asset, Body, Content, MessageError, MessageFailure, Outcome,
+};
 use tidewater_net::NodeName;
 use tidewater_protocol::{
     Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
@@ -158,8 +160,8 @@ impl Inbox {
     }
 
     /// The transfers that a cap refused, and the refunds that went to the suspense account.
-    pub fn over_cap(&self) -> impl Iterator<Item = &Refused> {
-        let refusals = self.entries.iter().flat_map(|(_, entry, _)| &entry.refusals);
+    pub fn over_cap(&self) -> impl Iterator<Item = &MessageFailure> {
+        let refusals = self.entries.iter().flat_map(|(_, entry, _)| &entry.failures);
         refusals.filter(|it| matches!(it.reason, MessageError::OverCap | MessageError::Suspended))
     }
 

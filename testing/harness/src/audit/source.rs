@@ -159,7 +159,7 @@ impl Outboxes<'_> {
             for &(_, reply) in entries().flat_map(|entry| &entry.replies) {
                 self.claim(reply);
             }
-            for refused in entries().flat_map(|entry| &entry.refusals) {
+            for refused in entries().flat_map(|entry| &entry.failures) {
                 let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else { continue };
                 let is_suspended =
                     (sent.kind, refused.reason) == (Kind::Refund, MessageError::Suspended);

@@ -1,8 +1,8 @@
 //! The budgets and shares that governors would set who expect a scenario's honest load.
 //! They are never below the product's defaults.
 
-use tidewater_ledger_state::budget::{Answer, MessageCost};
-use tidewater_ledger_state::home_cost;
+use tidewater_ledger_state::budget::{MessageCost, Response};
+use tidewater_ledger_state::local_cost;
 use tidewater_protocol::{Budget, MAX_SHARES, Share};
 
 use super::compose::{ORDER_OVERHEAD, batch, mean_fuel, mean_size};
@@ -60,7 +60,7 @@ impl Provisions {
 }
 
 fn bytes_at_home(traffic: &Traffic) -> f64 {
-    let envelope = ENVELOPE_BYTES + home_cost(0).bytes as f64;
+    let envelope = ENVELOPE_BYTES + local_cost(0).bytes as f64;
     // An ordinary order has no expiry, and takes half of the most.
     mean_size(traffic.payload)
         + (ORDER_OVERHEAD / 2) as f64
@@ -71,9 +71,9 @@ fn bytes_on_lane(traffic: &Traffic) -> f64 {
     let (size, mix) = (mean_size(traffic.payload) as u64, traffic.mix);
     let call_fuel = tidewater_ledger_state::netting::FUEL.into();
     let kinds = [
-        (mix.transfer, 0, Answer::Refund),
-        (mix.notice, 0, Answer::None),
-        (mix.call, call_fuel, Answer::Reply),
+        (mix.transfer, 0, Response::Refund),
+        (mix.notice, 0, Response::None),
+        (mix.call, call_fuel, Response::Reply),
     ];
     let bytes =
         |(part, fuel, answer)| part * MessageCost::new(size, fuel, answer).total.bytes as f64;

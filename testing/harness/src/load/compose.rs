@@ -7,8 +7,8 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, FastSigningKey, MAX_ORDERS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL,
-    MessageError, Payload, SendRequest, Transaction, netting,
+    AccountId, Action, Asset, FastSigningKey, MAX_SEND_REQUESTS, MAX_TRANSACTION,
+    MAX_TRANSACTION_FUEL, MessageError, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
@@ -59,7 +59,7 @@ pub struct Composer {
 pub(super) fn batch(traffic: &Traffic) -> u32 {
     let size = mean_size(traffic.payload) as usize + ORDER_OVERHEAD;
     let by_fuel = (MAX_TRANSACTION_FUEL * 3 / 4) as f64 / mean_fuel(traffic);
-    let by_size = (MAX_TRANSACTION * 3 / 4 / size).min(MAX_ORDERS);
+    let by_size = (MAX_TRANSACTION * 3 / 4 / size).min(MAX_SEND_REQUESTS);
     traffic.batch.min(by_size as u32).min(by_fuel as u32)
 }
 

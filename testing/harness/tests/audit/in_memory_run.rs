@@ -17,7 +17,7 @@ use tidewater_ledger_client::Event;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
     AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, TransactionEvent,
-    UncachedVerifier, Verdict,
+    TransactionResult, UncachedVerifier,
 };
 use tidewater_net::{Description, LedgerEntry, Network, NodeName, Parameters, ReplicaEntry};
 use tidewater_protocol::{
@@ -112,15 +112,14 @@ impl InMemoryRun {
             let (tag, ledger) = (recorder.sending(composed), LedgerId(composed.draft.source));
             let height = run.books[ledger.index()].header().height;
             let verdict = entries.iter().find_map(|(_, entry)| match (entry, &composed.content) {
-                (LedgerEvent::Transaction(TransactionEvent { id, verdict, .. }), Ok(sent))
-                    if *id == sent.id() =>
-                {
-                    Some((verdict.clone(), verdict.messages(sent)))
-                }
+                (
+                    LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }),
+                    Ok(sent),
+                ) if *id == sent.id() => Some((verdict.clone(), verdict.messages(sent))),
                 _ => None,
             });
             let event = match verdict {
-                Some((Verdict::Rejected(reason), _)) => {
+                Some((TransactionResult::Failed(reason), _)) => {
                     Event::Rejected { tag, ledger, height, reason }
                 }
                 Some((verdict, messages)) => {
@@ -145,7 +144,7 @@ impl InMemoryRun {
                 let event = Event::Receipts {
                     lane: Lane { source: applied.source, destination },
                     height: run.books[destination.index()].header().height,
-                    refusals: applied.refusals.iter().map(|it| (it.sequence, it.reason)).collect(),
+                    refusals: applied.failures.iter().map(|it| (it.sequence, it.reason)).collect(),
                     sequences: applied.sequences,
                 };
                 recorder.told(&event, 2);
@@ -175,18 +174,18 @@ impl InMemoryRun {
             let block = Block {
                 parent: books.header().block,
                 height: books.header().height.next(),
-                cut: true,
+                checkpoint_requested: true,
                 items: items.iter().filter(|(to, _)| *to == id).map(|it| it.1.clone()).collect(),
                 ..Block::default()
             };
             let executed = books.execute(&block, &mut UncachedVerifier);
             self.chains[id.index()].push(pb::FinalBlock {
                 finality: testing::finalize(&executed.header).to_bytes(),
-                entries: executed.entries.iter().map(Encode::to_bytes).collect(),
+                entries: executed.events.iter().map(Encode::to_bytes).collect(),
                 block: block.to_bytes(),
             });
             self.sent.extend(executed.sent.into_iter().filter(|run| run.lane().destination != id));
-            entries.extend(executed.entries.into_iter().map(|entry| (id, entry)));
+            entries.extend(executed.events.into_iter().map(|entry| (id, entry)));
         }
         entries
     }

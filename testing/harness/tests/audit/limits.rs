@@ -1,7 +1,7 @@
 //! The audit works positions out for itself, and counts the suspense accounts.
 
 use tidewater_harness::audit::{Kind, LedgerContents, MessageSummary, Promise::*};
-use tidewater_ledger_state::{MessageError, Refused};
+use tidewater_ledger_state::{MessageError, MessageFailure};
 use tidewater_net::{InitialLimits, Network};
 use tidewater_protocol::{Budget, Height, LedgerId, LimitChange, Sequence};
 
@@ -51,8 +51,12 @@ fn suspend_a_refund(contents: &mut LedgerContents) -> MessageSummary {
     let place = inbox.messages.iter().position(|it| it.kind == Kind::Refund).unwrap();
     let sequence = Sequence(place as u64);
     let entry = inbox.entries.iter_mut().find(|it| it.1.sequences.contains(&sequence)).unwrap();
-    entry.1.refusals.push(Refused { sequence, reason: MessageError::Suspended, refund: None });
-    entry.1.refusals.sort_by_key(|it| it.sequence);
+    entry.1.failures.push(MessageFailure {
+        sequence,
+        reason: MessageError::Suspended,
+        refund: None,
+    });
+    entry.1.failures.sort_by_key(|it| it.sequence);
     inbox.messages[place]
 }
 

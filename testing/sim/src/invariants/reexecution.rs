@@ -70,7 +70,7 @@ impl Chain {
         );
         self.sent.extend(bodies(false));
         self.skipped += block.deliveries().count() as u64;
-        for entry in &executed.entries {
+        for entry in &executed.events {
             match entry {
                 LedgerEvent::Transaction(TransactionEvent { nonce, .. }) => {
                     ensure!(self.pending.remove(nonce), "ledger {ledger} took nonce {nonce} twice");
@@ -95,8 +95,8 @@ impl Chain {
                     bail!("the lane from {source} froze with no fork")
                 }
                 LedgerEvent::HandedOver { .. }
-                | LedgerEvent::Followed { .. }
-                | LedgerEvent::Convicted { .. }
+                | LedgerEvent::HandoverFollowed { .. }
+                | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. }
                 | LedgerEvent::LimitsChanged { .. } => {}
             }

@@ -69,7 +69,9 @@ pub fn rotate(world: Arc<World>, me: Name) -> impl Future<Output = ()> {
     let change = NETWORK.change(Epoch(0), &world.genesis.committee, &SUCCESSORS);
     let (ledger, submission) = (LedgerId(0), Submission::CommitteeChange(change));
     let packet = move || Packet::Submission(submission.clone());
-    retry_until(Caller { world, me }, ledger, packet, |books| books.trust().epoch() > Epoch(0))
+    retry_until(Caller { world, me }, ledger, packet, |books| {
+        books.relay_state().epoch() > Epoch(0)
+    })
 }
 
 pub(super) async fn retry_until(

@@ -22,7 +22,7 @@ pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
     let recovery = NETWORK.recovery(source, Era(1), Epoch(0), &world.genesis.committee);
     let order =
         || Packet::Submission(Submission::Recovery { recovery: recovery.clone(), lost: None });
-    retry_until(caller.clone(), source, order, |books| books.trust().era() == Era(1)).await;
+    retry_until(caller.clone(), source, order, |books| books.relay_state().era() == Era(1)).await;
 
     let proof = loop {
         let roster = caller.read_roster(CommitteeHistory::new(world.genesis.clone(), source)).await;

@@ -77,8 +77,9 @@ impl Caller {
     pub async fn header_at(&self, ledger: LedgerId, height: Height) -> Answer<VerifiedHeader> {
         let read = |replica: &Replica, tip: &Header| {
             let books = replica.books();
-            let ending = books.trust().endings().iter().find(|it| it.header.height == height);
-            match ending.and_then(|ending| ending.finality.clone()) {
+            let ending =
+                books.relay_state().epoch_changes().iter().find(|it| it.header.height == height);
+            match ending.and_then(|ending| ending.signed_header.clone()) {
                 _ if height > tip.height => Ok(Lookup::NotYet),
                 Some(finality) => Ok(Lookup::Found(finality)),
                 None => replica.store().finality(height),
@@ -121,18 +122,18 @@ impl Caller {
             if books.header().height > tip.height {
                 return Ok(Lookup::NotYet);
             }
-            if let Some(start) = books.trust().recoveries().last() {
+            if let Some(start) = books.relay_state().recoveries().last() {
                 let stored = replica.store().finality(start.header.height)?.here();
                 let (recovery, finality) =
-                    (start.recovery.clone(), start.finality.clone().or(stored));
+                    (start.recovery.clone(), start.signed_header.clone().or(stored));
                 handovers.recoveries.extend(
                     finality.map(|finality| RecoveryProof { recovery, signed_header: finality }),
                 );
             }
-            for ending in books.trust().endings() {
+            for ending in books.relay_state().epoch_changes() {
                 self.world.check_invariants(|invariants| invariants.on_final(&ending.header));
                 let stored = replica.store().finality(ending.header.height)?.here();
-                let finality = ending.finality.clone().or(stored);
+                let finality = ending.signed_header.clone().or(stored);
                 handovers.changes.push(ending.change.clone());
                 match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
                     (Some(handover), _) => handovers.certified.push(handover),

@@ -213,8 +213,9 @@ impl Relayer {
                 let client = &books.light_clients()[source.index()];
                 let with_committee = |certificate: &Certificate| {
                     let claimed = &certificate.checkpoint;
-                    let link = books.trust().chain_link(source, claimed.era, claimed.epoch)?;
-                    let founders = &books.charter().genesis.committee;
+                    let link =
+                        books.relay_state().chain_link(source, claimed.era, claimed.epoch)?;
+                    let founders = &books.config().genesis.committee;
                     Some((
                         certificate.clone(),
                         link.committees().next().unwrap_or(founders).clone(),

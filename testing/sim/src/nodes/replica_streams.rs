@@ -40,7 +40,7 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         world.check_invariants(|invariants| {
             invariants.on_tip(tip.finality.header(), replica.store())
         });
-        let evidence = replica.books().trust().evidence().to_vec();
+        let evidence = replica.books().relay_state().evidence().to_vec();
         world.check_invariants(|invariants| {
             evidence.iter().try_for_each(|it| invariants.on_evidence(it))
         });
@@ -80,8 +80,9 @@ fn gain(replica: &Replica, old: &SignedHeader, new: &SignedHeader) -> Option<Bat
 
 /// The certificates of a block that applied or followed anything.
 fn relied_on(tip: &Sealed) -> impl Iterator<Item = &Certificate> {
-    let relies = |entry| matches!(entry, &LedgerEvent::Applied(_) | &LedgerEvent::Followed { .. });
-    let relied = tip.executed.entries.iter().any(relies);
+    let relies =
+        |entry| matches!(entry, &LedgerEvent::Applied(_) | &LedgerEvent::HandoverFollowed { .. });
+    let relied = tip.executed.events.iter().any(relies);
     tip.block.items.iter().filter(move |_| relied).filter_map(|item| match item {
         Item::Submission(submission) => match &**submission {
             Submission::Delivery(delivery) => Some(&delivery.certificate),

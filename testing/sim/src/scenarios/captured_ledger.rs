@@ -184,7 +184,7 @@ fn is_certified(world: &World, source: LedgerId, epoch: Epoch) -> Result<()> {
 fn check_loss(books: &LedgerState) -> Result<()> {
     let balance = books.account(AccountId(0)).context("no account")?.balances[0];
     let (lost, cap) =
-        (balance - books.charter().opening_balance, books.limit_summaries()[0].assets[0].cap);
+        (balance - books.config().opening_balance, books.limit_summaries()[0].assets[0].cap);
     ensure!(
         (1..=cap).contains(&lost.into()),
         "the honest ledger credited {lost}, with a cap of {cap}"

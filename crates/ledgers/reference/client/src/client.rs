@@ -6,7 +6,7 @@ use std::{slice, sync::Arc, time::Duration};
 use futures::stream::BoxStream;
 use tidewater_connector::{LedgerError, replicas::Replicas};
 use tidewater_ledger_state::{
-    AccountId, LedgerEvent, Receipt, Transaction, TransactionEvent, Verdict,
+    AccountId, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
 };
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Encode, Height, LedgerId, Message, SigningKey};
@@ -28,7 +28,7 @@ pub struct Accepted {
     /// The message that each of its orders became.
     pub messages: Vec<Message>,
     /// What the block says of it, such as the number of a new account.
-    pub verdict: Verdict,
+    pub verdict: TransactionResult,
 }
 
 /// A network, as its users see it. Cheap to clone.
@@ -107,7 +107,7 @@ impl Client {
         }
         match outcome {
             Some(Event::Accepted { height, messages, verdict, .. }) => {
-                let bodies = transaction.orders().iter().map(|it| it.body(transaction.account()));
+                let bodies = transaction.requests().iter().map(|it| it.body(transaction.account()));
                 let named = messages.into_iter().zip(bodies);
                 let messages = named.map(|(id, body)| Message { id, body: body.to_bytes() });
                 Ok(Accepted { height, messages: messages.collect(), verdict })
@@ -147,7 +147,7 @@ impl Client {
     pub async fn rival(&self, transaction: &Transaction) -> Result<Option<Receipt>, Error> {
         let (account, nonce) = (transaction.account(), transaction.nonce());
         let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
-        let is_other = matches!(receipt.entry, LedgerEvent::Transaction(TransactionEvent { id, .. }) if id != transaction.id());
+        let is_other = matches!(receipt.event, LedgerEvent::Transaction(TransactionEvent { id, .. }) if id != transaction.id());
         Ok(is_other.then_some(receipt))
     }
 

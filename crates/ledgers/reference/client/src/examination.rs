@@ -11,7 +11,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
-use tidewater_ledger_state::{Applied, LedgerEvent, Refused};
+use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
     Resumption, Sequence, Submission, TreeHead,
@@ -31,7 +31,7 @@ pub struct Difference {
     /// The forgery's body.
     pub forged: Bytes,
     /// Why the forgery had no effect there, if it had none. Its refund is forged value too.
-    pub refusal: Option<Refused>,
+    pub refusal: Option<MessageFailure>,
     /// The body of the true message with that number, if the source has sent one.
     pub displaced: Option<Bytes>,
 }
@@ -265,7 +265,7 @@ impl Ends {
                 .ok_or_else(|| LedgerError::Unavailable("a block lacks its delivery".into()))?;
             while let Some(next) = entries.next_if(|it| it.is_carried_by(delivery, to)) {
                 applied.sequences.end = next.sequences.end;
-                applied.refusals.extend(next.refusals);
+                applied.failures.extend(next.failures);
             }
             let mut finding = self.compare(height, &applied, delivery).await?;
             let is_current = [era, delivery.certificate.checkpoint.era] == [self.adopted; 2];
@@ -293,7 +293,7 @@ impl Ends {
             let displaced = sent.next();
             if displaced.as_deref() != Some(body) {
                 let (forged, refusal) =
-                    (Bytes::copy_from_slice(body), applied.refusal(sequence).copied());
+                    (Bytes::copy_from_slice(body), applied.failure(sequence).copied());
                 finding
                     .differences
                     .push((sequence, Difference { height, forged, refusal, displaced }));

@@ -75,7 +75,7 @@ impl Lookups for Replicas {
         let (request, is_it) = (&request, &is_it);
         let question = |stub| async move {
             let receipt = receipt_in(self, look_up(stub, request.clone()).await?)?;
-            ReplicaError::unless(is_it(&receipt.entry), "a receipt of something else")
+            ReplicaError::unless(is_it(&receipt.event), "a receipt of something else")
                 .map(|()| receipt)
         };
         self.ask(Route::RoundRobin, question).await
@@ -104,7 +104,7 @@ impl Lookups for Replicas {
             let (mut receipts, mut next) = (Vec::new(), id.sequence);
             for reply in [first].into_iter().chain(following) {
                 let receipt = receipt_in(self, reply)?;
-                next = match &receipt.entry {
+                next = match &receipt.event {
                     LedgerEvent::Applied(it)
                         if it.source == id.lane.source && it.sequences.contains(&next) =>
                     {
@@ -136,7 +136,7 @@ impl Lookups for Replicas {
         let reply = look_up(stub, request).await?;
         let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = receipt_in(self, reply)?;
-        let bound = BoundReceipt { excerpt: BatchWithProof::from_bytes(excerpt)?, receipt };
+        let bound = BoundReceipt { batch: BatchWithProof::from_bytes(excerpt)?, receipt };
         let outcome = bound
             .outcome()
             .map_err(|error| ReplicaError::Failed(format!("a false reply: {error}")))?;
@@ -155,12 +155,12 @@ fn receipt_in(replicas: &Replicas, reply: pb::LookupReply) -> Result<Receipt, Re
         pb::Held::Here => {}
     }
     let receipt = Receipt {
-        finality: Decode::from_bytes(reply.finality)?,
+        signed_header: Decode::from_bytes(reply.finality)?,
         index: reply.index,
-        entry: Decode::from_bytes(reply.entry)?,
+        event: Decode::from_bytes(reply.entry)?,
         path: Decode::from_bytes(reply.path)?,
     };
-    receipt.verify_under(replicas.verify(&receipt.finality)?)?;
+    receipt.verify_under(replicas.verify(&receipt.signed_header)?)?;
     Ok(receipt)
 }
 

@@ -44,7 +44,7 @@ impl Client {
         loop {
             match self.status(id).await {
                 Ok(MessageStatus::Applied(bound)) => {
-                    let is_ours = bound.excerpt.only_message().is_ok_and(|it| it == *message);
+                    let is_ours = bound.batch.only_message().is_ok_and(|it| it == *message);
                     return if is_ours { Ok(*bound) } else { Err(Error::Displaced(id)) };
                 }
                 Ok(MessageStatus::Pruned) => return Err(LedgerError::Pruned.into()),
@@ -90,7 +90,7 @@ impl Client {
             Err(error) => *error == LedgerError::Pruned.into(),
         };
         match settled {
-            Ok((certified, bound)) if is_the_same(&bound.excerpt) => {
+            Ok((certified, bound)) if is_the_same(&bound.batch) => {
                 let refund = self.refund(&bound).await;
                 let receipt = bound.receipt;
                 let genesis = &self.ledger(id.lane.source)?.genesis;
@@ -103,7 +103,7 @@ impl Client {
                 }
                 Ok(proof)
             }
-            _ => Ok(OutcomeProof::Sent { finality: tip.proof().clone(), excerpt: sent? }),
+            _ => Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch: sent? }),
         }
     }
 
@@ -119,10 +119,8 @@ impl Client {
             let certificate = Certificate::from_bytes(certificate)?;
             let handovers = &GrpcLedger::chain_to(source, &certificate.checkpoint).await?;
             let no_proof = || ReplicaError::Failed("a certificate that leads to no proof".into());
-            let proof = MessageProof::new(
-                Delivery { certificate, batch: bound.excerpt.clone() },
-                handovers,
-            );
+            let proof =
+                MessageProof::new(Delivery { certificate, batch: bound.batch.clone() }, handovers);
             let proof = proof.ok_or_else(no_proof)?;
             proof.verify(&source.genesis)?;
             Ok((proof, bound))

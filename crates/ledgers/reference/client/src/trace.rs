@@ -6,7 +6,9 @@ use tidewater_ledger_rpc::{
     LedgerStub,
     pb::{self, ACKNOWLEDGEMENT_BLOCKS, lookup_request::Subject},
 };
-use tidewater_ledger_state::{LedgerEvent, Receipt, Span, TransactionEvent, Verdict};
+use tidewater_ledger_state::{
+    LedgerEvent, Receipt, SequenceRange, TransactionEvent, TransactionResult,
+};
 use tidewater_protocol::{Height, MessageId};
 
 use crate::{
@@ -22,9 +24,10 @@ impl Client {
     /// The id of the transaction that sent a message. A refund or a reply has none, and is "not yet".
     pub async fn sender(&self, message: MessageId) -> Result<TransactionId, Error> {
         let MessageId { lane, sequence } = message;
-        let has_it =
-            |it: &Span| it.destination == lane.destination && it.sequences.contains(&sequence);
-        let sent_it = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Transaction(TransactionEvent { verdict: Verdict::Accepted(spans), .. }) if spans.iter().any(has_it));
+        let has_it = |it: &SequenceRange| {
+            it.destination == lane.destination && it.sequences.contains(&sequence)
+        };
+        let sent_it = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Transaction(TransactionEvent { result: TransactionResult::Accepted(spans), .. }) if spans.iter().any(has_it));
         let request = about(Subject::Outbound(outbound(message)));
         let receipt = self.ledger(lane.source)?.find(request, sent_it).await?;
         Ok(TransactionId::in_receipt(&receipt).ok_or(LedgerError::NotYet)?)

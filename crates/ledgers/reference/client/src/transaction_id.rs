@@ -25,10 +25,10 @@ impl TransactionId {
 
     /// The transaction that a receipt answers for, if it is a transaction's.
     pub fn in_receipt(receipt: &Receipt) -> Option<Self> {
-        let LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) = receipt.entry else {
+        let LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) = receipt.event else {
             return None;
         };
-        Some(Self { ledger: receipt.finality.header.ledger, hash })
+        Some(Self { ledger: receipt.signed_header.header.ledger, hash })
     }
 
     /// `with_arrival` costs a replica more, and has it also say whether the transaction waits there.

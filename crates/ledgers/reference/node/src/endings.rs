@@ -26,9 +26,9 @@ pub async fn keep_finality(node: Arc<Node>) {
 
 /// Returns how many proofs are lacking.
 fn offer(node: &Node) -> usize {
-    let trust = node.books.read().trust().clone();
-    let endings = trust.endings().iter().map(|it| (&it.header, &it.finality));
-    let starts = trust.recoveries().iter().map(|it| (&it.header, &it.finality));
+    let trust = node.books.read().relay_state().clone();
+    let endings = trust.epoch_changes().iter().map(|it| (&it.header, &it.signed_header));
+    let starts = trust.recoveries().iter().map(|it| (&it.header, &it.signed_header));
     let lacking = Vec::from_iter(endings.chain(starts).filter(|(_, finality)| finality.is_none()));
     for (header, _) in &lacking {
         match node.stored_proof(header.height) {

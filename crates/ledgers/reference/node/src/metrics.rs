@@ -4,7 +4,7 @@
 use std::fmt::Debug;
 use std::sync::atomic::AtomicU64;
 
-use tidewater_ledger_state::{LedgerEvent, TransactionEvent, Verdict};
+use tidewater_ledger_state::{LedgerEvent, TransactionEvent, TransactionResult};
 use tidewater_net::{Counter, Gauge, Labelled, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
@@ -119,13 +119,13 @@ async fn refusals(replica: &Replica, metrics: &Metrics) {
             Err(RecvError::Lagged(_)) => continue,
             Err(RecvError::Closed) => return,
         };
-        for entry in &block.executed.entries {
+        for entry in &block.executed.events {
             match entry {
                 LedgerEvent::Applied(it) => {
-                    it.refusals.iter().for_each(|it| refused.count(&it.reason))
+                    it.failures.iter().for_each(|it| refused.count(&it.reason))
                 }
                 LedgerEvent::Transaction(TransactionEvent {
-                    verdict: Verdict::Rejected(why),
+                    result: TransactionResult::Failed(why),
                     ..
                 }) => rejected.count(why),
                 _ => {}

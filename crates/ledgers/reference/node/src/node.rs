@@ -195,7 +195,7 @@ impl Node {
             ask(trust.light_client(source).ok_or(VerifyError::UnknownLedger { ledger: source })?)
         };
         let meanwhile = self.relay_state_snapshot.lock().as_ref().map(by);
-        meanwhile.unwrap_or_else(|| by(self.books.read().trust()))
+        meanwhile.unwrap_or_else(|| by(self.books.read().relay_state()))
     }
 
     pub fn stored_proof(&self, height: Height) -> Result<Option<VerifiedHeader>, FatalError> {
@@ -240,12 +240,12 @@ impl Node {
 
     pub fn on_executed(&self, link: Link, block: &Block) {
         let mut progress = self.progress.lock();
-        if progress.greeting.is_some_and(|ours| block.greetings.contains(&ours)) {
+        if progress.greeting.is_some_and(|ours| block.recovery_nonces.contains(&ours)) {
             progress.greeted_in.get_or_insert(block.view);
         }
         progress.executed_in = block.view;
         for (greeting, is_final) in progress.greetings.values_mut() {
-            *is_final |= block.greetings.contains(greeting);
+            *is_final |= block.recovery_nonces.contains(greeting);
         }
         self.executed.send_replace(link);
         self.advanced.notify_one();

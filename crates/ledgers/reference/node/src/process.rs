@@ -221,8 +221,14 @@ impl<'a> Process<'a> {
         let listing = move |identity: &_| {
             let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
             // One that has left must still sign its handover, and see it final before it erases its key.
-            let has_sat =
-                || replica.books().trust().committees().flat_map(|it| it.members()).any(is_theirs);
+            let has_sat = || {
+                replica
+                    .books()
+                    .relay_state()
+                    .committees()
+                    .flat_map(|it| it.members())
+                    .any(is_theirs)
+            };
             network.listing(identity).or_else(|| has_sat().then_some(Listing::Node))
         };
         let access = Access { listing, public: config.public, limits: Limits::default() };

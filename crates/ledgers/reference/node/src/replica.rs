@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tidewater_connector::InboundLane;
-use tidewater_ledger_state::{Block, Executed, LedgerConfig, LedgerState, ScheduledRecovery};
+use tidewater_ledger_state::{Block, ExecutedBlock, LedgerConfig, LedgerState, ScheduledRecovery};
 use tidewater_ledger_store::Store;
 use tidewater_protocol::{Digest, Height, SigningKey, VerifiedHeader};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
@@ -68,7 +68,7 @@ pub struct Sealed {
     /// The block.
     pub block: Arc<Block>,
     /// What it did.
-    pub executed: Executed,
+    pub executed: ExecutedBlock,
     /// Each inbound lane after it.
     pub inbound: Vec<InboundLane>,
     /// The recovery that is pending after it.

@@ -114,7 +114,7 @@ async fn round(
 
 fn committee(node: &Node) -> Vec<Contact> {
     let books = node.books.read();
-    Contact::of_committee(books.trust().committee(), books.trust().addresses())
+    Contact::of_committee(books.relay_state().committee(), books.relay_state().addresses())
 }
 
 /// A validator's report, and how far its clock is ahead of ours.

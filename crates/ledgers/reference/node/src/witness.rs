@@ -110,8 +110,9 @@ fn accuse(
     b: &VerifiedCertificate,
     committee: &Committee,
 ) -> Option<Evidence> {
-    let trust = node.books.read().trust().clone();
+    let trust = node.books.read().relay_state().clone();
     let (evidence, _) = Evidence::find(node.genesis(), a, b, Some(committee), &[])?;
     let submission = Submission::Evidence(evidence.clone());
-    (trust.wants(&submission, &mut Cached(&node.certificates)) == Ok(true)).then_some(evidence)
+    (trust.would_apply(&submission, &mut Cached(&node.certificates)) == Ok(true))
+        .then_some(evidence)
 }

@@ -19,7 +19,7 @@ impl TransactionVerifier for Checked {
 }
 
 impl Verifier for Checked {
-    fn certify(
+    fn verify_certificate(
         &mut self,
         _: &Certificate,
         _: &Committee,
@@ -27,7 +27,7 @@ impl Verifier for Checked {
         Ok(self.0.clone())
     }
 
-    fn prove(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+    fn verify_delivery(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         Ok(self.1.clone())
     }
 }
@@ -59,7 +59,7 @@ fn backlog(
 fn main() {
     let mut criterion = Criterion::default().sample_size(20).configure_from_args();
     let net = Testnet::new(4, 2);
-    let books = LedgerState::new(LedgerConfig::new(
+    let state = LedgerState::new(LedgerConfig::new(
         net.genesis.clone(),
         DESTINATION,
         vec![0; 32 * ACCOUNTS as usize].into(),
@@ -74,7 +74,7 @@ fn main() {
     let call = |fuel| (ACCOUNTS, Payload::Call { fuel, input: netting::declare(1, &memo) });
 
     let mut group = criterion.benchmark_group("apply");
-    let mut busy = books.clone();
+    let mut busy = state.clone();
     for (name, [mut first, mut second]) in
         [
             ("transfers", backlog(&net, MESSAGES, transfer)),
@@ -88,16 +88,16 @@ fn main() {
             ),
         ]
     {
-        busy = books.clone();
+        busy = state.clone();
         busy.execute(&first.0, &mut first.1);
         let count = busy.header().applied[SOURCE.index()];
         let mut warm = || {
-            let mut books = books.clone();
-            books.execute(&first.0, &mut first.1);
-            books
+            let mut state = state.clone();
+            state.execute(&first.0, &mut first.1);
+            state
         };
         group.throughput(Throughput::Elements(count)).bench_function(name, |bencher| {
-            let execute = |books: &mut LedgerState| books.execute(&second.0, &mut second.1);
+            let execute = |state: &mut LedgerState| state.execute(&second.0, &mut second.1);
             bencher.iter_batched_ref(&mut warm, execute, BatchSize::PerIteration);
         });
     }

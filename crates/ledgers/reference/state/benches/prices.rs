@@ -31,7 +31,7 @@ impl TransactionVerifier for Checked {
 }
 
 impl Verifier for Checked {
-    fn certify(
+    fn verify_certificate(
         &mut self,
         _: &Certificate,
         _: &Committee,
@@ -39,7 +39,7 @@ impl Verifier for Checked {
         Ok(self.0.as_ref().expect("a delivery").0.clone())
     }
 
-    fn prove(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+    fn verify_delivery(&mut self, _: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         Ok(self.0.as_ref().expect("a delivery").1.clone())
     }
 }
@@ -63,15 +63,15 @@ fn memory_kept(index: usize) -> f64 {
 
 /// The least time of several executions of a block, and the books and entries after it.
 fn time(
-    books: &LedgerState,
+    state: &LedgerState,
     block: &Block,
     verifier: &mut Checked,
     runs: u32,
 ) -> (f64, LedgerState, Vec<LedgerEvent>) {
     let runs = (0..runs).map(|_| {
-        let (mut books, start) = (books.clone(), cpu_ns());
-        let entries = books.execute(block, verifier).entries;
-        (cpu_ns() - start, books, entries)
+        let (mut state, start) = (state.clone(), cpu_ns());
+        let events = state.execute(block, verifier).events;
+        (cpu_ns() - start, state, events)
     });
     runs.min_by(|a, b| a.0.total_cmp(&b.0)).expect("it ran")
 }
@@ -88,13 +88,13 @@ impl Bench {
             (self.net.genesis.network, Action::Deploy { code: module.code.clone() });
         let signed = Transaction::sign(network, HERE, AccountId(0), 0, action, &self.key);
         let block = Block { items: vec![signed.expect("it fits").into()], ..Block::default() };
-        let (ns, books, entries) = time(&self.genesis, &block, &mut Checked(None), runs);
-        assert_eq!(entries.len(), 1, "{} was not even tried", module.name);
-        (ns, books)
+        let (ns, state, events) = time(&self.genesis, &block, &mut Checked(None), runs);
+        assert_eq!(events.len(), 1, "{} was not even tried", module.name);
+        (ns, state)
     }
 
     /// The time of one call among `count`, and whether the first ran out of fuel.
-    fn call(&self, books: &LedgerState, fuel: u32, count: u64, runs: u32) -> (f64, bool) {
+    fn call(&self, state: &LedgerState, fuel: u32, count: u64, runs: u32) -> (f64, bool) {
         let payload = Payload::Call { fuel, input: netting::declare(1, b"") };
         let order = SendRequest { destination: HERE, to: CONTRACT, expires_ms: None, payload };
         let mut source = self.net.source(SOURCE);
@@ -106,18 +106,18 @@ impl Bench {
         let mut checked = Checked(Some((certified, delivery.clone().prove().expect("proven"))));
         let block =
             Block { items: vec![Submission::Delivery(delivery).into()], ..Block::default() };
-        let (ns, _, entries) = time(books, &block, &mut checked, runs);
-        let Some(LedgerEvent::Applied(applied)) = entries.first() else { panic!("{entries:?}") };
+        let (ns, _, events) = time(state, &block, &mut checked, runs);
+        let Some(LedgerEvent::Applied(applied)) = events.first() else { panic!("{events:?}") };
         let is_starved =
-            applied.refusal(Sequence(0)).is_some_and(|it| it.reason == MessageError::OutOfFuel);
+            applied.failure(Sequence(0)).is_some_and(|it| it.reason == MessageError::OutOfFuel);
         (ns / applied.sequences.end.0 as f64, is_starved)
     }
 
     /// The least fuel with which a call ends by itself, or all that it may have; and its time.
     fn run(&self, module: &CostlyModule) -> (u32, f64) {
-        let (_, books) = self.deploy(module, 1);
+        let (_, state) = self.deploy(module, 1);
         assert!(
-            books.contract(CONTRACT).is_some(),
+            state.contract(CONTRACT).is_some(),
             "{}: {:?}",
             module.name,
             assemble(&module.code).err()
@@ -125,18 +125,18 @@ impl Bench {
         let (mut starved, mut fuel) = (0, MAX_FUEL);
         while fuel - starved > fuel / 100 {
             let middle = starved.midpoint(fuel);
-            if self.call(&books, middle, 1, 1).1 { starved = middle } else { fuel = middle }
+            if self.call(&state, middle, 1, 1).1 { starved = middle } else { fuel = middle }
         }
-        (fuel, self.call(&books, fuel, (3 * MAX_FUEL / fuel).min(1000).into(), 15).0)
+        (fuel, self.call(&state, fuel, (3 * MAX_FUEL / fuel).min(1000).into(), 15).0)
     }
 }
 
 fn main() -> ExitCode {
     let (net, key) = (Testnet::new(4, 2), SigningKey::from_seed([1; 32]));
-    let mut charter =
+    let mut config =
         LedgerConfig::new(net.genesis.clone(), HERE, key.verifying_key().0.to_vec().into());
-    (charter.state_quota, charter.state_bytes) = (u64::MAX, u64::MAX);
-    let bench = Bench { net, key, genesis: LedgerState::new(charter) };
+    (config.state_quota, config.state_bytes) = (u64::MAX, u64::MAX);
+    let bench = Bench { net, key, genesis: LedgerState::new(config) };
     if let Ok(Ok(index)) = std::env::var(WEIGH).map(|it| it.parse::<usize>()) {
         let module = &costly_modules::costly_to_deploy()[index];
         let copies = |count| Vec::from_iter((0..count).map(|_| bench.deploy(module, 1).1));
@@ -170,10 +170,10 @@ fn main() -> ExitCode {
         }
     }
     for (index, module) in costly_modules::costly_to_deploy().iter().enumerate() {
-        let (ns, books) = bench.deploy(module, 5);
-        let share = match books.contract(CONTRACT) {
+        let (ns, state) = bench.deploy(module, 5);
+        let share = match state.contract(CONTRACT) {
             Some(_) => {
-                format!("{:.2}", memory_kept(index) / books.state_bytes(AccountId(0)) as f64)
+                format!("{:.2}", memory_kept(index) / state.state_bytes(AccountId(0)) as f64)
             }
             None => "rejected".into(),
         };

@@ -24,7 +24,7 @@ pub struct Totals {
 #[derive(Clone)]
 pub(crate) struct Accounts {
     /// How many have their key in the charter.
-    founders: usize,
+    genesis_accounts: usize,
     /// The keys of the others. A contract has none.
     created: Paged<Option<VerifyingKey>>,
     nonces: Paged<Nonces>,
@@ -39,14 +39,14 @@ struct Holdings {
 }
 
 impl Accounts {
-    pub fn new(charter: &LedgerConfig) -> Self {
-        let founders = charter.accounts() as usize;
-        let balances = Paged::filled(charter.opening_balance, founders);
+    pub fn new(config: &LedgerConfig) -> Self {
+        let genesis_accounts = config.accounts() as usize;
+        let balances = Paged::filled(config.opening_balance, genesis_accounts);
         Self {
-            founders,
+            genesis_accounts,
             created: Paged::filled(None, 0),
-            nonces: Paged::filled(Nonces::default(), founders),
-            assets: vec![Holdings { balances, burned: 0, minted: 0 }; charter.assets.into()],
+            nonces: Paged::filled(Nonces::default(), genesis_accounts),
+            assets: vec![Holdings { balances, burned: 0, minted: 0 }; config.assets.into()],
         }
     }
 
@@ -63,17 +63,17 @@ impl Accounts {
         account
     }
 
-    pub fn key(&self, charter: &LedgerConfig, account: AccountId) -> Option<VerifyingKey> {
-        charter.key(account).or_else(|| self.created_key(account))
+    pub fn key(&self, config: &LedgerConfig, account: AccountId) -> Option<VerifyingKey> {
+        config.key(account).or_else(|| self.created_key(account))
     }
 
     /// Whether the account exists and is no contract. For a founder this reads no memory.
     pub fn has_key(&self, account: AccountId) -> bool {
-        account.index() < self.founders || self.created_key(account).is_some()
+        account.index() < self.genesis_accounts || self.created_key(account).is_some()
     }
 
     fn created_key(&self, account: AccountId) -> Option<VerifyingKey> {
-        *self.created.get(account.index().checked_sub(self.founders)?)?
+        *self.created.get(account.index().checked_sub(self.genesis_accounts)?)?
     }
 
     pub fn nonces(&self, account: AccountId) -> Option<&Nonces> {
@@ -112,8 +112,8 @@ impl Accounts {
         Some(())
     }
 
-    pub fn totals(&self, charter: &LedgerConfig) -> Vec<Totals> {
-        let opening = u128::from(charter.opening_balance) * self.founders as u128;
+    pub fn totals(&self, config: &LedgerConfig) -> Vec<Totals> {
+        let opening = u128::from(config.opening_balance) * self.genesis_accounts as u128;
         let totals = self.assets.iter().map(|Holdings { balances, burned, minted }| {
             let held = balances.iter().copied().map(u128::from).sum();
             Totals { opening, held, burned: *burned, minted: *minted }
@@ -122,7 +122,7 @@ impl Accounts {
     }
 
     /// Writes what differs from genesis.
-    pub fn save(&self, charter: &LedgerConfig, out: &mut Vec<u8>) {
+    pub fn save(&self, config: &LedgerConfig, out: &mut Vec<u8>) {
         Vec::from_iter(self.created.iter()).encode(out);
         let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {
             nonces.ranges().map(move |range| (AccountId(index as u64), range))
@@ -130,7 +130,8 @@ impl Accounts {
         Vec::from_iter(self.nonces.iter().flat_map(Nonces::gap_times_ms)).encode(out);
         Vec::from_iter(used).encode(out);
         for holdings in &self.assets {
-            let opening = |index| if index < self.founders { charter.opening_balance } else { 0 };
+            let opening =
+                |index| if index < self.genesis_accounts { config.opening_balance } else { 0 };
             let changed = holdings.balances.iter().enumerate();
             let changed = changed.filter(|&(index, balance)| *balance != opening(index));
             let changed = changed.map(|(index, balance)| (AccountId(index as u64), *balance));
@@ -138,11 +139,11 @@ impl Accounts {
         }
     }
 
-    pub fn load(charter: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
+    pub fn load(config: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         const INVALID: DecodeError = DecodeError::Invalid("account");
-        let mut accounts = Self::new(charter);
+        let mut accounts = Self::new(config);
         for key in
-            reader.list(charter.contracts.len() + (charter.state_bytes / ACCOUNT_BYTES) as usize)?
+            reader.list(config.contracts.len() + (config.state_bytes / ACCOUNT_BYTES) as usize)?
         {
             accounts.create(key);
         }

@@ -58,20 +58,27 @@ pub struct Block {
     /// The proposer's clock, in milliseconds of Unix time. The books never let it run backwards.
     pub time_ms: u64,
     /// Whether to make a checkpoint, if a lane has moved since the last one.
-    pub cut: bool,
+    pub checkpoint_requested: bool,
     /// Random numbers by which replicas that have just started know this block to be recent.
-    pub greetings: Vec<u64>,
+    pub recovery_nonces: Vec<u64>,
     /// What to execute.
     pub items: Vec<Item>,
 }
 
-canonical!(struct Block { parent, height, view, time_ms, cut, greetings <= MAX_MEMBERS, items });
+canonical!(struct Block { parent, height, view, time_ms, checkpoint_requested, recovery_nonces <= MAX_MEMBERS, items });
 
 impl Block {
     /// A digest of the fields, with each item's kind and id in its place.
     pub fn digest(&self) -> Digest {
         let mut bytes = Vec::with_capacity(128 + 33 * self.items.len());
-        (self.parent, self.height, self.view, self.time_ms, self.cut, &self.greetings)
+        (
+            self.parent,
+            self.height,
+            self.view,
+            self.time_ms,
+            self.checkpoint_requested,
+            &self.recovery_nonces,
+        )
             .encode(&mut bytes);
         for item in &self.items {
             (matches!(item, Item::Submission(_)), item.id()).encode(&mut bytes);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tidewater_host::HostConfig;
 use tidewater_protocol::{Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, MAX_DATA, cost::LARGEST_AT_HOME, limits::LimitsConfig, netting};
+use crate::{AccountId, MAX_DATA, cost::MAX_LOCAL_COST, limits::LimitsConfig, netting};
 
 /// One ledger's genesis and its rules.
 #[derive(Clone, Debug)]
@@ -34,13 +34,13 @@ pub struct LedgerConfig {
     /// The time between checkpoints that leaders aim at. Execution does not depend on it.
     pub checkpoint_ms: u64,
     /// When snapshots are taken.
-    pub snapshots: SnapshotPace,
+    pub snapshots: SnapshotInterval,
 }
 
 /// A snapshot is due once `ms` and `work` have both passed since the last one, or else `blocks`.
 /// All three are counted on the chain, so that every replica takes the same snapshots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SnapshotPace {
+pub struct SnapshotInterval {
     /// Milliseconds of block time.
     pub ms: u64,
     /// Items executed, plus messages sent and applied, plus one for each 512 bytes of them.
@@ -49,7 +49,7 @@ pub struct SnapshotPace {
     pub blocks: u64,
 }
 
-impl Default for SnapshotPace {
+impl Default for SnapshotInterval {
     fn default() -> Self {
         Self { ms: 20_000, work: 100_000, blocks: 10_000 }
     }
@@ -71,7 +71,7 @@ impl LedgerConfig {
             state_bytes: 2 << 30,
             state_quota: 4 << 20,
             checkpoint_ms: 40,
-            snapshots: SnapshotPace::default(),
+            snapshots: SnapshotInterval::default(),
         }
     }
 
@@ -84,7 +84,7 @@ impl LedgerConfig {
             lane_limit: self.lane_limit,
             limits: self.limits,
             max_payloads: self.max_payloads.clone(),
-            max_local_cost: LARGEST_AT_HOME,
+            max_local_cost: MAX_LOCAL_COST,
         }
     }
 

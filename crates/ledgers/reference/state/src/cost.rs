@@ -13,17 +13,17 @@ pub const MAX_TRANSACTION_FUEL: u64 = Cost::LARGEST.fuel;
 /// What a transaction's receipt counts for.
 const RECEIPT_BYTES: u64 = 64;
 /// The most that one transaction costs its own ledger.
-pub(crate) const LARGEST_AT_HOME: Cost =
+pub(crate) const MAX_LOCAL_COST: Cost =
     Cost { bytes: MAX_TRANSACTION as u64 + RECEIPT_BYTES, fuel: MAX_TRANSACTION_FUEL };
 
 /// What a transaction of so many bytes costs its own ledger, unless it deploys a contract.
-pub fn home_cost(length: u64) -> Cost {
+pub fn local_cost(length: u64) -> Cost {
     Cost { bytes: length + RECEIPT_BYTES, fuel: 0 }
 }
 
 /// The costs of a transaction on `ledger`, which is `length` bytes long.
 pub(crate) fn costs(ledger: LedgerId, length: usize, action: &Action) -> Costs {
-    let local = home_cost(length as u64);
+    let local = local_cost(length as u64);
     match action {
         Action::Send(requests) => send_costs(ledger, local, requests),
         Action::Deploy { code } => {

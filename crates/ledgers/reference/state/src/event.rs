@@ -3,7 +3,7 @@
 use tidewater_host::Event;
 use tidewater_protocol::{Digest, Lane, MessageId, canonical};
 
-use crate::{AccountId, ExecutionError, Span, Transaction};
+use crate::{AccountId, ExecutionError, SequenceRange, Transaction};
 
 /// An event in a block of the reference ledger.
 pub type LedgerEvent = Event<TransactionEvent>;
@@ -18,16 +18,16 @@ pub struct TransactionEvent {
     /// The transaction's id.
     pub id: Digest,
     /// The transaction's result.
-    pub verdict: Verdict,
+    pub result: TransactionResult,
 }
 
-canonical!(struct TransactionEvent { account, nonce, id, verdict });
+canonical!(struct TransactionEvent { account, nonce, id, result });
 
 /// How a transaction ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum TransactionResult {
     /// All its messages were sent: one span for each destination used, in ascending order.
-    Accepted(Vec<Span>),
+    Accepted(Vec<SequenceRange>),
     /// The contract has this number.
     Deployed(AccountId),
     /// The account has this number.
@@ -35,24 +35,24 @@ pub enum Verdict {
     /// The contract with this number is gone.
     Removed(AccountId),
     /// Nothing was done, and under this nonce nothing ever will be.
-    Rejected(ExecutionError),
+    Failed(ExecutionError),
 }
 
-canonical!(enum Verdict {
-    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Rejected(why),
+canonical!(enum TransactionResult {
+    0 => Accepted(spans), 1 => Deployed(contract), 2 => Opened(account), 3 => Failed(why),
     4 => Removed(contract)
 });
 
-impl Verdict {
+impl TransactionResult {
     /// The name of each order's message, if this is the verdict that accepted `transaction`.
     pub fn messages(&self, transaction: &Transaction) -> Vec<MessageId> {
         let Self::Accepted(spans) = self else { return Vec::new() };
         let mut spans = spans.clone();
-        let ids = transaction.orders().iter().filter_map(|order| {
-            let span = spans.iter_mut().find(|span| span.destination == order.destination)?;
+        let ids = transaction.requests().iter().filter_map(|request| {
+            let span = spans.iter_mut().find(|span| span.destination == request.destination)?;
             let sequence = span.sequences.start;
             span.sequences.start = sequence.next();
-            let lane = Lane { source: transaction.ledger(), destination: order.destination };
+            let lane = Lane { source: transaction.ledger(), destination: request.destination };
             Some(MessageId { lane, sequence })
         });
         ids.collect()

@@ -30,26 +30,26 @@ mod verifier;
 
 pub use accounts::Totals;
 pub use block::{Block, Item};
-pub use config::{LedgerConfig, SnapshotPace};
+pub use config::{LedgerConfig, SnapshotInterval};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};
-pub use cost::{MAX_TRANSACTION_FUEL, home_cost};
+pub use cost::{MAX_TRANSACTION_FUEL, local_cost};
 pub use error::{ExecutionError, InvalidTransaction};
-pub use event::{LedgerEvent, TransactionEvent, Verdict};
+pub use event::{LedgerEvent, TransactionEvent, TransactionResult};
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
 pub use outcome_proof::{
     Attester, BoundReceipt, OutcomeError, OutcomeProof, ProvenOutcome, VerifiedOutcome,
 };
 pub use rate_limit::RateLimiter;
-pub use receipt::{Confirmed, Receipt};
+pub use receipt::{Receipt, VerifiedReceipt};
 pub use signatures::{AccountKey, FastSigningKey};
 pub use snapshot::SNAPSHOT_VERSION;
 pub use sponsors::Sponsors;
-pub use state::{Account, Executed, LedgerState};
+pub use state::{Account, ExecutedBlock, LedgerState};
 pub use tidewater_host::{
-    AccountId, Applied, Asset, BlockFuel, Body, Content, Ending, EraStart, InvalidSend, MAX_DATA,
-    MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, Outcome, Payload, Refused, RelayState,
-    ScheduledRecovery, SendRequest, Span, UncachedVerifier, Verifier, budget, entries_head,
-    entry_leaves, limits,
+    AccountId, Applied, Asset, BlockFuel, Body, Content, EpochChange, EraStart, InvalidSend,
+    MAX_DATA, MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, Payload,
+    RelayState, ScheduledRecovery, SendRequest, SequenceRange, UncachedVerifier, Verifier, budget,
+    event_leaves, events_head, limits,
 };
-pub use transaction::{Action, MAX_ORDERS, MAX_TRANSACTION, Transaction};
+pub use transaction::{Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, Transaction};
 pub use verifier::TransactionVerifier;

@@ -11,7 +11,7 @@ pub const GAP_LIFETIME_MS: u64 = 600_000;
 
 /// A range of used nonces with a gap below it.
 #[derive(Clone, Copy, Debug)]
-struct Island {
+struct UsedRange {
     end: u64,
     /// When its first nonce was used.
     since_ms: u64,
@@ -22,67 +22,67 @@ pub(crate) struct Nonces {
     /// Every nonce below this one is used.
     floor: u64,
     /// The used ranges above the floor, by their start. No two touch. Most accounts have none.
-    islands: Option<Arc<BTreeMap<u64, Island>>>,
+    ranges: Option<Arc<BTreeMap<u64, UsedRange>>>,
 }
 
 impl Nonces {
     /// The greatest nonce counts as used from the start, so that every range has an end.
     pub fn is_used(&self, nonce: u64) -> bool {
-        let below = self.islands.as_ref().and_then(|islands| islands.range(..=nonce).next_back());
+        let below = self.ranges.as_ref().and_then(|ranges| ranges.range(..=nonce).next_back());
         nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, it)| nonce < it.end)
     }
 
     /// The nonce after the greatest used one.
     pub fn next(&self) -> u64 {
-        self.islands
+        self.ranges
             .as_ref()
-            .and_then(|islands| islands.values().next_back())
+            .and_then(|ranges| ranges.values().next_back())
             .map_or(self.floor, |it| it.end)
     }
 
     /// How many stretches of unused nonces lie below the greatest used one.
     pub fn gaps(&self) -> usize {
-        self.islands.as_ref().map_or(0, |islands| islands.len())
+        self.ranges.as_ref().map_or(0, |ranges| ranges.len())
     }
 
     /// Whether using `nonce`, which is unused, would leave one more gap.
     pub fn opens_gap(&self, nonce: u64) -> bool {
-        let precedes_island =
-            || self.islands.as_ref().is_some_and(|it| it.contains_key(&(nonce + 1)));
-        nonce > self.floor && !self.is_used(nonce - 1) && !precedes_island()
+        let precedes_range =
+            || self.ranges.as_ref().is_some_and(|it| it.contains_key(&(nonce + 1)));
+        nonce > self.floor && !self.is_used(nonce - 1) && !precedes_range()
     }
 
     /// Since when each gap has been as it is at its upper end, lowest first.
     pub fn gap_times_ms(&self) -> impl Iterator<Item = u64> {
-        self.islands.iter().flat_map(|islands| islands.values()).map(|it| it.since_ms)
+        self.ranges.iter().flat_map(|ranges| ranges.values()).map(|it| it.since_ms)
     }
 
     /// Marks `unused`, which overlaps nothing that is used, as used at `time_ms`.
     pub fn mark(&mut self, unused: Range<u64>, max_gaps: usize, time_ms: u64) {
-        if self.islands.is_none() && unused.start == self.floor {
+        if self.ranges.is_none() && unused.start == self.floor {
             self.floor = unused.end;
             return;
         }
-        let islands = Arc::make_mut(self.islands.get_or_insert_default());
-        let end = islands.remove(&unused.end).map_or(unused.end, |it| it.end);
-        match islands.range_mut(..unused.start).next_back() {
+        let ranges = Arc::make_mut(self.ranges.get_or_insert_default());
+        let end = ranges.remove(&unused.end).map_or(unused.end, |it| it.end);
+        match ranges.range_mut(..unused.start).next_back() {
             Some((_, before)) if before.end == unused.start => before.end = end,
             _ if unused.start == self.floor => self.floor = end,
-            _ => _ = islands.insert(unused.start, Island { end, since_ms: time_ms }),
+            _ => _ = ranges.insert(unused.start, UsedRange { end, since_ms: time_ms }),
         }
-        if islands.len() > max_gaps.min(MAX_GAPS) {
-            self.floor = islands.pop_first().map_or(self.floor, |(_, it)| it.end);
+        if ranges.len() > max_gaps.min(MAX_GAPS) {
+            self.floor = ranges.pop_first().map_or(self.floor, |(_, it)| it.end);
         }
-        if islands.is_empty() {
-            self.islands = None;
+        if ranges.is_empty() {
+            self.ranges = None;
         }
     }
 
     /// The used nonces, in order.
     pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
-        let islands = self.islands.iter().flat_map(|islands| islands.iter());
+        let ranges = self.ranges.iter().flat_map(|ranges| ranges.iter());
         let floor = (self.floor > 0).then_some(0..self.floor);
-        floor.into_iter().chain(islands.map(|(start, it)| *start..it.end))
+        floor.into_iter().chain(ranges.map(|(start, it)| *start..it.end))
     }
 }
 

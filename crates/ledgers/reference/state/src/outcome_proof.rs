@@ -31,12 +31,12 @@ pub enum OutcomeError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BoundReceipt {
     /// The message, with its inclusion proof under the lane head in the receipt.
-    pub excerpt: BatchWithProof,
+    pub batch: BatchWithProof,
     /// The receipt of the block that applied its number.
     pub receipt: Receipt,
 }
 
-canonical!(struct BoundReceipt { excerpt, receipt });
+canonical!(struct BoundReceipt { batch, receipt });
 
 impl BoundReceipt {
     /// The message, and what its destination did with it.
@@ -47,19 +47,19 @@ impl BoundReceipt {
 
     /// The same, for a caller that has verified the receipt itself.
     pub fn outcome(&self) -> Result<(Message, Outcome), OutcomeError> {
-        let message = self.excerpt.only_message().map_err(VerifyError::from)?;
+        let message = self.batch.only_message().map_err(VerifyError::from)?;
         let id @ MessageId { lane, sequence } = message.id;
 
         // The receipt is the destination's, and covers the message's number.
-        let LedgerEvent::Applied(applied) = &self.receipt.entry else {
+        let LedgerEvent::Applied(applied) = &self.receipt.event else {
             return Err(OutcomeError::WrongEntry(id));
         };
         let covers = applied.source == lane.source && applied.sequences.contains(&sequence);
-        if self.receipt.finality.header.ledger != lane.destination || !covers {
+        if self.receipt.signed_header.header.ledger != lane.destination || !covers {
             return Err(OutcomeError::WrongEntry(id));
         }
         // These bytes had that number in the tree from which the destination applied it.
-        self.excerpt.verify(&applied.head)?;
+        self.batch.verify(&applied.head)?;
         Ok((message, applied.outcome(sequence)))
     }
 }
@@ -114,9 +114,9 @@ pub enum OutcomeProof {
     /// The message is final on its source.
     Sent {
         /// A final header of the source.
-        finality: SignedHeader,
+        signed_header: SignedHeader,
         /// The message, with its inclusion proof under that header.
-        excerpt: BatchWithProof,
+        batch: BatchWithProof,
     },
     /// The committee certified the message, and its destination recorded an outcome.
     Settled {
@@ -155,10 +155,10 @@ impl OutcomeProof {
     /// Checks every part, and that all are about the same bytes.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedOutcome, OutcomeError> {
         match self {
-            Self::Sent { finality, excerpt } => {
-                let message = excerpt.only_message().map_err(VerifyError::from)?;
-                excerpt.verify_under(&finality.header.checkpoint())?;
-                let attester = Attester::Replicas(finality.verify(genesis)?);
+            Self::Sent { signed_header, batch } => {
+                let message = batch.only_message().map_err(VerifyError::from)?;
+                batch.verify_under(&signed_header.header.checkpoint())?;
+                let attester = Attester::Replicas(signed_header.verify(genesis)?);
                 Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
             }
             Self::Certified(proof) => {
@@ -169,7 +169,7 @@ impl OutcomeProof {
             Self::Settled { certified, receipt, refund } => {
                 let attester = Attester::Committee(certified.verify(genesis)?.1);
                 let bound = BoundReceipt {
-                    excerpt: certified.delivery.batch.clone(),
+                    batch: certified.delivery.batch.clone(),
                     receipt: receipt.clone(),
                 };
                 let (message, outcome) = bound.verify(genesis)?;
@@ -195,17 +195,17 @@ fn with_refund(
     };
     let (returned, arrival) = refund.verify(genesis)?;
     let wrong = OutcomeError::WrongRefund(returned.id);
-    let Outcome::Failed(refused) = outcome else { return Err(wrong) };
+    let Outcome::Failed(failure) = outcome else { return Err(wrong) };
     // The refund has the number that the destination gave it, and the bytes that return this
     // message's value to its sender.
     let due = Body::parse(&message.body).and_then(|body| body.refund(message.id.sequence));
     let is_due = returned.id.lane == message.id.lane.reverse()
-        && refused.refund == Some(returned.id.sequence)
+        && failure.refund == Some(returned.id.sequence)
         && due.is_some_and(|due| Body::parse(&returned.body) == Some(due));
     match arrival {
-        Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(refused.reason)),
+        Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(failure.reason)),
         Outcome::Failed(it) if is_due && it.reason == MessageError::Suspended => {
-            Ok(ProvenOutcome::RefundSuspended(refused.reason))
+            Ok(ProvenOutcome::RefundSuspended(failure.reason))
         }
         _ => Err(wrong),
     }
@@ -215,7 +215,7 @@ impl Encode for OutcomeProof {
     fn encode(&self, out: &mut Vec<u8>) {
         VERSION.encode(out);
         match self {
-            Self::Sent { finality, excerpt } => (0u8, finality, excerpt).encode(out),
+            Self::Sent { signed_header, batch } => (0u8, signed_header, batch).encode(out),
             Self::Settled { certified, receipt, refund } => {
                 (1u8, certified, receipt, refund).encode(out);
             }
@@ -230,7 +230,7 @@ impl Decode for OutcomeProof {
             return Err(DecodeError::Invalid("version of the proof file"));
         }
         match reader.read::<u8>()? {
-            0 => Ok(Self::Sent { finality: reader.read()?, excerpt: reader.read()? }),
+            0 => Ok(Self::Sent { signed_header: reader.read()?, batch: reader.read()? }),
             1 => Ok(Self::Settled {
                 certified: reader.read()?,
                 receipt: reader.read()?,

@@ -36,16 +36,16 @@ pub(crate) struct Quotas {
 }
 
 impl Quotas {
-    pub fn new(charter: &LedgerConfig) -> Self {
-        let sponsors = charter.accounts() + charter.contracts.len() as u64;
-        let (most, spare) = (charter.state_quota, charter.state_bytes / 8);
-        let equal = most.min(charter.state_bytes / 2 / sponsors.max(1));
-        let grantable = charter.state_bytes - spare - equal * sponsors;
+    pub fn new(config: &LedgerConfig) -> Self {
+        let sponsors = config.accounts() + config.contracts.len() as u64;
+        let (most, spare) = (config.state_quota, config.state_bytes / 8);
+        let equal = most.min(config.state_bytes / 2 / sponsors.max(1));
+        let grantable = config.state_bytes - spare - equal * sponsors;
         let (granted, used) = Default::default();
         let mut quotas = Self { equal, most, spare, borrowed: 0, grantable, granted, used };
         // The charter's contracts serve everybody, so they do not depend on borrowing.
-        let each = most.min(equal + grantable / charter.contracts.len().max(1) as u64);
-        (charter.accounts()..sponsors).for_each(|contract| quotas.grant(AccountId(contract), each));
+        let each = most.min(equal + grantable / config.contracts.len().max(1) as u64);
+        (config.accounts()..sponsors).for_each(|contract| quotas.grant(AccountId(contract), each));
         quotas
     }
 
@@ -108,13 +108,11 @@ impl Quotas {
         (Vec::from_iter(&*self.granted), Vec::from_iter(&*self.used)).encode(out);
     }
 
-    pub fn load(charter: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
+    pub fn load(config: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         let [granted, used]: [Vec<(AccountId, u64)>; 2] = [reader.read()?, reader.read()?];
         let total = used.iter().try_fold(0u64, |total, (_, used)| total.checked_add(*used));
-        total
-            .filter(|total| *total <= charter.state_bytes)
-            .ok_or(DecodeError::Invalid("quotas"))?;
-        let mut quotas = Self { granted: Arc::default(), ..Self::new(charter) };
+        total.filter(|total| *total <= config.state_bytes).ok_or(DecodeError::Invalid("quotas"))?;
+        let mut quotas = Self { granted: Arc::default(), ..Self::new(config) };
         granted.into_iter().for_each(|(sponsor, quota)| quotas.grant(sponsor, quota));
         used.into_iter().for_each(|(sponsor, used)| quotas.resize(sponsor, 0, used));
         Ok(quotas)

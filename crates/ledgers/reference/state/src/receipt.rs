@@ -6,71 +6,78 @@ use tidewater_protocol::{
     leaf_hash,
 };
 
-use crate::{LedgerEvent, entry_leaves};
+use crate::{LedgerEvent, event_leaves};
 
 /// A claim that an entry is in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
     /// The block's header, and the replicas' signatures.
-    pub finality: SignedHeader,
+    pub signed_header: SignedHeader,
     /// The entry's place in the block.
     pub index: u64,
     /// The entry.
-    pub entry: LedgerEvent,
+    pub event: LedgerEvent,
     /// From the entry to the header's root.
     pub path: RangeProof,
 }
 
-canonical!(struct Receipt { finality, index, entry, path });
+canonical!(struct Receipt { signed_header, index, event, path });
 
 impl Receipt {
     /// Proves the entry at `index` of a block's `entries`. `None` if there is no such entry.
-    pub fn build(finality: &SignedHeader, entries: &[LedgerEvent], index: usize) -> Option<Self> {
-        Self::from_tree(finality, entries, &entry_leaves(entries).collect(), index)
+    pub fn build(
+        signed_header: &SignedHeader,
+        events: &[LedgerEvent],
+        index: usize,
+    ) -> Option<Self> {
+        Self::from_tree(signed_header, events, &event_leaves(events).collect(), index)
     }
 
-    /// Like [`build`](Self::build), for one who keeps the tree of the [`entry_leaves`].
+    /// Like [`build`](Self::build), for one who keeps the tree of the [`event_leaves`].
     pub fn from_tree(
-        finality: &SignedHeader,
-        entries: &[LedgerEvent],
+        signed_header: &SignedHeader,
+        events: &[LedgerEvent],
         tree: &MemoryTree,
         index: usize,
     ) -> Option<Self> {
-        let entry = entries.get(index)?.clone();
+        let event = events.get(index)?.clone();
         let index = index as u64;
         let path = RangeProof::build(tree, index..index + 1, tree.size())?;
-        Some(Self { finality: finality.clone(), index, entry, path })
+        Some(Self { signed_header: signed_header.clone(), index, event, path })
     }
 
     /// Checks the signatures and the path. The header says on which ledger the entry was made.
-    pub fn verify(&self, genesis: &Genesis) -> Result<Confirmed, VerifyError> {
-        self.verify_under(self.finality.verify(genesis)?)
+    pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedReceipt, VerifyError> {
+        self.verify_under(self.signed_header.verify(genesis)?)
     }
 
     /// Checks the path against a header whose signatures have been checked before.
-    pub fn verify_under(&self, finality: VerifiedHeader) -> Result<Confirmed, VerifyError> {
-        let leaf = leaf_hash(&self.entry.to_bytes());
+    pub fn verify_under(
+        &self,
+        signed_header: VerifiedHeader,
+    ) -> Result<VerifiedReceipt, VerifyError> {
+        let leaf = leaf_hash(&self.event.to_bytes());
         let place = self.index..self.index.saturating_add(1);
-        self.path.verify(place, [leaf], &finality.header().entries)?;
-        Ok(Confirmed { finality, entry: self.entry.clone() })
+        self.path.verify(place, [leaf], &signed_header.header().entries)?;
+        Ok(VerifiedReceipt { signed_header, event: self.event.clone() })
     }
 }
 
 /// An entry that is known to be in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Confirmed {
-    finality: VerifiedHeader,
-    entry: LedgerEvent,
+pub struct VerifiedReceipt {
+    signed_header: VerifiedHeader,
+    event: LedgerEvent,
 }
 
-impl Confirmed {
+impl VerifiedReceipt {
     /// The block that holds the entry.
-    pub fn finality(&self) -> &VerifiedHeader {
-        &self.finality
+    pub fn signed_header(&self) -> &VerifiedHeader {
+        &self.signed_header
     }
 
     /// The entry.
-    pub fn entry(&self) -> &LedgerEvent {
-        &self.entry
+    pub fn event(&self) -> &LedgerEvent {
+        &self.event
     }
 }

@@ -18,7 +18,7 @@ use crate::transaction::framed;
 /// The library puts a namespace's length before what is signed: that is the leading zero byte.
 const NAMESPACE: &[u8] = b"";
 /// Fewer signatures are checked sooner one by one.
-const LEAST_BATCH: usize = 6;
+const MIN_BATCH: usize = 6;
 
 /// An account's secret key.
 pub trait AccountKey {
@@ -60,13 +60,13 @@ impl AccountKey for FastSigningKey {
 }
 
 /// That a key signed a digest.
-struct Claim {
+struct SignedDigest {
     key: VerifyingKey,
     digest: Digest,
     signature: Signature,
 }
 
-impl Claim {
+impl SignedDigest {
     fn of(network: NetworkId, transaction: &Transaction) -> Self {
         let (key, digest, signature) = transaction.claim(network);
         Self {
@@ -76,7 +76,7 @@ impl Claim {
         }
     }
 
-    fn holds(&self) -> bool {
+    fn is_valid(&self) -> bool {
         self.key.verify(NAMESPACE, &self.digest.0, &self.signature)
     }
 
@@ -94,12 +94,13 @@ impl Transaction {
             let claims = claims.map(|(key, digest, signature)| (key, framed(digest), signature));
             return verify_batch(&Vec::from_iter(claims));
         }
-        let claims = Vec::from_iter(transactions.iter().map(|each| Claim::of(network, each)));
-        let all_hold = claims.len() >= LEAST_BATCH && {
+        let claims =
+            Vec::from_iter(transactions.iter().map(|each| SignedDigest::of(network, each)));
+        let all_valid = claims.len() >= MIN_BATCH && {
             let mut weights = weights(network, transactions);
             VerifyingKey::verify_batch(&mut weights, &claims, |_, it| it.entry(), &Sequential)
         };
-        claims.iter().map(|claim| all_hold || claim.holds()).collect()
+        claims.iter().map(|claim| all_valid || claim.is_valid()).collect()
     }
 }
 

@@ -30,26 +30,25 @@ impl LedgerState {
 
     /// The books that made `snapshot`.
     pub fn restore(
-        charter: impl Into<Arc<LedgerConfig>>,
+        config: impl Into<Arc<LedgerConfig>>,
         snapshot: Bytes,
     ) -> Result<Self, DecodeError> {
-        let charter: Arc<LedgerConfig> = charter.into();
+        let config: Arc<LedgerConfig> = config.into();
         let mut reader = Reader::new(snapshot);
         if reader.read::<u8>()? != SNAPSHOT_VERSION {
             return Err(DecodeError::Invalid("version of a snapshot"));
         }
         let (tip, since_snapshot, lanes, history, limits) = reader.read()?;
-        let accounts = Accounts::load(&charter, &mut reader)?;
+        let accounts = Accounts::load(&config, &mut reader)?;
         let contracts = Contracts::load(&mut reader)?;
         let (limiter, created): (_, Vec<_>) = reader.read()?;
-        let quotas = Quotas::load(&charter, &mut reader)?;
+        let quotas = Quotas::load(&config, &mut reader)?;
         reader.finish()?;
-        let mut sponsors = Sponsors::new(charter.accounts() as usize);
+        let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));
         let host = HostSnapshot { tip, lanes, history, limits, limiter };
-        let (host, notices) = (Host::restore(charter.host(), host)?, Vec::new());
-        let application =
-            Application { config: charter, accounts, contracts, sponsors, quotas, notices };
+        let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
+        let application = Application { config, accounts, contracts, sponsors, quotas, notices };
         Ok(Self { host, application, since_snapshot })
     }
 }

@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{Header, canonical};
 
-use crate::{Block, Item, SnapshotPace};
+use crate::{Block, Item, SnapshotInterval};
 
 /// What has passed since the last snapshot.
 #[derive(Clone, Copy, Default)]
@@ -24,7 +24,7 @@ impl SinceSnapshot {
         before: &Header,
         after: &Header,
         block: &Block,
-        pace: SnapshotPace,
+        interval: SnapshotInterval,
     ) -> bool {
         let messages = |header: &Header| -> u64 {
             header.lanes().map(|(_, head)| head.size).chain(header.applied.iter().copied()).sum()
@@ -38,7 +38,8 @@ impl SinceSnapshot {
         };
         self.work += block.items.iter().map(size).sum::<usize>() as u64 / BYTES_PER_WORK;
         self.blocks += 1;
-        let due = (self.ms >= pace.ms && self.work >= pace.work) || self.blocks >= pace.blocks;
+        let due = (self.ms >= interval.ms && self.work >= interval.work)
+            || self.blocks >= interval.blocks;
         if due {
             *self = Self::default();
         }

@@ -26,11 +26,11 @@ pub struct LedgerState {
 
 /// All that executing one block produced.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Executed {
+pub struct ExecutedBlock {
     /// What the replicas sign.
     pub header: Header,
     /// The outcomes, in order.
-    pub entries: Vec<LedgerEvent>,
+    pub events: Vec<LedgerEvent>,
     /// The new outbound messages: one run for each lane that grew. At a checkpoint, the trail's is last.
     pub sent: Vec<MessageBatch>,
     /// Each notice or reply that an account received.
@@ -41,7 +41,7 @@ pub struct Executed {
     pub snapshot_due: bool,
 }
 
-canonical!(struct Executed { header, entries, sent, notices, acknowledged, snapshot_due });
+canonical!(struct ExecutedBlock { header, events, sent, notices, acknowledged, snapshot_due });
 
 /// An account as it stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,19 +59,23 @@ impl LedgerState {
     ///
     /// # Panics
     /// If one of the charter's contracts is invalid: [`assemble`](crate::assemble) tells beforehand.
-    pub fn new(charter: impl Into<Arc<LedgerConfig>>) -> Self {
-        let application = Application::new(charter.into());
+    pub fn new(config: impl Into<Arc<LedgerConfig>>) -> Self {
+        let application = Application::new(config.into());
         let host = Host::new(application.config.host());
         Self { host, application, since_snapshot: SinceSnapshot::default() }
     }
 
     /// The digest that the first block names as its parent.
-    pub fn first_parent(charter: &LedgerConfig) -> Digest {
-        genesis_digest(charter.genesis.network, charter.ledger)
+    pub fn first_parent(config: &LedgerConfig) -> Digest {
+        genesis_digest(config.genesis.network, config.ledger)
     }
 
     /// Executes the next block. Invalid items are skipped, so this cannot fail.
-    pub fn execute(&mut self, block: &Block, verifier: &mut impl TransactionVerifier) -> Executed {
+    pub fn execute(
+        &mut self,
+        block: &Block,
+        verifier: &mut impl TransactionVerifier,
+    ) -> ExecutedBlock {
         let (application, parent) = (&mut self.application, self.host.header().clone());
         let mut execution = self.host.begin_block(block.time_ms);
         for items in block.items.chunks(PREFETCH_MESSAGES) {
@@ -84,15 +88,15 @@ impl LedgerState {
             }
         }
         // A replica that has just started may have no checkpoint to serve, so it is given one.
-        if !block.greetings.is_empty() {
+        if !block.recovery_nonces.is_empty() {
             execution.mark_dirty();
         }
         let BlockOutput { header, events, sent, acknowledged } =
-            execution.finish(block.digest(), block.cut);
+            execution.finish(block.digest(), block.checkpoint_requested);
         let notices = std::mem::take(&mut application.notices);
         let snapshot_due =
             self.since_snapshot.count(&parent, &header, block, application.config.snapshots);
-        Executed { header, entries: events, sent, notices, acknowledged, snapshot_due }
+        ExecutedBlock { header, events, sent, notices, acknowledged, snapshot_due }
     }
 
     /// The relay's part of the state.
@@ -107,7 +111,7 @@ impl LedgerState {
 
     /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
     /// This is cheap, and is meant to be asked before the signature is checked.
-    pub fn admits(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
+    pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
         self.host.check_backlogs(transaction.costs())?;
         self.application.check_gaps(transaction, self.header().time_ms)?;
@@ -129,7 +133,7 @@ impl LedgerState {
     }
 
     /// What the ledger started from.
-    pub fn charter(&self) -> &LedgerConfig {
+    pub fn config(&self) -> &LedgerConfig {
         &self.application.config
     }
 
@@ -139,7 +143,7 @@ impl LedgerState {
     }
 
     /// The light clients, the committees and the evidence.
-    pub fn trust(&self) -> &RelayState {
+    pub fn relay_state(&self) -> &RelayState {
         self.host.relay_state()
     }
 

@@ -17,7 +17,7 @@ use crate::{AccountId, AccountKey, SendRequest, budget::Cost};
 /// a transaction is not split and the payments behind it on its lanes wait for it.
 pub const MAX_TRANSACTION: usize = 1280 << 10;
 /// The most messages that one transaction may send.
-pub const MAX_ORDERS: usize = 8192;
+pub const MAX_SEND_REQUESTS: usize = 8192;
 
 const TAG: &[u8] = b"tidewater/transaction/1";
 
@@ -46,7 +46,7 @@ pub enum Action {
 impl Encode for Action {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
-            Self::Send(orders) => (0u8, orders).encode(out),
+            Self::Send(requests) => (0u8, requests).encode(out),
             Self::Deploy { code } => (1u8, code).encode(out),
             Self::Open { key } => (2u8, key).encode(out),
             Self::Remove { contract } => (3u8, contract).encode(out),
@@ -57,7 +57,7 @@ impl Encode for Action {
 impl Decode for Action {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         match reader.read()? {
-            0 => reader.list(MAX_ORDERS).map(Self::Send),
+            0 => reader.list(MAX_SEND_REQUESTS).map(Self::Send),
             1 => Ok(Self::Deploy { code: reader.read()? }),
             2 => Ok(Self::Open { key: reader.read()? }),
             3 => Ok(Self::Remove { contract: reader.read()? }),
@@ -163,9 +163,9 @@ impl Transaction {
     }
 
     /// The messages that it sends, if any.
-    pub fn orders(&self) -> &[SendRequest] {
+    pub fn requests(&self) -> &[SendRequest] {
         match &self.0.action {
-            Action::Send(orders) => orders,
+            Action::Send(requests) => requests,
             Action::Deploy { .. } | Action::Open { .. } | Action::Remove { .. } => &[],
         }
     }

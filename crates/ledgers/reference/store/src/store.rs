@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidewater_ledger_state::{Block, Executed};
+use tidewater_ledger_state::{Block, ExecutedBlock};
 use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 
 use crate::blocks::Blocks;
@@ -130,7 +130,7 @@ impl Store {
 
     /// Records what the next block, which was kept, did. Durable on return.
     /// For a height that is already committed, it only refills the outbox.
-    pub fn commit(&self, executed: &Executed) -> Result<()> {
+    pub fn commit(&self, executed: &ExecutedBlock) -> Result<()> {
         self.commit_all([executed], &Bytes::new())
     }
 
@@ -138,7 +138,7 @@ impl Store {
     /// that covers them, if there is one.
     pub fn commit_all<'a>(
         &self,
-        batch: impl IntoIterator<Item = &'a Executed>,
+        batch: impl IntoIterator<Item = &'a ExecutedBlock>,
         decision: &Bytes,
     ) -> Result<()> {
         let batch: Vec<_> = batch.into_iter().collect();
@@ -178,7 +178,7 @@ impl Store {
     }
 
     /// Puts a committed block's messages in the outbox.
-    fn post(current: &Generation, executed: &Executed) -> Result<()> {
+    fn post(current: &Generation, executed: &ExecutedBlock) -> Result<()> {
         let height = executed.header.height;
         for run in &executed.sent {
             let destination = run.lane().destination.index();

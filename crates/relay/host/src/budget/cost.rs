@@ -52,7 +52,7 @@ impl AddAssign for Cost {
 
 /// The one message that a destination may send back without a budget of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum Response {
     /// There is none.
     None,
     /// A refund, which has no data.
@@ -67,25 +67,25 @@ pub struct MessageCost {
     /// What counts against its lane's budget. It includes the answer.
     pub total: Cost,
     /// The most that the answer can cost on the reverse lane.
-    pub answer: Cost,
+    pub response: Cost,
 }
 
 impl MessageCost {
     /// The cost of a message with `data` bytes of the sender's choice, which grants `fuel`.
     #[inline]
-    pub fn new(data: u64, fuel: u64, answer: Answer) -> Self {
-        let answer = match answer {
-            Answer::None => Cost::default(),
-            Answer::Refund => Cost { bytes: MESSAGE_BYTES, fuel: 0 },
-            Answer::Reply => Cost { bytes: MESSAGE_BYTES + fuel / REPLY_BYTE_FUEL, fuel },
+    pub fn new(data: u64, fuel: u64, response: Response) -> Self {
+        let response = match response {
+            Response::None => Cost::default(),
+            Response::Refund => Cost { bytes: MESSAGE_BYTES, fuel: 0 },
+            Response::Reply => Cost { bytes: MESSAGE_BYTES + fuel / REPLY_BYTE_FUEL, fuel },
         };
-        Self { total: Cost { bytes: MESSAGE_BYTES + data + answer.bytes, fuel }, answer }
+        Self { total: Cost { bytes: MESSAGE_BYTES + data + response.bytes, fuel }, response }
     }
 }
 
 impl AddAssign for MessageCost {
     fn add_assign(&mut self, other: Self) {
         self.total += other.total;
-        self.answer += other.answer;
+        self.response += other.response;
     }
 }

@@ -11,7 +11,7 @@ use super::{Cost, fair_queue::FairQueue};
 
 /// The most time that is paid back after block time has stood still. No leader can date a block so
 /// far ahead, and a ledger whose clocks were corrected by hours does not wait for as long again.
-const MOST_BORROWED_MS: u64 = 2000;
+const MAX_BORROWED_MS: u64 = 2000;
 
 /// The retry delay for a limit whose end cannot be predicted.
 const DEFAULT_RETRY_MS: u64 = 1000;
@@ -61,10 +61,10 @@ pub struct Limiter {
 
 impl Limiter {
     /// A limiter for `source`, one of `ledgers`, all of which start with `budget`.
-    /// One send costs the source itself at most `largest_at_home`.
-    pub fn new(source: LedgerId, ledgers: usize, budget: Budget, largest_at_home: Cost) -> Self {
+    /// One send costs the source itself at most `max_local_cost`.
+    pub fn new(source: LedgerId, ledgers: usize, budget: Budget, max_local_cost: Cost) -> Self {
         let queues = (0..ledgers).map(|ledger| {
-            let largest = if ledger == source.index() { largest_at_home } else { Cost::LARGEST };
+            let largest = if ledger == source.index() { max_local_cost } else { Cost::LARGEST };
             let bytes = FairQueue::new(budget.bytes_per_s, largest.bytes);
             (bytes, FairQueue::new(budget.fuel_per_s, largest.fuel))
         });
@@ -139,7 +139,7 @@ impl Limiter {
             self.borrowed_ms = self.borrowed_ms.saturating_sub(ms);
         } else {
             self.advance(ms);
-            self.borrowed_ms = self.borrowed_ms.saturating_add(ms).min(MOST_BORROWED_MS);
+            self.borrowed_ms = self.borrowed_ms.saturating_add(ms).min(MAX_BORROWED_MS);
         }
     }
 

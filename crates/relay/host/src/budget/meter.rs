@@ -49,7 +49,7 @@ impl Meter {
 
     /// Lets `ms` pass, in which this ledger has paid for these `answers` from the source.
     /// `reverse` is the budget that bounds its backlog there.
-    pub fn refill(&mut self, ms: u64, answers: Cost, reverse: Budget) {
+    pub fn refill(&mut self, ms: u64, responses: Cost, reverse: Budget) {
         let fill = |tokens: &mut i128, per_s: u64, reverse_per_s: u64, paid: u64, largest| {
             let most = per_s * (BACKLOG_S + SLACK_S)
                 + reverse_per_s * BACKLOG_S
@@ -58,8 +58,8 @@ impl Meter {
             *tokens = tokens.saturating_add(earned).min(1000 * i128::from(most));
         };
         let (own, largest) = (self.budget, Cost::LARGEST);
-        fill(&mut self.bytes, own.bytes_per_s, reverse.bytes_per_s, answers.bytes, largest.bytes);
-        fill(&mut self.fuel, own.fuel_per_s, reverse.fuel_per_s, answers.fuel, largest.fuel);
+        fill(&mut self.bytes, own.bytes_per_s, reverse.bytes_per_s, responses.bytes, largest.bytes);
+        fill(&mut self.fuel, own.fuel_per_s, reverse.fuel_per_s, responses.fuel, largest.fuel);
     }
 
     /// Counts messages that were applied: their bytes as they cost, and their fuel as it was burned.

@@ -15,7 +15,7 @@ mod limiter;
 mod meter;
 
 pub use backlog::{BACKLOG_S, Backlog};
-pub use cost::{Answer, Cost, MessageCost, REPLY_BYTE_FUEL};
+pub use cost::{Cost, MessageCost, REPLY_BYTE_FUEL, Response};
 pub use limiter::{Limit, Limiter, OverLimit};
 pub use meter::Meter;
 pub use tidewater_protocol::Budget;

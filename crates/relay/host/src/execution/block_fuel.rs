@@ -8,9 +8,9 @@ use tidewater_protocol::LedgerId;
 
 /// For all sources together. The worst contract burns it in about 0.15 s, and a block that is full
 /// of ordinary messages grants less.
-const SHARED: u64 = 48_000_000;
+const SHARED_FUEL: u64 = 48_000_000;
 /// What each source may burn whatever the others have, so that a costly lane holds up no other.
-const EACH: u64 = 4_000_000;
+const RESERVED_FUEL: u64 = 4_000_000;
 
 /// The fuel of one block so far.
 pub struct BlockFuel {
@@ -27,7 +27,9 @@ impl BlockFuel {
     /// How much more `source` may have. `None` if it has had more than that already.
     #[inline]
     pub fn room(&self, source: LedgerId) -> Option<u64> {
-        EACH.checked_sub(self.by_source[source.index()]).max(SHARED.checked_sub(self.total))
+        RESERVED_FUEL
+            .checked_sub(self.by_source[source.index()])
+            .max(SHARED_FUEL.checked_sub(self.total))
     }
 
     /// Counts fuel from `source`.

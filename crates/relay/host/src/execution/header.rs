@@ -3,7 +3,7 @@
 use tidewater_protocol::{Digest, Encode, Header, LightClient, MessageBatch};
 
 use super::BlockExecution;
-use crate::{Event, entries_head, trail};
+use crate::{Event, events_head, trail};
 
 /// The result of a block. The ledger must store it before it signs the header.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,15 +46,16 @@ impl<T: Encode> BlockExecution<'_, T> {
         for destination in sent.iter().map(|batch| batch.lane().destination.index()) {
             header.outbound[destination] = host.frontiers[destination].head();
         }
-        host.relay_state.close(&mut header);
+        host.relay_state.apply_transitions(&mut header);
         let epoch = header.epoch.next();
         events.extend(header.next.map(|committee| Event::HandedOver { epoch, committee }));
-        header.entries = entries_head(&events);
+        header.entries = events_head(&events);
 
         let has_moved = !sent.is_empty()
             || (&header.applied, &header.adopted) != (&parent.applied, &parent.adopted);
         // Evidence needs a checkpoint too: a later valid certificate identifies a dispute's offenders.
-        let has_evidence = events.iter().any(|event| matches!(event, Event::Convicted { .. }));
+        let has_evidence =
+            events.iter().any(|event| matches!(event, Event::EvidenceRecorded { .. }));
         let dirty = host.dirty || has_moved || has_evidence;
         header.is_checkpoint =
             (checkpoint_requested && dirty) || header.next.is_some() || header.era != parent.era;

@@ -7,10 +7,10 @@
 use tidewater_protocol::{Delivery, LedgerId, MessageBatch, MessageId, VerifyError};
 
 use super::{BlockExecution, calls::Called};
-use crate::budget::{Answer, Cost, MessageCost};
+use crate::budget::{Cost, MessageCost, Response};
 use crate::{
-    AccountId, Applied, Asset, Body, Content, Event, Ledger, MessageError, PREFETCH_MESSAGES,
-    Recipient, Refused, Verifier,
+    AccountId, Applied, Asset, Body, Content, Event, Ledger, MessageError, MessageFailure,
+    PREFETCH_MESSAGES, Recipient, Verifier,
 };
 
 impl<T> BlockExecution<'_, T> {
@@ -37,7 +37,7 @@ impl<T> BlockExecution<'_, T> {
             sequences: first..first,
             certified: checkpoint.height,
             head: checkpoint.outbound[lane.destination.index()],
-            refusals: Vec::new(),
+            failures: Vec::new(),
             replies: Vec::new(),
             burned: Vec::new(),
         };
@@ -60,7 +60,7 @@ impl<T> BlockExecution<'_, T> {
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(MessageError::Malformed);
             applied.sequences.end = sequence.next();
-            let malformed = || MessageCost::new(bytes.len() as u64, 0, Answer::None);
+            let malformed = || MessageCost::new(bytes.len() as u64, 0, Response::None);
             cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
             match readable.and_then(|body| Ok((body, self.receive(id, body, batch, ledger)?))) {
                 Ok((body, called)) => {
@@ -76,7 +76,7 @@ impl<T> BlockExecution<'_, T> {
                     // A refund is exempt from the lane limit and the budget.
                     let refund = body.and_then(|body| body.refund(sequence));
                     let refund = refund.map(|refund| self.append(source, &refund).sequence);
-                    applied.refusals.push(Refused { sequence, reason, refund });
+                    applied.failures.push(MessageFailure { sequence, reason, refund });
                     // Within a delivery, only a refund can pause the lane.
                     if self.host.pause(source).is_some() {
                         break;
@@ -100,8 +100,8 @@ impl<T> BlockExecution<'_, T> {
     /// `applied`, and restarts it after that message.
     fn skip_applied(&mut self, applied: &mut Applied) {
         let next = applied.sequences.end.next();
-        let (refusals, replies, burned) = Default::default();
-        let rest = Applied { sequences: next..next, refusals, replies, burned, ..*applied };
+        let (failures, replies, burned) = Default::default();
+        let rest = Applied { sequences: next..next, failures, replies, burned, ..*applied };
         let before = std::mem::replace(applied, rest);
         if !before.sequences.is_empty() {
             self.events.push(Event::Applied(before));

@@ -45,7 +45,7 @@ impl<T> BlockExecution<'_, T> {
             let acknowledged = host.relay_state.light_clients()[ledger.index()].acknowledged();
             let (size, budget) = (batch.end().0, host.backlog_budget(ledger));
             host.limits.backlogs[ledger.index()].update(cost.total, size, acknowledged, budget);
-            host.limits.inbound_mut(ledger).meter.refill(0, cost.answer, budget);
+            host.limits.inbound_mut(ledger).meter.refill(0, cost.response, budget);
             sent.extend((!batch.is_empty()).then(|| batch.finish()));
         }
         sent

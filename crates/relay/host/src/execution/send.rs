@@ -5,7 +5,7 @@ use tidewater_protocol::{LedgerId, Sequence};
 
 use super::BlockExecution;
 use crate::budget::{Cost, OverLimit};
-use crate::{AccountId, Asset, Payload, SendError, SendRequest, Span};
+use crate::{AccountId, Asset, Payload, SendError, SendRequest, SequenceRange};
 
 /// Proof that a transaction was charged to the budgets. Only [`BlockExecution::admit`] makes one.
 pub struct SendPermit(());
@@ -33,7 +33,7 @@ impl<T> BlockExecution<'_, T> {
         from: AccountId,
         requests: &[SendRequest],
         mut check_funds: impl FnMut(Asset, u128) -> Result<(), E>,
-    ) -> Result<Vec<Span>, E> {
+    ) -> Result<Vec<SequenceRange>, E> {
         let (spans, totals) = (self.next_sequences(requests)?, transfer_totals(requests));
         for of_asset in totals.chunk_by(|a, b| a.0 == b.0) {
             check_funds(of_asset[0].0, of_asset.iter().map(|(.., total)| total).sum())?;
@@ -56,18 +56,18 @@ impl<T> BlockExecution<'_, T> {
     }
 
     /// The sequence numbers that `requests` would get, if every lane has room for them.
-    fn next_sequences(&self, requests: &[SendRequest]) -> Result<Vec<Span>, SendError> {
-        let mut spans = Vec::<Span>::with_capacity(1);
+    fn next_sequences(&self, requests: &[SendRequest]) -> Result<Vec<SequenceRange>, SendError> {
+        let mut spans = Vec::<SequenceRange>::with_capacity(1);
         for &SendRequest { destination, .. } in requests {
             match spans.binary_search_by_key(&destination, |span| span.destination) {
                 Ok(at) => spans[at].sequences.end.0 += 1,
                 Err(at) => {
                     let first = Sequence(self.host.frontiers[destination.index()].size());
-                    spans.insert(at, Span { destination, sequences: first..first.next() });
+                    spans.insert(at, SequenceRange { destination, sequences: first..first.next() });
                 }
             }
         }
-        for Span { destination, sequences } in &spans {
+        for SequenceRange { destination, sequences } in &spans {
             if !self.has_room(*destination, sequences.end.0 - sequences.start.0) {
                 return Err(SendError::LaneFull { destination: *destination });
             }

@@ -13,24 +13,24 @@ use crate::Verifier;
 /// How many seats the committees that a ledger takes on in one day may have between them: some 400
 /// changes among 40 validators. Each is kept for ever, here and at every destination. A guilty quorum
 /// can make true changes without end, which freezes nothing, so this bounds how fast those states grow.
-const SEATS_PER_DAY: usize = 16 * MAX_MEMBERS;
+const MEMBERS_PER_DAY: usize = 16 * MAX_MEMBERS;
 const DAY_MS: u64 = 86_400_000;
 
 /// The end of one of this ledger's epochs, and as much of its proof as has come back in blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Ending {
+pub struct EpochChange {
     /// The epoch's last header.
     pub header: Header,
     /// The validators' decision that ended the epoch.
     pub change: CommitteeChange,
     /// The header's finality proof, once a replica has submitted it.
-    pub finality: Option<SignedHeader>,
+    pub signed_header: Option<SignedHeader>,
     certificate: Option<Certificate>,
 }
 
-canonical!(struct Ending { header, change, finality, certificate });
+canonical!(struct EpochChange { header, change, signed_header, certificate });
 
-impl Ending {
+impl EpochChange {
     /// The committee of the next epoch.
     pub fn next(&self) -> &Committee {
         &self.change.proposal.next
@@ -55,10 +55,10 @@ pub struct EraStart {
     /// The era's first header.
     pub header: Header,
     /// That header's finality proof, once a replica has submitted it.
-    pub finality: Option<SignedHeader>,
+    pub signed_header: Option<SignedHeader>,
 }
 
-canonical!(struct EraStart { recovery, header, finality });
+canonical!(struct EraStart { recovery, header, signed_header });
 
 /// A recovery that this ledger has accepted, and that waits for its delay to pass.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,23 +86,23 @@ pub struct ScheduledRecovery {
 canonical!(struct ScheduledRecovery { era, epoch, committee, due_ms });
 
 #[derive(Clone, Default)]
-pub(super) struct Tenure {
+pub(super) struct Epochs {
     /// Of all eras, oldest first.
-    pub endings: Vec<Ending>,
+    pub epoch_changes: Vec<EpochChange>,
     /// Oldest first.
     pub recoveries: Vec<EraStart>,
     pending: Option<PendingRecovery>,
     /// The change by which the block in hand ends the epoch.
-    chosen: Option<CommitteeChange>,
+    decided: Option<CommitteeChange>,
     /// Whether evidence has frozen this ledger's outbound lanes in this era.
-    pub is_disgraced: bool,
+    pub outbound_frozen: bool,
     /// The last block's height.
     height: Height,
 }
 
-canonical!(struct Tenure { endings, recoveries, pending, chosen, is_disgraced, height });
+canonical!(struct Epochs { epoch_changes, recoveries, pending, decided, outbound_frozen, height });
 
-impl Tenure {
+impl Epochs {
     pub fn era(&self) -> Era {
         self.recoveries.last().map_or(Era(0), |start| start.recovery.era)
     }
@@ -119,8 +119,10 @@ impl Tenure {
     }
 
     /// The endings of the current era.
-    fn current_endings(&self) -> &[Ending] {
-        &self.endings[self.endings.partition_point(|ending| ending.header.era < self.era())..]
+    fn current_changes(&self) -> &[EpochChange] {
+        &self.epoch_changes[self
+            .epoch_changes
+            .partition_point(|epoch_change| epoch_change.header.era < self.era())..]
     }
 
     fn first_epoch(&self) -> Epoch {
@@ -128,33 +130,34 @@ impl Tenure {
     }
 
     pub fn epoch(&self) -> Epoch {
-        Epoch(self.first_epoch().0 + self.current_endings().len() as u64)
+        Epoch(self.first_epoch().0 + self.current_changes().len() as u64)
     }
 
     /// The committee of `epoch`, which has begun in the current era.
     pub fn committee<'a>(&'a self, epoch: Epoch, genesis: &'a Genesis) -> &'a Committee {
         let first = self.recoveries.last().map_or(&genesis.committee, |it| &it.recovery.committee);
-        let begun_by = self.current_endings().iter().rfind(|ending| ending.header.epoch < epoch);
-        begun_by.map_or(first, Ending::next)
+        let begun_by =
+            self.current_changes().iter().rfind(|epoch_change| epoch_change.header.epoch < epoch);
+        begun_by.map_or(first, EpochChange::next)
     }
 
     /// Whether the committee that `checkpoint` names has answered for this ledger in that era and epoch.
-    pub fn has_seated(&self, checkpoint: &Checkpoint, genesis: &Genesis) -> bool {
+    pub fn has_committee(&self, checkpoint: &Checkpoint, genesis: &Genesis) -> bool {
         let recoveries = self.recoveries.iter().map(|it| &it.header);
         let recovered = recoveries.map(|it| (it.era, it.epoch, it.committee));
         let later = self
-            .endings
+            .epoch_changes
             .iter()
             .map(|it| (it.header.era, it.header.epoch.next(), it.next().digest()));
-        let mut terms =
+        let mut known =
             recovered.chain(later).chain([(Era(0), Epoch(0), genesis.committee.digest())]);
-        terms.any(|term| term == (checkpoint.era, checkpoint.epoch, checkpoint.committee))
+        known.any(|it| it == (checkpoint.era, checkpoint.epoch, checkpoint.committee))
     }
 
     /// The committees of the current era, the newest first.
     pub fn committees<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a Committee> {
         let first = self.committee(self.first_epoch(), genesis);
-        self.current_endings().iter().rev().map(Ending::next).chain([first])
+        self.current_changes().iter().rev().map(EpochChange::next).chain([first])
     }
 
     /// The recovery that began `era`, once its proof is complete.
@@ -162,33 +165,38 @@ impl Tenure {
         let start = self.recoveries.iter().find(|it| it.recovery.era == era)?;
         Some(RecoveryProof {
             recovery: start.recovery.clone(),
-            signed_header: start.finality.clone()?,
+            signed_header: start.signed_header.clone()?,
         })
     }
 
     /// The handover that ended `epoch` of `era`, once it is complete.
     pub fn handover(&self, era: Era, epoch: Epoch) -> Option<Handover> {
-        self.endings.iter().find(|it| (it.header.era, it.header.epoch) == (era, epoch))?.handover()
+        self.epoch_changes
+            .iter()
+            .find(|it| (it.header.era, it.header.epoch) == (era, epoch))?
+            .handover()
     }
 
     /// Where the members of the sitting committee listen.
     pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
         let first = self.recoveries.last().map_or(&genesis.addresses, |it| &it.recovery.addresses);
-        self.current_endings().last().map_or(first, |ending| &ending.change.proposal.addresses)
+        self.current_changes()
+            .last()
+            .map_or(first, |epoch_change| &epoch_change.change.proposal.addresses)
     }
 
     /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.
-    pub fn disgrace(&mut self, conviction: &VerifiedEvidence) -> bool {
-        let is_current = conviction.era() == self.era();
-        conviction.freezes() && is_current && !std::mem::replace(&mut self.is_disgraced, true)
+    pub fn freeze_outbound(&mut self, verified: &VerifiedEvidence) -> bool {
+        let is_current = verified.era() == self.era();
+        verified.freezes() && is_current && !std::mem::replace(&mut self.outbound_frozen, true)
     }
 
     /// Checks that a block at `now_ms` may end `epoch`. A recovery starts a new count.
     pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), VerifyError> {
-        let is_recent = |it: &&Ending| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
-        let recent = self.current_endings().iter().rev().take_while(is_recent);
-        let seats = recent.map(|ending| ending.next().len()).sum();
-        let may_end = epoch != self.epoch() || seats < SEATS_PER_DAY;
+        let is_recent = |it: &&EpochChange| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
+        let recent = self.current_changes().iter().rev().take_while(is_recent);
+        let seats = recent.map(|epoch_change| epoch_change.next().len()).sum();
+        let may_end = epoch != self.epoch() || seats < MEMBERS_PER_DAY;
         may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { members: seats })
     }
 
@@ -202,11 +210,11 @@ impl Tenure {
         if found > current {
             return Err(VerifyError::EpochAhead { found, current });
         }
-        if found < current || self.chosen.is_some() {
+        if found < current || self.decided.is_some() {
             return Ok(false);
         }
         change.verify(genesis, self.committee(current, genesis))?;
-        self.chosen = Some(change.clone());
+        self.decided = Some(change.clone());
         Ok(true)
     }
 
@@ -240,19 +248,23 @@ impl Tenure {
 
     /// Makes `header` the first of a new era if a recovery is due, or else a handover if the block
     /// chose one.
-    pub fn close(&mut self, header: &mut Header, genesis: &Genesis) {
+    pub fn apply_transitions(&mut self, header: &mut Header, genesis: &Genesis) {
         let delayed_ms = header.time_ms.saturating_add(genesis.recovery_delay_ms);
         // A committee that still works is replaced only after a delay in which others can see that.
         let is_due = |pending: &mut PendingRecovery| {
-            *pending.due_ms.get_or_insert(delayed_ms) <= header.time_ms || self.is_disgraced
+            *pending.due_ms.get_or_insert(delayed_ms) <= header.time_ms || self.outbound_frozen
         };
         if let Some(PendingRecovery { recovery, .. }) = self.pending.take_if(is_due) {
             (header.era, header.epoch) = (recovery.era, recovery.epoch);
             header.committee = recovery.committee.digest();
-            (self.chosen, self.is_disgraced) = (None, false);
-            self.recoveries.push(EraStart { recovery, header: header.clone(), finality: None });
+            (self.decided, self.outbound_frozen) = (None, false);
+            self.recoveries.push(EraStart {
+                recovery,
+                header: header.clone(),
+                signed_header: None,
+            });
         }
-        header.next = self.chosen.as_ref().map(|change| change.proposal.next.digest());
+        header.next = self.decided.as_ref().map(|change| change.proposal.next.digest());
     }
 
     /// Keeps the finished `header`, if it begins an era or ends an epoch.
@@ -263,14 +275,19 @@ impl Tenure {
         {
             start.header = header.clone();
         }
-        if let Some(change) = self.chosen.take() {
+        if let Some(change) = self.decided.take() {
             let header = header.clone();
-            self.endings.push(Ending { header, change, finality: None, certificate: None });
+            self.epoch_changes.push(EpochChange {
+                header,
+                change,
+                signed_header: None,
+                certificate: None,
+            });
         }
     }
 
     /// Keeps the certificate of one of our handovers, and says whether it was missing.
-    pub fn keep_certificate(
+    pub fn store_certificate(
         &mut self,
         certificate: &Certificate,
         genesis: &Genesis,
@@ -281,32 +298,37 @@ impl Tenure {
             return Err(VerifyError::OtherEra { found: checkpoint.era, current: self.era() });
         }
         let (found, current) = (checkpoint.epoch, self.epoch());
-        let ends = |it: &Ending| (it.header.era, it.header.epoch) == (checkpoint.era, found);
-        let index = self.endings.iter().rposition(ends);
+        let ends = |it: &EpochChange| (it.header.era, it.header.epoch) == (checkpoint.era, found);
+        let index = self.epoch_changes.iter().rposition(ends);
         let index = index.ok_or(VerifyError::EpochAhead { found, current })?;
         // No light client follows a batch certificate, and the one that is kept is never replaced.
-        if self.endings[index].header.checkpoint() != *checkpoint || !certificate.is_aggregate() {
+        if self.epoch_changes[index].header.checkpoint() != *checkpoint
+            || !certificate.is_aggregate()
+        {
             return Err(VerifyError::NotAHandover);
         }
-        if !self.endings[index].awaits_certificate() {
+        if !self.epoch_changes[index].awaits_certificate() {
             return Ok(false);
         }
-        verifier.certify(certificate, self.committee(found, genesis))?;
-        self.endings[index].certificate = Some(certificate.clone());
+        verifier.verify_certificate(certificate, self.committee(found, genesis))?;
+        self.epoch_changes[index].certificate = Some(certificate.clone());
         Ok(true)
     }
 
     /// Keeps the finality proof of one of our handovers or recoveries, and says whether it was missing.
-    pub fn keep_finality(
+    pub fn store_signed_header(
         &mut self,
-        finality: &SignedHeader,
+        signed_header: &SignedHeader,
         genesis: &Genesis,
     ) -> Result<bool, VerifyError> {
-        let endings = self.endings.iter_mut().map(|it| (&it.header, &mut it.finality));
-        let starts = self.recoveries.iter_mut().map(|it| (&it.header, &mut it.finality));
-        let Some((_, kept)) = endings.chain(starts).find(|(it, _)| **it == finality.header) else {
-            let (found, current) = (finality.header.epoch, self.epoch());
-            return Err(match finality.header.height > self.height {
+        let epoch_changes =
+            self.epoch_changes.iter_mut().map(|it| (&it.header, &mut it.signed_header));
+        let starts = self.recoveries.iter_mut().map(|it| (&it.header, &mut it.signed_header));
+        let Some((_, kept)) =
+            epoch_changes.chain(starts).find(|(it, _)| **it == signed_header.header)
+        else {
+            let (found, current) = (signed_header.header.epoch, self.epoch());
+            return Err(match signed_header.header.height > self.height {
                 true => VerifyError::EpochAhead { found, current },
                 false => VerifyError::NotAHandover,
             });
@@ -314,8 +336,8 @@ impl Tenure {
         if kept.is_some() {
             return Ok(false);
         }
-        finality.verify(genesis)?;
-        *kept = Some(finality.clone());
+        signed_header.verify(genesis)?;
+        *kept = Some(signed_header.clone());
         Ok(true)
     }
 }

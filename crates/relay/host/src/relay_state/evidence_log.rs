@@ -29,12 +29,12 @@ impl EvidenceLog {
     pub fn record(
         self: &mut Arc<Self>,
         evidence: &Evidence,
-        conviction: &VerifiedEvidence,
+        verified: &VerifiedEvidence,
         is_essential: bool,
     ) -> bool {
-        let source = conviction.source().index();
+        let source = verified.source().index();
         let bytes = self.bytes.get(source).unwrap_or(&0) + evidence.to_bytes().len() as u64;
-        let is_new = conviction.findings().any(|finding| !self.findings.contains(&finding));
+        let is_new = verified.findings().any(|finding| !self.findings.contains(&finding));
         let is_wanted = is_essential || (is_new && bytes <= MAX_BYTES_PER_SOURCE);
         if !is_wanted || self.evidence.contains(evidence) {
             return false;
@@ -43,12 +43,12 @@ impl EvidenceLog {
         log.evidence.push(evidence.clone());
         log.bytes.resize(log.bytes.len().max(source + 1), 0);
         log.bytes[source] = bytes;
-        log.findings.extend(conviction.findings());
+        log.findings.extend(verified.findings());
         true
     }
 
     /// Whether the log shows the same offence of the same committee already.
-    pub fn has_offence(&self, conviction: &VerifiedEvidence) -> bool {
-        self.findings.contains(&conviction.summary())
+    pub fn has_offence(&self, verified: &VerifiedEvidence) -> bool {
+        self.findings.contains(&verified.summary())
     }
 }

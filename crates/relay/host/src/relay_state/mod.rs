@@ -13,19 +13,19 @@ use tidewater_protocol::{
 };
 
 use crate::{Applied, Event, HostConfig, Verifier};
-use epochs::Tenure;
-pub use epochs::{Ending, EraStart, ScheduledRecovery};
+use epochs::Epochs;
+pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
 use evidence_log::EvidenceLog;
 
 /// The part of the books that judges submissions. Cloning is cheap.
 #[derive(Clone)]
 pub struct RelayState {
-    charter: Arc<HostConfig>,
+    config: Arc<HostConfig>,
     /// By source. The ledger's own place is filled by one that never moves.
     clients: Vec<LightClient>,
     /// The size of each outbound lane when the last block ended.
     sent: Vec<u64>,
-    tenure: Tenure,
+    epochs: Epochs,
     evidence_log: Arc<EvidenceLog>,
     /// The time of the last block with evidence that extends the retention.
     disputed_ms: Option<u64>,
@@ -36,31 +36,31 @@ pub struct RelayState {
 /// The part of a snapshot that holds this ledger's past committees and the evidence log.
 #[derive(Clone)]
 pub struct History {
-    tenure: Tenure,
+    epochs: Epochs,
     evidence_log: Arc<EvidenceLog>,
     disputed_ms: Option<u64>,
 }
 
-canonical!(struct History { tenure, evidence_log, disputed_ms });
+canonical!(struct History { epochs, evidence_log, disputed_ms });
 
 impl RelayState {
-    pub(crate) fn new(charter: Arc<HostConfig>) -> Self {
-        let HostConfig { genesis, ledger: destination, .. } = &*charter;
+    pub(crate) fn new(config: Arc<HostConfig>) -> Self {
+        let HostConfig { genesis, ledger: destination, .. } = &*config;
         let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
         Self {
             clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
             sent: vec![0; genesis.ledgers.len()],
-            tenure: Tenure::default(),
+            epochs: Epochs::default(),
             evidence_log: Arc::default(),
             disputed_ms: None,
             extends_retention: false,
-            charter,
+            config,
         }
     }
 
     /// The light client of the lane from `source`, if there is such a lane.
     pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
-        self.clients.get(source.index()).filter(|_| source != self.charter.ledger)
+        self.clients.get(source.index()).filter(|_| source != self.config.ledger)
     }
 
     /// Every light client, by source. The one in this ledger's own place never moves.
@@ -70,42 +70,42 @@ impl RelayState {
 
     /// This ledger's era.
     pub fn era(&self) -> Era {
-        self.tenure.era()
+        self.epochs.era()
     }
 
     /// How each of this ledger's eras but the first began, oldest first.
     pub fn recoveries(&self) -> &[EraStart] {
-        &self.tenure.recoveries
+        &self.epochs.recoveries
     }
 
     /// The recovery that waits for its delay to pass.
     pub fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
-        self.tenure.scheduled_recovery()
+        self.epochs.scheduled_recovery()
     }
 
     /// The epoch of this ledger's next block.
     pub fn epoch(&self) -> Epoch {
-        self.tenure.epoch()
+        self.epochs.epoch()
     }
 
     /// The committee that answers for this ledger's next block.
     pub fn committee(&self) -> &Committee {
-        self.tenure.committee(self.epoch(), &self.charter.genesis)
+        self.epochs.committee(self.epoch(), &self.config.genesis)
     }
 
     /// That committee, and those that it has succeeded in this era.
     pub fn committees(&self) -> impl Iterator<Item = &Committee> {
-        self.tenure.committees(&self.charter.genesis)
+        self.epochs.committees(&self.config.genesis)
     }
 
     /// Where the members of the sitting committee listen.
     pub fn addresses(&self) -> &Addresses {
-        self.tenure.addresses(&self.charter.genesis)
+        self.epochs.addresses(&self.config.genesis)
     }
 
     /// How each of this ledger's past epochs ended, in all eras.
-    pub fn endings(&self) -> &[Ending] {
-        &self.tenure.endings
+    pub fn epoch_changes(&self) -> &[EpochChange] {
+        &self.epochs.epoch_changes
     }
 
     /// The evidence on record, oldest first.
@@ -127,7 +127,7 @@ impl RelayState {
         applied: &Applied,
         deliveries: impl Iterator<Item = &'a Delivery>,
     ) -> Option<&'a Certificate> {
-        let HostConfig { genesis, ledger, .. } = &*self.charter;
+        let HostConfig { genesis, ledger, .. } = &*self.config;
         let carriers = deliveries.filter(|it| applied.is_carried_by(it, *ledger));
         let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
         let chain = self.light_client(applied.source)?.chain();
@@ -142,13 +142,13 @@ impl RelayState {
     /// Checks that `submission` does not come too early for a block at `now_ms`. No cryptography.
     pub fn check_time(&self, submission: &Submission, now_ms: u64) -> Result<(), VerifyError> {
         match submission {
-            Submission::CommitteeChange(it) => self.tenure.check_rate(it.proposal.epoch, now_ms),
-            other => other.check_time(&self.charter.genesis, now_ms),
+            Submission::CommitteeChange(it) => self.epochs.check_rate(it.proposal.epoch, now_ms),
+            other => other.check_time(&self.config.genesis, now_ms),
         }
     }
 
     /// Whether `submission` would change anything if it came first in the next block.
-    pub fn wants(
+    pub fn would_apply(
         &self,
         submission: &Submission,
         verifier: &mut impl Verifier,
@@ -173,8 +173,8 @@ impl RelayState {
         let before = Epoch(epoch.0.wrapping_sub(1));
         let (recovery, handover) = match self.light_client(source).map(LightClient::chain) {
             Some(chain) => (chain.recovery.clone(), chain.ending(era, before).cloned()),
-            None if source != self.charter.ledger => return None,
-            None => (self.tenure.recovery(era), self.tenure.handover(era, before)),
+            None if source != self.config.ledger => return None,
+            None => (self.epochs.recovery(era), self.epochs.handover(era, before)),
         };
         let start = Chain { recovery, handovers: Vec::new() };
         let is_first = start.start().0 == era && epoch <= start.start().1;
@@ -186,32 +186,34 @@ impl RelayState {
         &mut self,
         submission: &Submission,
         verifier: &mut impl Verifier,
-        entries: &mut Vec<Event<T>>,
+        events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
-        let charter = self.charter.clone();
-        let HostConfig { genesis, ledger, .. } = &*charter;
+        let config = self.config.clone();
+        let HostConfig { genesis, ledger, .. } = &*config;
         match submission {
             Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
             Submission::Acknowledgement(certificate) => {
-                self.acknowledge(certificate, verifier, entries)
+                self.acknowledge(certificate, verifier, events)
             }
             Submission::Handover(handover) if handover.source() != *ledger => {
-                self.follow(handover, entries)
+                self.follow(handover, events)
             }
             Submission::Handover(Handover { certificate, .. }) => {
-                self.tenure.keep_certificate(certificate, genesis, verifier)
+                self.epochs.store_certificate(certificate, genesis, verifier)
             }
-            Submission::Header(finality) => self.tenure.keep_finality(finality, genesis),
-            Submission::Evidence(evidence) => self.convict(evidence, entries),
-            Submission::CommitteeChange(change) => self.tenure.change(change, genesis),
+            Submission::Header(signed_header) => {
+                self.epochs.store_signed_header(signed_header, genesis)
+            }
+            Submission::Evidence(evidence) => self.apply_evidence(evidence, events),
+            Submission::CommitteeChange(change) => self.epochs.change(change, genesis),
             Submission::Recovery { recovery, lost } => {
                 expect_ledger(recovery.source, *ledger)?;
-                self.tenure.recover(recovery, lost.as_ref(), genesis)
+                self.epochs.recover(recovery, lost.as_ref(), genesis)
             }
             Submission::EraEnded(proof) => {
                 self.client(proof.recovery.source)?.end_era(proof, genesis)
             }
-            Submission::Adoption(adoption) => self.adopt(adoption, entries),
+            Submission::Adoption(adoption) => self.adopt(adoption, events),
             // It changes no trust: `Limits::check_order` judges it.
             Submission::LimitOrder(_) => Ok(false),
         }
@@ -230,8 +232,8 @@ impl RelayState {
             return Ok(None);
         };
         let committee = client.committee_for(&delivery.certificate.checkpoint)?;
-        let certified = verifier.certify(&delivery.certificate, committee)?;
-        let proven = verifier.prove(delivery)?;
+        let certified = verifier.verify_certificate(&delivery.certificate, committee)?;
+        let proven = verifier.verify_delivery(delivery)?;
         client.check(&proven, &certified)?;
         Ok(Some((proven, certified)))
     }
@@ -248,33 +250,34 @@ impl RelayState {
         let client = &mut self.clients[source];
         client.accept_delivery_before(end, proven, certified).expect("the delivery was checked");
         // A count beyond what was sent acknowledges nothing, and is no reason to block the lane.
-        acknowledge(client, certified, self.tenure.era(), self.sent[source]).ok()?
+        acknowledge(client, certified, self.epochs.era(), self.sent[source]).ok()?
     }
 
     fn acknowledge<T>(
         &mut self,
         certificate: &Certificate,
         verifier: &mut impl Verifier,
-        entries: &mut Vec<Event<T>>,
+        events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let checkpoint = &certificate.checkpoint;
-        let applied = checkpoint.applied.get(self.charter.ledger.index());
+        let applied = checkpoint.applied.get(self.config.ledger.index());
         let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
         let era = self.era();
         let is_of_another_era =
-            checkpoint.adopted.get(self.charter.ledger.index()).is_some_and(|it| *it != era);
+            checkpoint.adopted.get(self.config.ledger.index()).is_some_and(|it| *it != era);
         let client = self.client(checkpoint.source)?;
         if is_of_another_era || applied.is_some_and(|applied| *applied <= client.acknowledged()) {
             return Ok(false);
         }
-        let certified = verifier.certify(certificate, client.committee_for(checkpoint)?)?;
-        Ok(acknowledge(client, &certified, era, sent)?.map(|entry| entries.push(entry)).is_some())
+        let certified =
+            verifier.verify_certificate(certificate, client.committee_for(checkpoint)?)?;
+        Ok(acknowledge(client, &certified, era, sent)?.map(|event| events.push(event)).is_some())
     }
 
     fn follow<T>(
         &mut self,
         handover: &Handover,
-        entries: &mut Vec<Event<T>>,
+        events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let source = handover.source();
         let client = self.client(source)?;
@@ -282,60 +285,62 @@ impl RelayState {
             return Ok(false);
         }
         client.apply_handover(handover)?;
-        entries.push(Event::Followed { source, epoch: client.epoch() });
+        events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
         Ok(true)
     }
 
     fn adopt<T>(
         &mut self,
         adoption: &Adoption,
-        entries: &mut Vec<Event<T>>,
+        events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
-        let (charter, source) = (self.charter.clone(), adoption.proof.recovery.source);
+        let (config, source) = (self.config.clone(), adoption.proof.recovery.source);
         let client = self.client(source)?;
         if !client.needs(adoption) {
             return Ok(false);
         }
-        client.adopt(adoption, &charter.genesis)?;
+        client.adopt(adoption, &config.genesis)?;
         if !adoption.resumption.is_last_page() {
             return Ok(true);
         }
-        entries.push(Event::Followed { source, epoch: client.epoch() });
+        events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
         // A fork of the new era may have come before its adoption.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
         let mut recorded = (self.evidence_log.evidence.iter())
             .filter(|it| it.is_fork() && it.source() == source && it.first.checkpoint().era == era)
-            .filter_map(|evidence| evidence.verify(&charter.genesis).ok());
-        entries.extend(recorded.any(|it| client.freeze(&it)).then_some(Event::Frozen { source }));
+            .filter_map(|evidence| evidence.verify(&config.genesis).ok());
+        events.extend(recorded.any(|it| client.freeze(&it)).then_some(Event::Frozen { source }));
         Ok(true)
     }
 
-    fn convict<T>(
+    fn apply_evidence<T>(
         &mut self,
         evidence: &Evidence,
-        entries: &mut Vec<Event<T>>,
+        events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         if !self.check_evidence(evidence)? {
             return Ok(false);
         }
-        let conviction = evidence.verify(&self.charter.genesis)?;
-        let source = conviction.source();
-        let froze = self.client(source).is_ok_and(|client| client.freeze(&conviction));
-        let disgraced = source == self.charter.ledger && self.tenure.disgrace(&conviction);
+        let verified = evidence.verify(&self.config.genesis)?;
+        let source = verified.source();
+        let froze = self.client(source).is_ok_and(|client| client.freeze(&verified));
+        let froze_outbound = source == self.config.ledger && self.epochs.freeze_outbound(&verified);
         // A dispute may have frozen the lane first. Governors still need the names that follow.
         // That is one piece for each committee that this ledger has followed, and so keeps already.
-        let convicts = conviction.offence() == Offence::GuiltyCommittee
-            && !self.evidence_log.has_offence(&conviction);
+        let convicts = verified.offence() == Offence::GuiltyCommittee
+            && !self.evidence_log.has_offence(&verified);
         let convicts_ours = convicts
-            && conviction.committee() == self.committee().digest()
-            && self.light_client(source).map_or(self.era(), LightClient::era) == conviction.era();
-        let is_essential = froze || disgraced || convicts;
-        let filed = self.evidence_log.record(evidence, &conviction, is_essential);
+            && verified.committee() == self.committee().digest()
+            && self.light_client(source).map_or(self.era(), LightClient::era) == verified.era();
+        let is_essential = froze || froze_outbound || convicts;
+        let is_recorded = self.evidence_log.record(evidence, &verified, is_essential);
         // What another ledger can cause by itself must not make this one keep more.
-        self.extends_retention |= disgraced || convicts_ours;
-        entries.extend(filed.then(|| Event::Convicted { source, evidence: evidence.id() }));
-        entries.extend(froze.then_some(Event::Frozen { source }));
-        Ok(filed || froze || disgraced)
+        self.extends_retention |= froze_outbound || convicts_ours;
+        events.extend(
+            is_recorded.then(|| Event::EvidenceRecorded { source, evidence: evidence.id() }),
+        );
+        events.extend(froze.then_some(Event::Frozen { source }));
+        Ok(is_recorded || froze || froze_outbound)
     }
 
     /// As [`LightClient::check_evidence`]. About itself, a ledger knows the committees of every era.
@@ -343,46 +348,46 @@ impl RelayState {
         let subject @ Checkpoint { source, era, epoch, .. } = evidence.subject();
         match self.light_client(source) {
             Some(client) => client.check_evidence(evidence),
-            None if source != self.charter.ledger => {
+            None if source != self.config.ledger => {
                 Err(VerifyError::UnknownLedger { ledger: source })
             }
             None if evidence.is_fork() => Ok(true),
-            None if self.tenure.has_seated(&subject, &self.charter.genesis) => Ok(true),
+            None if self.epochs.has_committee(&subject, &self.config.genesis) => Ok(true),
             None => Err(VerifyError::UnknownCommittee { era, epoch }),
         }
     }
 
     fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, VerifyError> {
-        let client = self.clients.get_mut(source.index()).filter(|_| source != self.charter.ledger);
+        let client = self.clients.get_mut(source.index()).filter(|_| source != self.config.ledger);
         client.ok_or(VerifyError::UnknownLedger { ledger: source })
     }
 
     /// Makes `header` the first of an era, or a handover, if one is due.
-    pub(crate) fn close(&mut self, header: &mut Header) {
-        self.tenure.close(header, &self.charter.genesis);
+    pub(crate) fn apply_transitions(&mut self, header: &mut Header) {
+        self.epochs.apply_transitions(header, &self.config.genesis);
     }
 
     /// Takes note of the finished `header`.
     pub(crate) fn record(&mut self, header: &Header) {
         self.sent = header.outbound.iter().map(|head| head.size).collect();
-        self.tenure.record(header);
+        self.epochs.record(header);
         if std::mem::take(&mut self.extends_retention) {
             self.disputed_ms = Some(header.time_ms);
         }
     }
 
     pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
-        let Self { clients, sent, tenure, evidence_log, disputed_ms, .. } = self;
-        (clients, sent, History { tenure, evidence_log, disputed_ms })
+        let Self { clients, sent, epochs, evidence_log, disputed_ms, .. } = self;
+        (clients, sent, History { epochs, evidence_log, disputed_ms })
     }
 
     pub(crate) fn from_parts(
-        charter: Arc<HostConfig>,
+        config: Arc<HostConfig>,
         clients: Vec<LightClient>,
         sent: Vec<u64>,
-        History { tenure, evidence_log, disputed_ms }: History,
+        History { epochs, evidence_log, disputed_ms }: History,
     ) -> Self {
-        Self { charter, clients, sent, tenure, evidence_log, disputed_ms, extends_retention: false }
+        Self { config, clients, sent, epochs, evidence_log, disputed_ms, extends_retention: false }
     }
 }
 
@@ -393,9 +398,9 @@ fn acknowledge<T>(
     era: Era,
     sent: u64,
 ) -> Result<Option<Event<T>>, VerifyError> {
-    let is_news = client.acknowledge(by, era, sent)?;
+    let is_new = client.acknowledge(by, era, sent)?;
     let (source, certified) = (client.lane().source, by.checkpoint().height);
-    Ok(is_news.then(|| Event::Acknowledged { source, certified, count: client.acknowledged() }))
+    Ok(is_new.then(|| Event::Acknowledged { source, certified, count: client.acknowledged() }))
 }
 
 fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), VerifyError> {

@@ -38,7 +38,7 @@ pub async fn look_up(
         Ok(MessageStatus::Pruned) => return vec![Finding::TooOld(first)],
         Ok(MessageStatus::Pending) | Err(_) => return Vec::new(),
     };
-    let LedgerEvent::Applied(applied) = &receipt.entry else { return Vec::new() };
+    let LedgerEvent::Applied(applied) = &receipt.event else { return Vec::new() };
     let covered = sequences.start..sequences.end.min(applied.sequences.end);
 
     // Both heads include these numbers. If one tree extends the other, they hold the same bytes.
@@ -72,7 +72,7 @@ pub async fn look_up(
 async fn compare(destination: &Replicas, sent: &Message) -> Option<Finding> {
     let MessageId { sequence, .. } = sent.id;
     match destination.find_message(sent.id).await.ok()? {
-        MessageStatus::Applied(bound) if bound.excerpt.only_message().ok()? == *sent => {
+        MessageStatus::Applied(bound) if bound.batch.only_message().ok()? == *sent => {
             Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
         }
         MessageStatus::Applied(_) => Some(Finding::Displaced(sent.id)),

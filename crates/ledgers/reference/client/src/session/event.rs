@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidewater_ledger_rpc::pb::Declined;
-use tidewater_ledger_state::{ExecutionError, MessageError, Verdict};
+use tidewater_ledger_state::{ExecutionError, MessageError, TransactionResult};
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 /// Events that were learned together.
@@ -32,7 +32,7 @@ pub enum Event {
         /// The message that each of its orders became.
         messages: Vec<MessageId>,
         /// What the block says of it.
-        verdict: Verdict,
+        verdict: TransactionResult,
     },
     /// A transaction is final, and did nothing but use up its nonce.
     Rejected {

@@ -93,12 +93,12 @@ impl Awaited {
 
 /// A receipt's size, counted in the items of its lists.
 fn weight(applied: &Applied) -> usize {
-    16 + applied.refusals.len() + applied.replies.len() + applied.burned.len()
+    16 + applied.failures.len() + applied.replies.len() + applied.burned.len()
 }
 
 fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Applied) -> Event {
-    let first = applied.refusals.partition_point(|r| r.sequence < sequences.start);
-    let ours = applied.refusals[first..].iter().take_while(|r| r.sequence < sequences.end);
+    let first = applied.failures.partition_point(|r| r.sequence < sequences.start);
+    let ours = applied.failures[first..].iter().take_while(|r| r.sequence < sequences.end);
     let refusals = ours.map(|refused| (refused.sequence, refused.reason)).collect();
     Event::Receipts { lane, sequences, height, refusals }
 }
@@ -206,7 +206,7 @@ impl Receipts {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_ledger_state::{MessageError, Refused};
+    use tidewater_ledger_state::{MessageError, MessageFailure};
 
     use super::*;
 
@@ -252,7 +252,7 @@ mod tests {
             sequences: Sequence(sequences.start)..Sequence(sequences.end),
             certified: Height(1),
             head,
-            refusals: vec![Refused {
+            failures: vec![MessageFailure {
                 sequence: Sequence(3),
                 reason: MessageError::Expired,
                 refund: None,

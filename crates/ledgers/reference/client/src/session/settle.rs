@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tidewater_connector::replicas::Replicas;
 use tidewater_ledger_rpc::pb::{self, Declined};
 use tidewater_ledger_state::{
-    Applied, LedgerEvent, Receipt, Transaction, TransactionEvent, Verdict,
+    Applied, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
 };
 use tidewater_protocol::{Digest, Header, Lane};
 
@@ -97,7 +97,7 @@ impl<'a> Settle<'a> {
     /// Learns who used the nonce of transaction `id`.
     pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Option<UsedNonce>>) {
         let detail = match found {
-            Ok(Receipt { finality, entry, .. }) => {
+            Ok(Receipt { signed_header: finality, event: entry, .. }) => {
                 self.entry(&finality.header, entry);
                 "another transaction has used this nonce"
             }
@@ -124,7 +124,7 @@ impl<'a> Settle<'a> {
             LedgerEvent::Applied(applied) => {
                 self.notes.push(Note::Applied((header.clone(), applied).into()))
             }
-            LedgerEvent::Transaction(TransactionEvent { id, verdict, .. }) => {
+            LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) => {
                 if let Some(pending) = self.dispatch.on_final(&id, self.now) {
                     self.verdict(header, pending, verdict);
                 }
@@ -133,9 +133,14 @@ impl<'a> Settle<'a> {
         }
     }
 
-    fn verdict(&mut self, header: &Header, pending: PendingTransaction, verdict: Verdict) {
+    fn verdict(
+        &mut self,
+        header: &Header,
+        pending: PendingTransaction,
+        verdict: TransactionResult,
+    ) {
         let (ledger, height) = (header.ledger, header.height);
-        if let Verdict::Accepted(spans) = &verdict {
+        if let TransactionResult::Accepted(spans) = &verdict {
             for span in spans {
                 let lane = Lane { source: ledger, destination: span.destination };
                 let Some(&anchor) = header.outbound.get(span.destination.index()) else { continue };
@@ -145,7 +150,7 @@ impl<'a> Settle<'a> {
         }
         let verdicts = std::iter::repeat_n(verdict, pending.tags().count());
         self.events.extend(pending.tags().zip(verdicts).map(|(tag, verdict)| match verdict {
-            Verdict::Rejected(reason) => Event::Rejected { tag, ledger, height, reason },
+            TransactionResult::Failed(reason) => Event::Rejected { tag, ledger, height, reason },
             verdict => {
                 let messages = pending.transaction().map(|sent| verdict.messages(sent));
                 let messages = messages.unwrap_or_default();
@@ -172,7 +177,7 @@ fn on_finding(finding: Finding, receipts: &mut Receipts, events: &mut Vec<Event>
             return events.extend(receipts.abandon(id).then_some(Event::ReceiptTooOld(id)));
         }
     };
-    if let Receipt { finality, entry: LedgerEvent::Applied(applied), .. } = receipt {
+    if let Receipt { signed_header: finality, event: LedgerEvent::Applied(applied), .. } = receipt {
         if let Some(sequences) = proven {
             receipts.on_proven(&finality.header, &applied, &sequences, events);
         }

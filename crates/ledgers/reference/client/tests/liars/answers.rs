@@ -4,7 +4,7 @@ use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{
     Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
 };
-use tidewater_ledger_state::{AccountId, Action, Item, Transaction, Verdict};
+use tidewater_ledger_state::{AccountId, Action, Item, Transaction, TransactionResult};
 use tidewater_net::Dialer;
 use tidewater_protocol::{LedgerId, MessageId, Sequence};
 
@@ -117,5 +117,5 @@ async fn a_liar_and_a_stale_replica_cannot_call_a_new_accounts_transaction_inval
     world.chains[0].finalize(vec![Item::Transaction(open(0))]);
     // The first number after the funded accounts is the example contract's.
     let accepted = client(&world).send(open(ACCOUNTS + 1)).await.unwrap();
-    assert_eq!(accepted.verdict, Verdict::Opened(AccountId(ACCOUNTS + 2)));
+    assert_eq!(accepted.verdict, TransactionResult::Opened(AccountId(ACCOUNTS + 2)));
 }

@@ -46,13 +46,13 @@ impl Chain {
         let mut books = self.books.lock();
         let last = books.header().clone();
         let (parent, height) = (last.block, last.height.next());
-        let block = Block { parent, height, cut: true, items, ..Block::default() };
+        let block = Block { parent, height, checkpoint_requested: true, items, ..Block::default() };
         self.delivered.lock().extend(block.deliveries().map(|it| it.batch.clone()));
         let executed = books.execute(&block, &mut UncachedVerifier);
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
         let bodies = runs.flat_map(MessageBatch::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));
-        let record = (testing::finalize(&executed.header), executed.entries);
+        let record = (testing::finalize(&executed.header), executed.events);
         self.history.send_modify(|history| history.push(record));
     }
 

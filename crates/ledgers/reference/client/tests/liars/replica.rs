@@ -12,7 +12,7 @@ use tidewater_ledger_rpc::pb::{
 };
 use tidewater_ledger_state::{
     Account, AccountId, InvalidTransaction, Item, LedgerEvent, Receipt, Transaction,
-    TransactionEvent, Verdict,
+    TransactionEvent, TransactionResult,
 };
 use tidewater_net::{
     async_trait,
@@ -95,7 +95,7 @@ impl Replica {
         let transaction = Transaction::from_bytes(bytes.clone()).or(Err(Declined::Malformed))?;
         let books = self.0.books.lock();
         transaction.verify(books.header().network).or(Err(Declined::BadSignature))?;
-        match books.admits(&transaction) {
+        match books.check_transaction(&transaction) {
             Ok(()) if self.1 != Conduct::Forger => Ok(Item::Transaction(transaction)),
             Err(InvalidTransaction::NonceUsed { .. }) => Err(Declined::NonceUsed),
             Err(InvalidTransaction::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
@@ -151,7 +151,7 @@ impl Replica {
         let found = self.0.history.borrow().iter().find_map(|(finality, entries)| {
             Receipt::build(finality, entries, entries.iter().position(is_it)?)
         });
-        let Some(Receipt { finality, index, entry, path }) = found else {
+        let Some(Receipt { signed_header: finality, index, event: entry, path }) = found else {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
         };
         let excerpt = match (subject, &entry) {
@@ -195,8 +195,8 @@ serving! { Ledger {
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
         let forges = self.1 == Conduct::Forger;
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
-            if let (true, Some(LedgerEvent::Transaction(TransactionEvent { verdict, .. }))) = (forges, entries.first_mut()) {
-                *verdict = Verdict::Opened(AccountId(0));
+            if let (true, Some(LedgerEvent::Transaction(TransactionEvent { result: verdict, .. }))) = (forges, entries.first_mut()) {
+                *verdict = TransactionResult::Opened(AccountId(0));
             }
             let entries = entries.iter().map(Encode::to_bytes).collect();
             Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, ..Default::default() })

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_ledger_state::{
-    AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, Verdict, entry_leaves,
+    AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, event_leaves,
 };
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_net::tonic::Status;
@@ -72,7 +72,7 @@ impl Subject {
             (
                 Self::Sender(destination, sequence),
                 LedgerEvent::Transaction(TransactionEvent {
-                    verdict: Verdict::Accepted(spans),
+                    result: TransactionResult::Accepted(spans),
                     ..
                 }),
             ) => spans
@@ -239,7 +239,8 @@ impl RpcState {
             let receipt = index.and_then(|index| {
                 Receipt::from_tree(&page.finality, &page.entries, &page.tree, index)
             });
-            let Some(Receipt { finality, index, entry, path }) = receipt else {
+            let Some(Receipt { signed_header: finality, index, event: entry, path }) = receipt
+            else {
                 return Ok(Lookup::NotYet);
             };
             let certificate = match &entry {
@@ -287,7 +288,7 @@ impl RpcState {
 
     fn certificate(&self, applied: &Applied, height: Height) -> Answer<Option<Bytes>> {
         let block = self.stored(|store| store.block_at(height))?.here();
-        let trust = self.replica.books().trust().clone();
+        let trust = self.replica.books().relay_state().clone();
         Ok(block.and_then(|block| {
             trust.certificate_of(applied, block.deliveries()).map(Encode::to_bytes)
         }))
@@ -339,7 +340,7 @@ impl RpcState {
             return Ok(Lookup::Found(page.clone()));
         }
         Ok(self.outcomes(height)?.map(|(finality, entries)| {
-            let page = Arc::new(Page { finality, tree: entry_leaves(&entries).collect(), entries });
+            let page = Arc::new(Page { finality, tree: event_leaves(&entries).collect(), entries });
             let mut pages = self.pages.0.lock();
             pages.push_back(page.clone());
             while pages.len() > PAGES

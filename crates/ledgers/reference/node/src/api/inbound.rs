@@ -112,7 +112,7 @@ fn accepted<'a>(
 ) -> impl Iterator<Item = &'a Certificate> {
     let Sealed { block, executed, .. } = sealed;
     let outcomes = Vec::from_iter(
-        executed.entries.iter().filter(|entry| !matches!(entry, LedgerEvent::Transaction(_))),
+        executed.events.iter().filter(|entry| !matches!(entry, LedgerEvent::Transaction(_))),
     );
     block.items.iter().filter_map(move |item| {
         let Item::Submission(submission) = item else { return None };
@@ -124,7 +124,7 @@ fn accepted<'a>(
         };
         let checkpoint = &certificate.checkpoint;
         let followed =
-            LedgerEvent::Followed { source: checkpoint.source, epoch: checkpoint.epoch.next() };
+            LedgerEvent::HandoverFollowed { source: checkpoint.source, epoch: checkpoint.epoch.next() };
         let has_effect = match &**submission {
             Submission::Delivery(delivery) => outcomes.iter().any(
                 |entry| matches!(entry, LedgerEvent::Applied(applied) if applied.is_carried_by(delivery, executed.header.ledger)),

@@ -258,7 +258,7 @@ impl RpcState {
                     self.tip()?;
                 }
                 // Only keys are slow to decode, and no submission holds more than one committee.
-                let sitting = self.replica.books().trust().committee().len();
+                let sitting = self.replica.books().relay_state().committee().len();
                 let keys = if visitor.identity.is_some() { MAX_MEMBERS } else { 2 * sitting };
                 self.query(visitor, move |_| Submission::with_keys_up_to(keys, bytes)).await?
             }

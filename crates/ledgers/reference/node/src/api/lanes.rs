@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_connector::EPOCHS_PER_READ;
 use tidewater_ledger_rpc::pb;
-use tidewater_ledger_state::{Ending, EraStart};
+use tidewater_ledger_state::{EpochChange, EraStart};
 use tidewater_ledger_store::Lookup;
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof};
@@ -23,13 +23,13 @@ impl RpcState {
                 Lookup::Pruned => {
                     let books = parts.replica.books();
                     let ending = books
-                        .trust()
-                        .endings()
+                        .relay_state()
+                        .epoch_changes()
                         .iter()
                         .find(|ending| ending.header.height == height);
                     here(
                         ending
-                            .and_then(|ending| ending.finality.clone())
+                            .and_then(|ending| ending.signed_header.clone())
                             .map_or(Lookup::Pruned, Lookup::Found),
                     )
                 }
@@ -85,13 +85,14 @@ impl RpcState {
             return Ok(pb::HandoversReply::default());
         }
         let asked = self.settled(visitor, move |books| {
-            let start = books.trust().recoveries().iter().find(|it| it.header.era.0 == era);
+            let start = books.relay_state().recoveries().iter().find(|it| it.header.era.0 == era);
             let first = start.map_or(0, |it| it.recovery.epoch.0);
-            let endings = books.trust().endings().iter();
+            let endings = books.relay_state().epoch_changes().iter();
             let endings = endings.filter(|it| it.header.epoch.0 >= request.from_epoch);
-            let of_era = |it: &&Ending| it.header.era.0 == era;
+            let of_era = |it: &&EpochChange| it.header.era.0 == era;
             // Earlier eras' decisions let a reader verify the committee that a recovery kept.
-            let leads_to_era = |it: &Ending| it.header.era.0 < era && it.header.epoch.0 < first;
+            let leads_to_era =
+                |it: &EpochChange| it.header.era.0 < era && it.header.epoch.0 < first;
             let decided = endings.clone().filter(|it| of_era(it) || leads_to_era(it));
             let changes = Vec::from_iter(decided.take(EPOCHS_PER_READ).map(|it| it.change.clone()));
             let endings = Vec::from_iter(endings.filter(of_era).take(EPOCHS_PER_READ).cloned());
@@ -108,10 +109,10 @@ impl RpcState {
     fn describe(
         &self,
         start: Option<EraStart>,
-        endings: Vec<Ending>,
+        endings: Vec<EpochChange>,
     ) -> Answer<pb::HandoversReply> {
         let mut reply = pb::HandoversReply::default();
-        if let Some(EraStart { recovery, header, mut finality }) = start {
+        if let Some(EraStart { recovery, header, signed_header: mut finality }) = start {
             if finality.is_none() {
                 finality = self.stored(|store| store.finality(header.height))?.here();
             }
@@ -120,10 +121,11 @@ impl RpcState {
             reply.recovery = proof.map(|proof| proof.to_bytes()).unwrap_or_default();
         }
         for mut ending in endings {
-            if ending.finality.is_none() {
-                ending.finality = self.stored(|store| store.finality(ending.header.height))?.here();
+            if ending.signed_header.is_none() {
+                ending.signed_header =
+                    self.stored(|store| store.finality(ending.header.height))?.here();
             }
-            match (ending.handover(), &ending.finality) {
+            match (ending.handover(), &ending.signed_header) {
                 (Some(handover), _) => reply.certified.push(handover.to_bytes()),
                 (None, Some(finality)) => {
                     reply.awaited.push(finality.to_bytes());

@@ -68,7 +68,7 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
         return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
     }
     pool.select_transactions(&pending, now_ms, most_bytes, &mut items);
-    let is_uncut = pending.last().map_or(pool.is_uncut(), |newest| !newest.cut);
+    let is_uncut = pending.last().map_or(pool.is_uncut(), |newest| !newest.checkpoint_requested);
     if items.is_empty() && greetings.is_empty() && !(cut && is_uncut) && !is_heartbeat {
         let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
         return Draft::NotBefore { due_ms, is_idle: cut };
@@ -76,7 +76,15 @@ pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
     // The clock is read again, so that no block is older than a transaction in it.
     let (view, time_ms) = (turn.view, node.time_ms().max(parent.time_ms));
     let height = parent.height.next();
-    let mut block = Block { parent: parent.digest, height, view, time_ms, cut, greetings, items };
+    let mut block = Block {
+        parent: parent.digest,
+        height,
+        view,
+        time_ms,
+        checkpoint_requested: cut,
+        recovery_nonces: greetings,
+        items,
+    };
     drop(pool);
     block_limits::truncate(&mut block);
     Draft::Ready(block)

@@ -159,7 +159,7 @@ impl Candidate {
 pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
 
 impl Verifier for Cached<'_> {
-    fn certify(
+    fn verify_certificate(
         &mut self,
         claim: &Certificate,
         by: &Committee,
@@ -167,7 +167,7 @@ impl Verifier for Cached<'_> {
         self.0.verify(claim, by)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+    fn verify_delivery(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         delivery.clone().prove()
     }
 }
@@ -185,7 +185,7 @@ impl TransactionVerifier for Checked<'_> {
 }
 
 impl Verifier for Checked<'_> {
-    fn certify(
+    fn verify_certificate(
         &mut self,
         claim: &Certificate,
         by: &Committee,
@@ -193,7 +193,7 @@ impl Verifier for Checked<'_> {
         self.node.certificates.verify(claim, by)
     }
 
-    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+    fn verify_delivery(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
         self.proven.get(&delivery.id()).cloned().map_or_else(|| delivery.clone().prove(), Ok)
     }
 }

@@ -336,8 +336,8 @@ impl<R: Runtime> ConsensusDriver<R> {
         // A proposal is never asked for. It is on its way, or else its view fails.
         let candidate = self.tree.get(&digest)?.clone();
         let block = &candidate.block;
-        let fits =
-            block_limits::fits(block) && block.greetings.len() <= self.node.peers.others().count();
+        let fits = block_limits::fits(block)
+            && block.recovery_nonces.len() <= self.node.peers.others().count();
         let is_admitted = self.node.waste.lock().admits(view, self.node.workers.now());
         if !(fits && is_admitted && block.view == view) {
             return Some(false);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_ledger_state::{Executed, Item, LedgerEvent, RateLimiter};
+use tidewater_ledger_state::{ExecutedBlock, Item, LedgerEvent, RateLimiter};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::FatalError;
@@ -93,22 +93,22 @@ impl Committer {
             pool.follow_rates(rate_limiter, header.time_ms);
             pool.transactions.on_drained(durable.block.items.len(), queue, node.workers.now());
             let removed = pool.on_executed(&durable.block, &ids, header, &durable.inbound);
-            pool.transactions.remove_rivals(&durable.executed.entries);
+            pool.transactions.remove_rivals(&durable.executed.events);
             removed
         };
         node.on_executed(Link::of_header(header), &durable.block);
         // Blocks that are fetched or replayed come faster than they were made.
         if durable.proof.is_none() && node.is_voting() {
             let (block, is_valid) = (&durable.block, |it: &_| node.certificates.has_verified(it));
-            let bytes = wasted_bytes(node.ledger, block, &durable.executed.entries, is_valid);
+            let bytes = wasted_bytes(node.ledger, block, &durable.executed.events, is_valid);
             node.waste.lock().charge(block.view, bytes, budget.bytes_per_s, node.workers.now());
         }
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
     }
 }
 
-fn announce_freezes(executed: &Executed) {
-    for entry in &executed.entries {
+fn announce_freezes(executed: &ExecutedBlock) {
+    for entry in &executed.events {
         if let LedgerEvent::LimitsChanged { source, number, change } = entry {
             tracing::info!(%source, number, ?change, "the governors have changed a lane's limits");
         }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_connector::InboundLane;
-use tidewater_ledger_state::{Executed, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery};
+use tidewater_ledger_state::{
+    ExecutedBlock, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery,
+};
 use tidewater_ledger_store::{Lookup, Store, state_sync};
 use tidewater_protocol::{Era, Height, LedgerId, LightClient, VerifiedHeader};
 use tokio::sync::{mpsc, oneshot};
@@ -164,15 +166,16 @@ impl<R: Runtime> Executor<R> {
         let mut books = node.books.write();
         // Or the door would stand still, and a backlog's next blocks be short of what waits there.
         let is_heavy = Candidate::is_heavy(&candidate.block);
-        *node.relay_state_snapshot.lock() = is_heavy.then(|| books.trust().clone());
-        let before = (books.trust().era(), books.trust().scheduled_recovery());
-        let executed: Executed = books.execute(&candidate.block, &mut verifier);
+        *node.relay_state_snapshot.lock() = is_heavy.then(|| books.relay_state().clone());
+        let before = (books.relay_state().era(), books.relay_state().scheduled_recovery());
+        let executed: ExecutedBlock = books.execute(&candidate.block, &mut verifier);
         *node.relay_state_snapshot.lock() = None;
         let books = parking_lot::RwLockWriteGuard::downgrade(books);
         if proof.as_ref().is_some_and(|proof| *proof.header() != executed.header) {
             return Err(FatalError::Diverged(candidate.block.height));
         }
-        let (inbound, scheduled_recovery) = (inbound(&books), books.trust().scheduled_recovery());
+        let (inbound, scheduled_recovery) =
+            (inbound(&books), books.relay_state().scheduled_recovery());
         announce_recovery(before, (executed.header.era, scheduled_recovery));
         let snapshot = executed.snapshot_due.then(|| books.clone());
         let block = candidate.block.clone();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidewater_connector::InboundLane;
-use tidewater_ledger_state::{Block, Executed, LedgerState, ScheduledRecovery};
+use tidewater_ledger_state::{Block, ExecutedBlock, LedgerState, ScheduledRecovery};
 use tidewater_protocol::{Height, Signature, SignedHeader, VerifiedHeader};
 use tokio::sync::mpsc;
 
@@ -23,7 +23,7 @@ const WINDOW: u64 = 1024;
 /// An executed block. The committer hands it on once its effects are on this replica's disk.
 pub struct Durable {
     pub block: Arc<Block>,
-    pub executed: Executed,
+    pub executed: ExecutedBlock,
     pub inbound: Vec<InboundLane>,
     pub scheduled_recovery: Option<ScheduledRecovery>,
     /// The books after this block, if a snapshot is due.

@@ -43,7 +43,7 @@ impl Replica {
         {
             let books = node.books.read();
             batch.retain(|(at, it)| {
-                passes(*at, books.admits(it).map_err(AdmissionError::TurnedAway))
+                passes(*at, books.check_transaction(it).map_err(AdmissionError::TurnedAway))
             });
         }
         let over_limit = |over: OverLimit| AdmissionError::TurnedAway(over.into());

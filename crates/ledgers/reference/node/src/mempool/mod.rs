@@ -145,7 +145,10 @@ impl Mempool {
 
     /// The time of the last block that cut, among the executed ones and `pending`.
     pub fn cut_ms(&self, pending: &[Arc<Block>]) -> u64 {
-        pending.iter().rfind(|block| block.cut).map_or(self.cut_ms, |block| block.time_ms)
+        pending
+            .iter()
+            .rfind(|block| block.checkpoint_requested)
+            .map_or(self.cut_ms, |block| block.time_ms)
     }
 
     /// The submissions of a block that follows `pending`, the blocks not yet executed, oldest first.
@@ -256,8 +259,8 @@ impl Mempool {
         header: &Header,
         inbound: &[InboundLane],
     ) -> Removed {
-        (self.executed, self.is_uncut) = (header.height, !block.cut);
-        if block.cut {
+        (self.executed, self.is_uncut) = (header.height, !block.checkpoint_requested);
+        if block.checkpoint_requested {
             self.cut_ms = header.time_ms;
         }
         self.transactions.on_executed(block);
@@ -404,7 +407,7 @@ mod tests {
         for _ in 0..5 {
             let block = Block { items: select(&pool, &[]), time_ms: 1000, ..Block::default() };
             let executed = books.execute(&block, &mut UncachedVerifier);
-            let applied = executed.entries.iter().filter_map(|entry| match entry {
+            let applied = executed.events.iter().filter_map(|entry| match entry {
                 LedgerEvent::Applied(applied) => Some(applied.sequences.clone()),
                 _ => None,
             });

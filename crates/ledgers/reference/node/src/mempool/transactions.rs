@@ -284,7 +284,7 @@ impl Transactions {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_ledger_state::{Action, Verdict};
+    use tidewater_ledger_state::{Action, TransactionResult};
     use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
 
     use super::*;
@@ -347,13 +347,13 @@ mod tests {
         let block = Block { items: vec![chosen.clone().into()], ..Block::default() };
         pool.set_pending(&[Arc::new(block)]);
         assert_eq!(pool.select(usize::MAX, |_| true).count(), 0);
-        let (id, verdict) = (chosen.id(), Verdict::Deployed(AccountId(1)));
+        let (id, verdict) = (chosen.id(), TransactionResult::Deployed(AccountId(1)));
         pool.remove(&[id]);
         pool.remove_rivals(&[LedgerEvent::Transaction(TransactionEvent {
             account: AccountId(0),
             nonce: 0,
             id,
-            verdict,
+            result: verdict,
         })]);
         assert_eq!(pool.len(), 0);
     }

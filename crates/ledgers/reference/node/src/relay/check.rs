@@ -74,7 +74,7 @@ fn check(node: &Node, submission: Submission) -> Result<Checked, VerifyError> {
     }
     // The next block's time is the later of the two.
     let now_ms = node.time_ms().max(node.executed.borrow().time_ms);
-    node.books.read().trust().check_time(&submission, now_ms)?;
+    node.books.read().relay_state().check_time(&submission, now_ms)?;
     Ok(match submission {
         Submission::Delivery(delivery) => Checked::Delivery(check_delivery(node, delivery)?),
         other if is_wanted(node, &other)? => Checked::Other(other.into()),
@@ -90,8 +90,8 @@ fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, VerifyError> 
             books.check_limit_order(order)
         }
         _ => {
-            let trust = node.books.read().trust().clone();
-            trust.wants(submission, &mut Cached(&node.certificates))
+            let trust = node.books.read().relay_state().clone();
+            trust.would_apply(submission, &mut Cached(&node.certificates))
         }
     }
 }

@@ -82,7 +82,7 @@ impl RelayPermits {
         match (standing, submissions) {
             (Standing::Caught, _) => self.caught.clone(),
             (_, [Submission::Evidence(it)])
-                if node.books.read().trust().would_freeze_if_valid(it) =>
+                if node.books.read().relay_state().would_freeze_if_valid(it) =>
             {
                 self.freezing.clone()
             }

@@ -30,7 +30,7 @@ impl Default for Blocks {
 impl Blocks {
     pub fn publish(&self, sealed: &Sealed) {
         if self.0.receiver_count() > 0 {
-            let frame = encode(sealed.finality.proof(), &sealed.executed.entries);
+            let frame = encode(sealed.finality.proof(), &sealed.executed.events);
             _ = self.0.send((sealed.block.height, Some(Arc::new(frame))));
         }
     }

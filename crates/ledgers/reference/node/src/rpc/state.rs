@@ -101,7 +101,7 @@ impl RpcState {
     ) -> Answer<pb::ChainLinkReply> {
         let asked = self.settled(visitor, move |books| {
             let source = LedgerId(request.source.try_into().ok()?);
-            books.trust().chain_link(source, Era(request.era), Epoch(request.epoch))
+            books.relay_state().chain_link(source, Era(request.era), Epoch(request.epoch))
         });
         let (height, link) = asked.await?;
         Ok(pb::ChainLinkReply { height: height.0, link: link.map(|it| it.to_bytes()) })
@@ -113,8 +113,12 @@ impl RpcState {
         request: pb::EvidenceRequest,
     ) -> Answer<pb::EvidenceReply> {
         let asked = self.settled(visitor, move |books| {
-            let pieces =
-                books.trust().evidence().iter().skip(request.skip as usize).map(Encode::to_bytes);
+            let pieces = books
+                .relay_state()
+                .evidence()
+                .iter()
+                .skip(request.skip as usize)
+                .map(Encode::to_bytes);
             let mut size = 0;
             let has_room = |piece: &Bytes| {
                 size += piece.len();

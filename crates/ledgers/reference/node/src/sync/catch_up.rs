@@ -12,7 +12,7 @@ use commonware_runtime::Clock;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidewater_ledger_state::entries_head;
+use tidewater_ledger_state::events_head;
 use tidewater_ledger_store::Scrubber;
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
 use tidewater_protocol::Height;
@@ -246,7 +246,7 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), FatalErr
         // A clock that has leapt ahead prunes nothing that this process has not held for long enough.
         let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
         let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
-        let is_disputed = node.books.read().trust().is_disputed_since(long_ago_ms);
+        let is_disputed = node.books.read().relay_state().is_disputed_since(long_ago_ms);
         node.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;
         if node.is_voting() {
             let asker = Asker { clock: &context, peers: &node.peers };
@@ -265,7 +265,7 @@ pub async fn tend(context: impl Runtime, node: Arc<Node>) -> Result<(), FatalErr
 fn drop_refused(node: &Node) {
     let long_ago_ms = node.time_ms().saturating_sub(node.timing.queue_ms);
     let old = node.pool.lock().transactions.older_than(long_ago_ms);
-    let refused = old.iter().filter(|it| node.books.read().admits(it).is_err());
+    let refused = old.iter().filter(|it| node.books.read().check_transaction(it).is_err());
     let refused = Vec::from_iter(refused.map(|it| it.id()));
     let _removed = node.pool.lock().transactions.remove(&refused);
 }
@@ -275,7 +275,7 @@ fn check(node: &Node, height: Height, past: HistoricBlock) -> Option<(Fetched, u
     let proof = past.finality.verify(node.genesis()).ok()?;
     let mut candidate = Candidate::new(node, past.block).ok()?;
     let (header, bytes) = (proof.header(), candidate.bytes);
-    if header.entries == entries_head(&past.entries) {
+    if header.entries == events_head(&past.entries) {
         candidate = candidate.with_entries(&past.entries);
     }
     let is_named =

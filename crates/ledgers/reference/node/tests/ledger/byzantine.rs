@@ -42,7 +42,7 @@ fn badly_signed_transactions_in_a_leaders_blocks_never_count_and_hold_up_nothing
 /// The liar greets without end. Its blocks hold no transaction, and cut only if it `cuts`.
 async fn a_payment_is_checkpointed_though_a_liar_leads(rig: &mut Rig, cuts: bool) {
     rig.pay_through(0).await;
-    rig.edit(LIAR, move |block, _| (block.cut, block.items) = (cuts, Vec::new()));
+    rig.edit(LIAR, move |block, _| (block.checkpoint_requested, block.items) = (cuts, Vec::new()));
     rig.tamper(|from, _, frame| match frame {
         Frame::Ask(_, Question::Status(None)) if from == LIAR => None,
         _ => Some(frame),
@@ -101,7 +101,7 @@ fn a_leader_that_leaves_greetings_out_keeps_no_restarted_replica_out() {
     for liar in [0, 2, 3] {
         play(async |rig| {
             rig.pay_through(0).await;
-            rig.edit(liar, |block, _| block.greetings.clear());
+            rig.edit(liar, |block, _| block.recovery_nonces.clear());
             rig.crash(1).await;
             rig.start(1).await;
             rig.sleep(1000).await;

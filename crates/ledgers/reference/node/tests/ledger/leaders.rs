@@ -24,7 +24,8 @@ async fn load(rig: &mut Rig, ms: u64) -> Vec<(u16, u64)> {
         let transfer = rig.transfer();
         rig.submit(&transfer);
         rig.sleep(10).await;
-        let blocks = std::iter::from_fn(|| sealed.try_recv().ok()).filter(|it| it.block.cut);
+        let blocks = std::iter::from_fn(|| sealed.try_recv().ok())
+            .filter(|it| it.block.checkpoint_requested);
         checkpoints.extend(blocks.map(|it| (leader_of(it.block.view, 4), rig.now_ms())));
     }
     checkpoints

@@ -8,7 +8,7 @@ use tidewater_host::{BlockExecution, HostConfig, SendPermit};
 use super::Application;
 use crate::{
     AccountId, Action, ExecutionError, InvalidTransaction, Item, MAX_CODE, MAX_TRANSACTION_FUEL,
-    Payload, SendRequest, Transaction, TransactionEvent, TransactionVerifier, Verdict,
+    Payload, SendRequest, Transaction, TransactionEvent, TransactionResult, TransactionVerifier,
 };
 
 type Execution<'a> = BlockExecution<'a, TransactionEvent>;
@@ -58,7 +58,7 @@ impl Application {
             let account = transaction.account();
             sum ^= self.config.key(account).map_or(0, |key| u64::from(key.0[0]));
             sum ^= self.accounts.gaps(account) as u64;
-            if let Some(SendRequest { payload, .. }) = transaction.orders().first() {
+            if let Some(SendRequest { payload, .. }) = transaction.requests().first() {
                 sum ^= payload.data().last().map_or(0, |byte| u64::from(*byte));
                 if let Payload::Transfer { asset, .. } = payload {
                     sum ^= self.accounts.balance(account, *asset).unwrap_or(0);
@@ -89,15 +89,19 @@ impl Application {
         };
         self.use_nonce(account, nonce, time_ms);
         let is_late = transaction.deadline_ms().is_some_and(|deadline| time_ms > deadline);
-        let verdict = match transaction.action() {
+        let result = match transaction.action() {
             _ if is_late => Err(ExecutionError::DeadlinePassed),
             Action::Send(requests) => self.send(permit, account, requests, block),
-            Action::Deploy { code } => self.deploy(account, code).map(Verdict::Deployed),
-            Action::Open { key } => self.create(account, Some(*key), 0).map(Verdict::Opened),
-            Action::Remove { contract } => self.remove(account, *contract).map(Verdict::Removed),
+            Action::Deploy { code } => self.deploy(account, code).map(TransactionResult::Deployed),
+            Action::Open { key } => {
+                self.create(account, Some(*key), 0).map(TransactionResult::Opened)
+            }
+            Action::Remove { contract } => {
+                self.remove(account, *contract).map(TransactionResult::Removed)
+            }
         };
-        let (id, verdict) = (transaction.id(), verdict.unwrap_or_else(Verdict::Rejected));
-        block.record_transaction(TransactionEvent { account, nonce, id, verdict });
+        let (id, result) = (transaction.id(), result.unwrap_or_else(TransactionResult::Failed));
+        block.record_transaction(TransactionEvent { account, nonce, id, result });
     }
 
     /// Sends `requests` and burns the value that they transfer, if the account holds all of it.
@@ -107,7 +111,7 @@ impl Application {
         from: AccountId,
         requests: &[SendRequest],
         block: &mut Execution,
-    ) -> Result<Verdict, ExecutionError> {
+    ) -> Result<TransactionResult, ExecutionError> {
         let spans = block.send(permit, from, requests, |asset, total| {
             let balance = self.accounts.balance(from, asset).unwrap_or(0);
             let overdraft = ExecutionError::Overdraft { asset, balance };
@@ -118,6 +122,6 @@ impl Application {
                 self.accounts.burn(from, asset, amount);
             }
         }
-        Ok(Verdict::Accepted(spans))
+        Ok(TransactionResult::Accepted(spans))
     }
 }

@@ -43,10 +43,10 @@ pub(super) fn linker(engine: &Engine) -> Result<Linker<CallContext>, Error> {
     const MODULE: &str = "tidewater";
     let mut linker = Linker::new(engine);
     linker
-        .func_wrap(MODULE, "caller_ledger", query(|host| u32::from(host.caller.0.0)))?
-        .func_wrap(MODULE, "caller_account", query(|host| host.caller.1.0))?
-        .func_wrap(MODULE, "time_ms", query(|host| host.time_ms))?
-        .func_wrap(MODULE, "input_size", query(|host| host.input.len() as u32))?
+        .func_wrap(MODULE, "caller_ledger", query(|context| u32::from(context.caller.0.0)))?
+        .func_wrap(MODULE, "caller_account", query(|context| context.caller.1.0))?
+        .func_wrap(MODULE, "time_ms", query(|context| context.time_ms))?
+        .func_wrap(MODULE, "input_size", query(|context| context.input.len() as u32))?
         .func_wrap(MODULE, "input", input)?
         .func_wrap(MODULE, "get", get)?
         .func_wrap(MODULE, "set", set)?

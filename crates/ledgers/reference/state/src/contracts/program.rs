@@ -60,11 +60,11 @@ impl Program {
     }
 
     /// Runs one call. Returns the fuel that it burned, and the host with what the call left in it.
-    pub fn run(&self, host: CallContext, fuel: u64) -> (u64, Result<CallContext, MessageError>) {
+    pub fn run(&self, context: CallContext, fuel: u64) -> (u64, Result<CallContext, MessageError>) {
         let Some(left) = fuel.checked_sub(self.start_fuel) else {
             return (0, Err(MessageError::OutOfFuel));
         };
-        let mut store = Store::new(self.linker.engine(), host);
+        let mut store = Store::new(self.linker.engine(), context);
         let ended = self.instantiate(&mut store).and_then(|handle| {
             store.set_fuel(left)?;
             handle.call(&mut store, ())
@@ -84,7 +84,7 @@ impl Program {
         &self,
         store: &mut Store<CallContext>,
     ) -> Result<wasmi::TypedFunc<(), ()>, wasmi::Error> {
-        store.limiter(|host| &mut host.limits);
+        store.limiter(|context| &mut context.limits);
         let instance = self.linker.instantiate_and_start(&mut *store, &self.module)?;
         store.data_mut().memory = instance.get_memory(&*store, "memory");
         instance.get_typed_func(&*store, "handle")

@@ -20,8 +20,9 @@ fn forged_payment(net: &Network) -> Delivery {
 
 /// The ledger's governors install `next`, after the delay. Returns the proof for others to adopt.
 pub fn recover(net: &mut Network, ledger: LedgerId, next: &Committee) -> RecoveryProof {
-    let trust = net.of(ledger).trust();
-    let recovery = net.keys.recovery(ledger, trust.era().next(), trust.epoch().next(), next);
+    let relay_state = net.of(ledger).relay_state();
+    let recovery =
+        net.keys.recovery(ledger, relay_state.era().next(), relay_state.epoch().next(), next);
     let order = Submission::Recovery { recovery: recovery.clone(), lost: None };
     let mut header = net.execute(ledger, order).header;
     if header.era < recovery.era {
@@ -41,21 +42,24 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
     let applied = forged.batch.messages.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
     assert_eq!(
-        net.execute(B, evidence.clone()).entries.last(),
+        net.execute(B, evidence.clone()).events.last(),
         Some(&LedgerEvent::Frozen { source: A })
     );
 
     net.send(A, [transfer(B, BOB, 2)]);
-    assert_eq!(net.carry(A, B).entries, []);
+    assert_eq!(net.carry(A, B).events, []);
     net.send(C, [transfer(B, BOB, 4)]);
     assert_eq!(reasons(&net.carry(C, B)), []);
 
     let recovery = recover(&mut net, A, &committee(4..8));
-    assert_eq!(net.carry(A, B).entries, []);
+    assert_eq!(net.carry(A, B).events, []);
     let adopted = Submission::Adoption(adoption(B, &recovery, net.resumption(0, &applied)));
     net.execute(B, adopted.clone());
     net.carry(A, B);
-    assert_eq!([net.wants(B, &evidence), net.wants(B, &adopted)], [Ok(false), Ok(false)]);
+    assert_eq!(
+        [net.would_apply(B, &evidence), net.would_apply(B, &adopted)],
+        [Ok(false), Ok(false)]
+    );
     assert_eq!((net.balance(B, BOB), net.in_flight()), (OPENING + 7, -500));
 }
 
@@ -64,20 +68,20 @@ fn no_true_message_is_applied_after_a_forgery() {
     let mut net = Network::new();
     net.execute(B, Submission::Delivery(forged_payment(&net)));
     net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 10)]);
-    let refusal = VerifyError::Diverges { cursor: Sequence(1) };
+    let failure = VerifyError::Diverges { cursor: Sequence(1) };
     for first in [0, 1] {
-        assert_eq!(net.wants(B, &net.delivery(A, B, first..2)), Err(refusal.clone()));
+        assert_eq!(net.would_apply(B, &net.delivery(A, B, first..2)), Err(failure.clone()));
     }
-    assert_eq!(net.carry(A, B).entries, []);
+    assert_eq!(net.carry(A, B).events, []);
 }
 
 #[test]
 fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let mut net = Network::new();
-    let orders = [1, 10, 100, 1].map(|amount| transfer(B, BOB, amount));
-    net.send(A, orders.clone());
+    let requests = [1, 10, 100, 1].map(|amount| transfer(B, BOB, amount));
+    net.send(A, requests.clone());
     // The forger copies the first and third messages, and runs ahead of the source.
-    let mut bodies = Vec::from_iter(orders.iter().map(|order| order.body(ALICE).to_bytes()));
+    let mut bodies = Vec::from_iter(requests.iter().map(|order| order.body(ALICE).to_bytes()));
     let lie = transfer(B, ALICE, 500).body(ALICE).to_bytes();
     (bodies[1], bodies[3]) = (lie.clone(), lie.clone());
     bodies.push(lie);
@@ -90,8 +94,8 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let recovery = recover(&mut net, A, &committee(4..8));
     net.execute(B, Submission::Adoption(adoption(B, &recovery, net.resumption(0, &applied))));
     net.send(A, [transfer(B, BOB, 200)]);
-    let entries = net.carry(A, B).entries;
-    let runs = entries.iter().filter_map(|entry| match entry {
+    let events = net.carry(A, B).events;
+    let runs = events.iter().filter_map(|event| match event {
         LedgerEvent::Applied(applied) => Some((applied.sequences.start.0, applied.sequences.end.0)),
         _ => None,
     });
@@ -105,9 +109,9 @@ fn a_guilty_committee_extends_every_ledgers_retention_for_a_bounded_time() {
     net.send(A, [transfer(B, BOB, 1)]);
     let evidence = accuse(net.certificate(A), forged_payment(&net).certificate);
     for ledger in [A, B] {
-        assert!(!net.of(ledger).trust().is_disputed_since(0));
+        assert!(!net.of(ledger).relay_state().is_disputed_since(0));
         let header = net.execute(ledger, evidence.clone()).header;
-        let since = |ms| net.of(ledger).trust().is_disputed_since(ms);
+        let since = |ms| net.of(ledger).relay_state().is_disputed_since(ms);
         assert_eq!([header.time_ms, header.time_ms + 1].map(since), [true, false]);
         assert!(header.is_checkpoint, "evidence earns a checkpoint");
     }
@@ -119,11 +123,11 @@ fn a_certificate_from_the_future_waits_until_the_destinations_clock_is_near() {
     let mut early = forged_payment(&net);
     let checkpoint = Checkpoint { time_ms: 1 << 50, ..early.certificate.checkpoint };
     early.certificate = testing::certify(&checkpoint, &committee(0..4));
-    let mut books = net.of(B).clone();
+    let mut state = net.of(B).clone();
     let mut applied_at = |time_ms| {
         let items = vec![Submission::Delivery(early.clone()).into()];
         let block = Block { time_ms, items, ..Block::default() };
-        books.execute(&block, &mut net.verifier()).header.applied[A.index()]
+        state.execute(&block, &mut net.verifier()).header.applied[A.index()]
     };
     assert_eq!([2001, 2000].map(|skew_ms| applied_at(checkpoint.time_ms - skew_ms)), [0, 1]);
 }
@@ -134,7 +138,7 @@ fn a_committee_that_was_thrown_out_cannot_return_through_another_ledger() {
     recover(&mut net, B, &committee(4..8));
     let handover = rotate(&mut net, &committee(0..3));
     net.execute(B, handover);
-    assert_eq!(net.of(B).trust().committee(), &committee(4..8));
+    assert_eq!(net.of(B).relay_state().committee(), &committee(4..8));
     assert!(!net.of(B).is_dirty());
 }
 
@@ -142,7 +146,7 @@ fn a_committee_that_was_thrown_out_cannot_return_through_another_ledger() {
 fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction() {
     let mut net = Network::new();
     let header = net.send(A, [transfer(B, BOB, 1)]).header;
-    let (founders, largest) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
+    let (genesis_accounts, largest) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
     let handover = rotate(&mut net, &largest);
     net.execute(B, handover);
     let truth = header.checkpoint();
@@ -160,12 +164,15 @@ fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction()
     let lone = |seat| piece(twins(&late).map(|it| vote(&it, &largest, seat).into()), &largest);
     let dispute =
         piece([testing::certify(&late, &largest).into(), finalize(&header).into()], &largest);
-    let guilt = piece(twins(&truth).map(|it| testing::certify(&it, &founders).into()), &founders);
+    let guilt = piece(
+        twins(&truth).map(|it| testing::certify(&it, &genesis_accounts).into()),
+        &genesis_accounts,
+    );
     // The dispute freezes the lane at B, and shows A that it is frozen.
     for ledger in [A, B] {
         let mut count_after = |submission| {
             net.execute(ledger, submission);
-            net.of(ledger).trust().evidence().len()
+            net.of(ledger).relay_state().evidence().len()
         };
         assert_eq!([0, 1, 2, 3, 4].map(|seat| count_after(lone(seat))), [1, 2, 3, 4, 4]);
         assert_eq!([dispute.clone(), guilt.clone()].map(count_after), [5, 6]);
@@ -181,7 +188,7 @@ fn a_serial_equivocator_is_recorded_once_and_freezes_nothing() {
         let [first, second] = [truth, lie].map(|checkpoint| vote(&checkpoint, &committee(0..4), 3));
         net.execute(B, accuse(first, second));
     }
-    assert_eq!(net.of(B).trust().evidence().len(), 1);
+    assert_eq!(net.of(B).relay_state().evidence().len(), 1);
     assert_eq!(reasons(&net.carry(A, B)), []);
 }
 
@@ -191,18 +198,18 @@ fn a_source_that_signs_two_histories_freezes_itself_and_costs_others_one_record_
     let header = net.send(A, [transfer(B, BOB, 1)]).header;
     let branch = |ms| finalize(&Header { time_ms: header.time_ms + ms, ..header.clone() });
     let forked = net.execute(C, accuse(finalize(&header), branch(1)));
-    assert_eq!(forked.entries.last(), Some(&LedgerEvent::Frozen { source: A }));
+    assert_eq!(forked.events.last(), Some(&LedgerEvent::Frozen { source: A }));
     for ms in 1..4 {
         net.execute(B, accuse(net.certificate(A), branch(ms)));
         net.execute(B, accuse(finalize(&header), branch(ms)));
     }
-    let trust = net.of(B).trust();
-    assert!(trust.light_client(A).unwrap().is_frozen() && !trust.is_disputed_since(0));
-    let verdict = |evidence: &Evidence| {
-        let conviction = evidence.verify(&net.keys.genesis).unwrap();
-        (conviction.offence(), conviction.offenders().len())
+    let relay_state = net.of(B).relay_state();
+    assert!(relay_state.light_client(A).unwrap().is_frozen() && !relay_state.is_disputed_since(0));
+    let result = |evidence: &Evidence| {
+        let verified = evidence.verify(&net.keys.genesis).unwrap();
+        (verified.offence(), verified.offenders().len())
     };
-    let verdicts = Vec::from_iter(trust.evidence().iter().map(verdict));
+    let verdicts = Vec::from_iter(relay_state.evidence().iter().map(result));
     assert_eq!(verdicts, [(Offence::Dispute, 0), (Offence::Fork, 0)]);
 }
 
@@ -219,7 +226,7 @@ fn only_evidence_without_votes_against_a_followed_committee_or_the_adopted_era_c
         [1, 2].map(|time_ms| finalize(&Header { era: Era(1), time_ms, ..header.clone() }));
     let could_freeze = |net: &Network, submission: &Submission| {
         let Submission::Evidence(evidence) = submission else { unreachable!() };
-        net.of(B).trust().would_freeze_if_valid(evidence)
+        net.of(B).relay_state().would_freeze_if_valid(evidence)
     };
     for harmless in [
         accuse(lone.clone(), truth.clone()),
@@ -250,9 +257,9 @@ fn an_adoption_is_frozen_at_once_only_by_a_recorded_fork_of_its_own_source_and_e
             fork_at(&Header { ledger, era: Era(era), ..proof.signed_header.header.clone() }),
         );
         let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
-        let entries = net.execute(B, Submission::Adoption(adoption)).entries;
-        assert_eq!(entries[0], LedgerEvent::Followed { source: A, epoch: Epoch(1) });
-        assert_eq!(entries.contains(&LedgerEvent::Frozen { source: A }), is_frozen);
+        let events = net.execute(B, Submission::Adoption(adoption)).events;
+        assert_eq!(events[0], LedgerEvent::HandoverFollowed { source: A, epoch: Epoch(1) });
+        assert_eq!(events.contains(&LedgerEvent::Frozen { source: A }), is_frozen);
     }
 }
 
@@ -261,14 +268,14 @@ fn a_ledger_records_its_own_fork_whatever_committee_the_headers_name() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
     let header = Header { committee: committee(4..8).digest(), ..net.of(A).header().clone() };
-    assert_eq!(net.wants(A, &fork_at(&header)), Ok(true));
+    assert_eq!(net.would_apply(A, &fork_at(&header)), Ok(true));
     let ledger = LedgerId(9);
     let unknown = accuse(net.certificate(A), net.certificate(A));
     let Submission::Evidence(mut unknown) = unknown else { unreachable!() };
     let Attestation::Certificate(first) = &mut unknown.first else { unreachable!() };
     first.checkpoint.source = ledger;
     assert_eq!(
-        net.wants(A, &Submission::Evidence(unknown)),
+        net.would_apply(A, &Submission::Evidence(unknown)),
         Err(VerifyError::UnknownLedger { ledger })
     );
 }
@@ -277,7 +284,8 @@ fn a_ledger_records_its_own_fork_whatever_committee_the_headers_name() {
 fn a_ledger_keeps_old_messages_for_a_while_after_its_own_recovery() {
     let mut net = Network::new();
     let began_ms = recover(&mut net, A, &committee(4..8)).signed_header.header.time_ms;
-    let is_disputed = [0, 1].map(|later| net.of(A).trust().is_disputed_since(began_ms + later));
+    let is_disputed =
+        [0, 1].map(|later| net.of(A).relay_state().is_disputed_since(began_ms + later));
     assert_eq!(is_disputed, [true, false]);
 }
 
@@ -292,13 +300,14 @@ fn source_and_destination_give_the_one_link_that_seated_each_committee_that_they
     let Submission::Handover(handover) = submission.clone() else { unreachable!() };
     for ledger in [A, B] {
         net.execute(ledger, submission.clone());
-        let link =
-            |source, era, epoch| net.of(ledger).trust().chain_link(source, Era(era), Epoch(epoch));
+        let link = |source, era, epoch| {
+            net.of(ledger).relay_state().chain_link(source, Era(era), Epoch(epoch))
+        };
         assert_eq!(link(A, 1, 1), Some(proof.clone().into()));
         assert_eq!(link(A, 1, 2), Some(vec![handover.clone()].into()));
         assert_eq!([link(A, 1, 3), link(A, 2, 0), link(LedgerId(9), 0, 0)], [None, None, None]);
     }
-    assert_eq!(net.of(A).trust().addresses(), &testing::addresses(&committee(5..9)));
+    assert_eq!(net.of(A).relay_state().addresses(), &testing::addresses(&committee(5..9)));
 }
 
 #[test]
@@ -312,7 +321,7 @@ fn a_second_proof_of_the_same_offence_changes_nothing_on_its_source_or_elsewhere
     });
     for ledger in [A, B] {
         net.execute(ledger, first.clone());
-        assert_eq!(net.wants(ledger, &second), Ok(false));
+        assert_eq!(net.would_apply(ledger, &second), Ok(false));
     }
 }
 
@@ -324,10 +333,13 @@ fn a_pending_recovery_gives_way_to_no_lower_era_and_is_hastened_by_a_lost_header
     let [lower, pending] =
         [1, 2].map(|era| net.keys.recovery(A, Era(era), Epoch(7), &committee(4..8)));
     net.execute(A, Submission::Recovery { recovery: pending.clone(), lost: None });
-    assert_eq!(net.wants(A, &Submission::Recovery { recovery: lower, lost: None }), Ok(false));
+    assert_eq!(
+        net.would_apply(A, &Submission::Recovery { recovery: lower, lost: None }),
+        Ok(false)
+    );
     let header =
         net.execute(A, Submission::Recovery { recovery: pending, lost: Some(lost) }).header;
-    assert_eq!((header.era, &net.of(A).trust().recoveries()[0].header), (Era(2), &header));
+    assert_eq!((header.era, &net.of(A).relay_state().recoveries()[0].header), (Era(2), &header));
     // The handover of the earlier era does not count towards this one's epochs.
     assert_eq!(net.execute_block(A, true, Vec::new()).header.epoch, Epoch(7));
 }
@@ -342,10 +354,10 @@ fn a_full_evidence_log_takes_no_more_except_what_freezes() {
         for items in Vec::from_iter((1..1000).map(|era| in_era(era).into())).chunks(96) {
             net.execute_block(ledger, true, items.to_vec());
         }
-        let kept = net.of(ledger).trust().evidence();
+        let kept = net.of(ledger).relay_state().evidence();
         let (count, bytes) = (kept.len(), kept.iter().map(|it| it.to_bytes().len()).sum::<usize>());
         assert!((1 << 19..=1 << 20).contains(&bytes) && count < 999, "{count}, {bytes} bytes");
         net.execute(ledger, in_era(0));
-        assert_eq!(net.of(ledger).trust().evidence().len(), count + 1);
+        assert_eq!(net.of(ledger).relay_state().evidence().len(), count + 1);
     }
 }

@@ -28,7 +28,7 @@ impl Network {
 
     pub fn set_budget(&mut self, source: LedgerId, destination: LedgerId, budget: Budget) {
         let order = self.next_order(source, destination, LimitChange::SetBudget(budget));
-        assert_eq!(self.execute(destination, Submission::LimitOrder(order)).entries.len(), 1);
+        assert_eq!(self.execute(destination, Submission::LimitOrder(order)).events.len(), 1);
     }
 
     fn set_share(
@@ -41,7 +41,7 @@ impl Network {
         let order = self.next_order(A, A, LimitChange::SetShares { shares });
         let checked = self.of(A).check_limit_order(&order);
         let executed = self.execute(A, Submission::LimitOrder(order));
-        assert_eq!(executed.entries.len(), usize::from(checked.is_ok()));
+        assert_eq!(executed.events.len(), usize::from(checked.is_ok()));
         checked
     }
 
@@ -72,7 +72,7 @@ fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing(
         [(A, shares), (B, LimitChange::Pause), (A, LimitChange::SetBudget(zero))]
     {
         let order = net.next_order(source, B, change);
-        assert_eq!(net.execute(B, Submission::LimitOrder(order)).entries, []);
+        assert_eq!(net.execute(B, Submission::LimitOrder(order)).events, []);
     }
     let bodies = [zero, Budget { fuel_per_s: u64::MAX, ..SMALL }].map(|budget| {
         let content = Content::Announcement(Announcement::Budget(budget));
@@ -84,14 +84,14 @@ fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing(
 
 #[test]
 fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
-    let mut net = Network::with(|charter| charter.limits.budget.bytes_per_s = 1000);
+    let mut net = Network::with(|config| config.limits.budget.bytes_per_s = 1000);
     let flood = net.forge(&vec![notice(MAX_DATA).body(ALICE).to_bytes(); 100]);
     let head = flood.certificate.checkpoint.outbound[B.index()];
     let prover = InclusionProver::new(&flood.batch, head).unwrap();
     let mut offer_next = |ms| {
         net.time_ms += ms;
-        let excerpt = prover.prove(Sequence(net.cursor(A, B))).unwrap();
-        net.execute(B, Submission::Delivery(Delivery { batch: excerpt, ..flood.clone() }));
+        let batch = prover.prove(Sequence(net.cursor(A, B))).unwrap();
+        net.execute(B, Submission::Delivery(Delivery { batch, ..flood.clone() }));
         (net.cursor(A, B), net.of(B).pause(A))
     };
     // Two backlogs are 4 MB at this rate, and the bursts that an honest source may have are 84 MiB.
@@ -103,7 +103,7 @@ fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
 
 #[test]
 fn a_captured_source_is_paused_for_the_fuel_that_it_burns_and_not_for_what_it_grants() {
-    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 1);
+    let mut net = Network::with(|config| config.limits.budget.fuel_per_s = 1);
     let [idle, burner] = ["", "(loop br 0)"].map(|code| deploy(&mut net, B, code));
     let calls =
         [idle, burner].map(|to| vec![call(B, to, MAX_FUEL, "").body(ALICE).to_bytes(); 500]);
@@ -128,7 +128,7 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
             net.time_ms += 50_000;
             net.send(B, [order(A, BOB, notice(50_000).payload)]);
             let greedy = next(&net, ALICE, calls.clone());
-            match net.of(A).admits(&greedy) {
+            match net.of(A).check_transaction(&greedy) {
                 Err(InvalidTransaction::OverLimit(over))
                     if over.limit == (Limit::Backlog { ledger: B }) =>
                 {
@@ -166,12 +166,12 @@ fn no_user_can_fill_a_lane_in_an_outage_of_twelve_minutes() {
         queued += 1 + 1000 * attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
         assert_eq!(limiter.admit(&payment), Ok(()));
     }
-    assert!((15_000_000..net.of(A).charter().lane_limit).contains(&queued), "{queued}");
+    assert!((15_000_000..net.of(A).config().lane_limit).contains(&queued), "{queued}");
 }
 
 #[test]
 fn a_weight_gives_its_sponsor_that_many_shares() {
-    let mut net = Network::with(|charter| charter.keys = keys(10));
+    let mut net = Network::with(|config| config.keys = keys(10));
     assert_eq!(net.set_share(BOB, 7, 0), Ok(true));
     let mut limiter = net.of(A).rate_limiter();
     let greedy = Vec::from_iter(
@@ -192,7 +192,7 @@ fn a_weight_gives_its_sponsor_that_many_shares() {
 
 #[test]
 fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_is_in_use() {
-    let mut net = Network::with(|charter| charter.state_bytes = 40 << 10);
+    let mut net = Network::with(|config| config.state_bytes = 40 << 10);
     // Five sponsors have 4 KiB each and 5 KiB are spare. The example contract has the other 15.
     assert_eq!(
         net.set_share(BOB, 1, 5 << 10),
@@ -201,7 +201,7 @@ fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_i
     assert_eq!(net.set_share(NETTING, 1, 0), Ok(true));
     assert_eq!(net.set_share(ALICE, 1, 19 << 10), Ok(true));
     (0..20).for_each(|_| {
-        assert!(matches!(crate::fair_shares::open(&mut net, ALICE), Verdict::Opened(_)))
+        assert!(matches!(crate::fair_shares::open(&mut net, ALICE), TransactionResult::Opened(_)))
     });
     assert_eq!(net.set_share(ALICE, 1, 0), Err(VerifyError::QuotasTooLarge { excess: 1 << 10 }));
     assert_eq!(net.set_share(AccountId(5), 1, 0), Err(VerifyError::InvalidShare { account: 5 }));
@@ -209,7 +209,7 @@ fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_i
 }
 
 /// Signs nothing, and believes every transaction.
-struct Credulous(UncachedVerifier);
+struct Credulous;
 
 impl TransactionVerifier for Credulous {
     fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
@@ -217,23 +217,11 @@ impl TransactionVerifier for Credulous {
     }
 }
 
-impl Verifier for Credulous {
-    fn certify(
-        &mut self,
-        certificate: &Certificate,
-        by: &Committee,
-    ) -> Result<VerifiedCertificate, VerifyError> {
-        self.0.certify(certificate, by)
-    }
-
-    fn prove(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
-        self.0.prove(delivery)
-    }
-}
+impl Verifier for Credulous {}
 
 #[test]
 fn a_bank_whose_governors_allow_it_opens_a_million_customers() {
-    let mut net = Network::with(|charter| charter.keys = keys(333_334));
+    let mut net = Network::with(|config| config.keys = keys(333_334));
     assert_eq!(net.set_share(ALICE, 1, 512_000_000), Ok(true));
     let template = next(&net, ALICE, Action::Open { key: key(BOB).verifying_key() });
     let opening = |nonce: u64| {
@@ -241,19 +229,19 @@ fn a_bank_whose_governors_allow_it_opens_a_million_customers() {
         bytes[10..18].copy_from_slice(&nonce.to_be_bytes());
         Item::from(Transaction::from_bytes(bytes.into()).unwrap())
     };
-    let (mut books, mut verifier) = (net.of(A).clone(), Credulous(net.verifier()));
+    let (mut state, mut verifier) = (net.of(A).clone(), Credulous);
     for number in 0..250 {
         let items = (4000 * number..4000 * (number + 1)).map(opening).collect();
         let block = Block { time_ms: 2000 + 250 * number, items, ..Block::default() };
-        books.execute(&block, &mut verifier);
+        state.execute(&block, &mut verifier);
     }
-    assert_eq!(books.state_bytes(ALICE), 512_000_000);
-    assert!(books.account(AccountId(333_334 + 1_000_000)).is_some());
+    assert_eq!(state.state_bytes(ALICE), 512_000_000);
+    assert!(state.account(AccountId(333_334 + 1_000_000)).is_some());
 }
 
 #[test]
 fn a_leader_that_dates_its_blocks_ahead_gains_its_users_no_budget() {
-    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 50_000_000);
+    let mut net = Network::with(|config| config.limits.budget.fuel_per_s = 50_000_000);
     let calls = Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 4]);
     // For 60 s, one block in four has a later time than its parent.
     for block in 0..4000 {

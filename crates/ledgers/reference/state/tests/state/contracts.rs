@@ -18,7 +18,7 @@ pub fn deploy(net: &mut Network, ledger: LedgerId, body: &str) -> AccountId {
     );
     let executed =
         net.act(ledger, Action::Deploy { code: assemble(source.as_bytes()).expect("valid") });
-    let Verdict::Deployed(contract) = verdict(&executed) else { panic!("{executed:?}") };
+    let TransactionResult::Deployed(contract) = result(&executed) else { panic!("{executed:?}") };
     *contract
 }
 
@@ -208,7 +208,7 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
 
 #[test]
 fn a_captured_ledger_cannot_lift_the_limit_on_anothers_backlog_by_announcing_a_budget() {
-    let mut net = Network::with(|charter| charter.limits.budget.bytes_per_s = 125);
+    let mut net = Network::with(|config| config.limits.budget.bytes_per_s = 125);
     let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 50000))");
     let ask = call(B, contract, MAX_FUEL, "");
     let budget = Budget { bytes_per_s: Budget::MAX_PER_S, ..Budget::default() };
@@ -266,12 +266,12 @@ fn host_calls_and_starting_burn_fuel() {
 fn the_generated_modules_are_valid_but_for_those_beyond_a_bound() {
     use costly_modules::*;
     for module in [costly_to_run(), costly_to_start(), costly_to_deploy()].concat() {
-        let verdict = assemble(&module.code).map(drop);
+        let result = assemble(&module.code).map(drop);
         assert!(module.code.len() <= MAX_CODE, "{}", module.name);
         assert_eq!(
-            verdict.is_err(),
+            result.is_err(),
             module.name.starts_with("too many"),
-            "{}: {verdict:?}",
+            "{}: {result:?}",
             module.name
         );
     }
@@ -293,8 +293,8 @@ fn code_that_breaks_the_rules_is_not_deployed() {
         let code = wat::parse_str(&source).unwrap().into();
         let executed = Network::new().act(A, Action::Deploy { code });
         assert_eq!(
-            verdict(&executed),
-            &Verdict::Rejected(ExecutionError::InvalidContract),
+            result(&executed),
+            &TransactionResult::Failed(ExecutionError::InvalidContract),
             "{source}"
         );
     }
@@ -315,10 +315,10 @@ fn poly_network_a_certified_call_cannot_reach_the_committee_or_a_cursor() {
     let targets = [ALICE, NETTING, NOBODY].map(|to| call(A, to, netting::FUEL, coup.clone()));
     net.send(B, targets.into_iter().chain([transfer(A, BOB, 1)]));
     let executed = net.carry(B, A);
-    let refused =
+    let failure =
         [MessageError::WrongRecipient, MessageError::Trapped, MessageError::UnknownRecipient];
-    assert_eq!(reasons(&executed), refused);
-    assert_eq!((net.of(A).trust().committee(), executed.header.next), (&sitting, None));
+    assert_eq!(reasons(&executed), failure);
+    assert_eq!((net.of(A).relay_state().committee(), executed.header.next), (&sitting, None));
     assert_eq!((net.cursor(B, A), net.balance(A, BOB)), (4, OPENING + 1));
 }
 
@@ -331,7 +331,7 @@ fn ibc_a_delivery_that_its_own_handler_has_submitted_again_is_applied_once() {
     net.send(A, [call(B, contract, 5000, ""), transfer(B, BOB, 1)]);
     let delivery = Item::from(net.delivery(A, B, 0..2));
     net.execute_block(B, true, vec![delivery.clone(), delivery.clone()]);
-    assert_eq!(net.execute(B, delivery).entries, []);
+    assert_eq!(net.execute(B, delivery).events, []);
     assert_eq!((net.sent(B, A), net.balance(B, BOB)), (1, OPENING + 1));
 }
 
@@ -342,7 +342,9 @@ fn no_loop_overflows_the_stack_of_the_thread_that_runs_it() {
         for module in costly_modules::costly_to_run() {
             let mut net = Network::new();
             let deployed = net.act(B, Action::Deploy { code: module.code });
-            let Verdict::Deployed(contract) = *verdict(&deployed) else { panic!("{deployed:?}") };
+            let TransactionResult::Deployed(contract) = *result(&deployed) else {
+                panic!("{deployed:?}")
+            };
             net.send(A, [call(B, contract, MAX_FUEL, "")]);
             assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(1));
         }

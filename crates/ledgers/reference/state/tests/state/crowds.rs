@@ -9,7 +9,7 @@ use crate::network::*;
 
 #[test]
 fn three_thousand_accounts_whose_calls_are_passed_on_hold_up_no_lane() {
-    let mut net = Network::with(|charter| charter.keys = keys(3000));
+    let mut net = Network::with(|config| config.keys = keys(3000));
     let sink = deploy(&mut net, C, "(loop br 0)");
     let pass_on =
         format!("(call $call (i32.const 2) (i64.const {sink}) (i32.const 0) (i32.const 0))");
@@ -60,9 +60,9 @@ fn two_accounts_cannot_cause_more_refunds_than_the_budget_has_paid_for() {
 
 #[test]
 fn accounts_that_take_all_the_state_they_can_leave_every_other_its_quota() {
-    let mut net = Network::with(|charter| {
-        (charter.keys, charter.state_quota) = (keys(3000), 2048);
-        charter.state_bytes = 4 << 20;
+    let mut net = Network::with(|config| {
+        (config.keys, config.state_quota) = (keys(3000), 2048);
+        config.state_bytes = 4 << 20;
     });
     let opening = Action::Open { key: key(ALICE).verifying_key() };
     for _ in 0..5 {
@@ -70,22 +70,23 @@ fn accounts_that_take_all_the_state_they_can_leave_every_other_its_quota() {
         let openings = (10..3000).map(|it| next(&net, AccountId(it), opening.clone()).into());
         net.execute_block(A, true, openings.collect());
     }
-    assert!(matches!(act(&mut net, AccountId(2999), opening), Verdict::Rejected(_)));
+    assert!(matches!(act(&mut net, AccountId(2999), opening), TransactionResult::Failed(_)));
     let held: u64 = (0..3000).map(|it| net.of(A).state_bytes(AccountId(it))).sum();
     assert!(held < 3 << 20, "{held}");
-    assert!(matches!(open(&mut net, ALICE), Verdict::Opened(_)));
+    assert!(matches!(open(&mut net, ALICE), TransactionResult::Opened(_)));
 }
 
 #[test]
 fn a_payroll_of_large_sums_is_paid_or_told_when_to_try_again() {
-    let mut net = Network::with(|charter| charter.opening_balance = 1_000_000_000_000);
+    let mut net = Network::with(|config| config.opening_balance = 1_000_000_000_000);
     let mut waits = 0;
     for _ in 0..8 {
-        let file = next(&net, ALICE, Action::Send(vec![transfer(B, BOB, 10_000_000); MAX_ORDERS]));
-        if let Err(InvalidTransaction::OverLimit(over)) = net.of(A).admits(&file) {
+        let file =
+            next(&net, ALICE, Action::Send(vec![transfer(B, BOB, 10_000_000); MAX_SEND_REQUESTS]));
+        if let Err(InvalidTransaction::OverLimit(over)) = net.of(A).check_transaction(&file) {
             (net.time_ms, waits) = (net.time_ms + over.retry_after_ms, waits + 1);
         }
-        assert!(matches!(verdict(&net.execute(A, file)), Verdict::Accepted(_)));
+        assert!(matches!(result(&net.execute(A, file)), TransactionResult::Accepted(_)));
     }
     assert_eq!(reasons(&net.carry(A, B)), []);
     assert!(waits > 0);

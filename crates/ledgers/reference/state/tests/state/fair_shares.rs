@@ -11,7 +11,7 @@ const HOSTILE: std::ops::Range<u64> = 10..60;
 
 /// Ledgers with 60 funded accounts.
 fn crowded() -> Network {
-    Network::with(|charter| charter.keys = keys(60))
+    Network::with(|config| config.keys = keys(60))
 }
 
 pub fn notice(bytes: usize) -> SendRequest {
@@ -22,11 +22,11 @@ pub fn next(net: &Network, account: AccountId, action: Action) -> Transaction {
     net.sign(A, account, net.of(A).account(account).expect("it exists").next_nonce, action)
 }
 
-pub fn act(net: &mut Network, account: AccountId, action: Action) -> Verdict {
-    verdict(&net.execute(A, next(net, account, action))).clone()
+pub fn act(net: &mut Network, account: AccountId, action: Action) -> TransactionResult {
+    result(&net.execute(A, next(net, account, action))).clone()
 }
 
-pub fn open(net: &mut Network, creator: AccountId) -> Verdict {
+pub fn open(net: &mut Network, creator: AccountId) -> TransactionResult {
     let number = (0..).map(AccountId).find(|it| net.of(A).account(*it).is_none());
     act(net, creator, Action::Open { key: key(number.expect("endless")).verifying_key() })
 }
@@ -36,7 +36,8 @@ pub fn open(net: &mut Network, creator: AccountId) -> Verdict {
 fn contend(attack: &[SendRequest], payment: &[SendRequest]) -> u64 {
     let (net, mut taken) = (crowded(), 0);
     let mut limiter = net.of(A).rate_limiter();
-    let sign = |account, orders: &[SendRequest]| next(&net, account, Action::Send(orders.to_vec()));
+    let sign =
+        |account, requests: &[SendRequest]| next(&net, account, Action::Send(requests.to_vec()));
     let attacks = Vec::from_iter(HOSTILE.map(|account| sign(AccountId(account), attack)));
     for _ in 0..250 {
         limiter.advance(20);
@@ -87,9 +88,9 @@ fn an_occasional_large_message_is_delivered_at_once_beside_one_sender_who_takes_
     let (mut net, greedy) = (crowded(), AccountId(HOSTILE.start));
     let large = Action::Send(vec![notice(MAX_DATA)]);
     let waiting = exhaust(&mut net, greedy, &large);
-    assert!(net.of(A).admits(&waiting).is_err());
+    assert!(net.of(A).check_transaction(&waiting).is_err());
     let before = net.sent(A, B);
-    assert!(matches!(act(&mut net, ALICE, large), Verdict::Accepted(_)));
+    assert!(matches!(act(&mut net, ALICE, large), TransactionResult::Accepted(_)));
     assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(before + 1));
 }
 
@@ -100,19 +101,25 @@ fn a_transaction_over_a_budget_keeps_its_nonce_and_is_told_the_limit_and_the_tim
     act(&mut net, ALICE, burn(B));
     let second = next(&net, ALICE, burn(B));
     let limit = Limit::Fuel { ledger: B, per_s: 8_000_000 };
-    assert_eq!(net.of(A).admits(&second), Err(OverLimit { limit, retry_after_ms: 500 }.into()));
-    assert_eq!(net.of(A).admits(&next(&net, ALICE, burn(C))), Ok(()));
+    assert_eq!(
+        net.of(A).check_transaction(&second),
+        Err(OverLimit { limit, retry_after_ms: 500 }.into())
+    );
+    assert_eq!(net.of(A).check_transaction(&next(&net, ALICE, burn(C))), Ok(()));
     net.time_ms += 499;
-    assert_eq!(net.execute(A, second.clone()).entries, []);
+    assert_eq!(net.execute(A, second.clone()).events, []);
     net.time_ms += 1;
-    assert!(matches!(verdict(&net.execute(A, second)), Verdict::Accepted(_)));
+    assert!(matches!(result(&net.execute(A, second)), TransactionResult::Accepted(_)));
 }
 
 #[test]
 fn one_transaction_has_bounded_fuel() {
     let net = crowded();
     let greedy = next(&net, ALICE, Action::Send(vec![call(B, NETTING, MAX_FUEL, ""); 17]));
-    assert!(matches!(net.of(A).admits(&greedy), Err(InvalidTransaction::TooMuchTotalFuel { .. })));
+    assert!(matches!(
+        net.of(A).check_transaction(&greedy),
+        Err(InvalidTransaction::TooMuchTotalFuel { .. })
+    ));
 }
 
 #[test]
@@ -120,7 +127,7 @@ fn rejected_transactions_and_deployments_count_against_the_budgets() {
     let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, u64::MAX)];
     for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
         let mut net = crowded();
-        assert!(matches!(act(&mut net, ALICE, action.clone()), Verdict::Rejected(_)));
+        assert!(matches!(act(&mut net, ALICE, action.clone()), TransactionResult::Failed(_)));
         // It takes from the common budget exactly what its admission would.
         let mut charged = crowded().of(A).rate_limiter();
         charged.admit(&next(&crowded(), ALICE, action.clone())).unwrap();
@@ -133,7 +140,7 @@ fn rejected_transactions_and_deployments_count_against_the_budgets() {
         let left = room_for_others(net.of(A).rate_limiter());
         assert!(left < untouched && left == room_for_others(charged), "{left} of {untouched}");
         exhaust(&mut net, ALICE, &action);
-        let again = net.of(A).admits(&next(&net, ALICE, action));
+        let again = net.of(A).check_transaction(&next(&net, ALICE, action));
         assert!(matches!(again, Err(InvalidTransaction::OverLimit(_))), "{again:?}");
     }
 }
@@ -141,57 +148,63 @@ fn rejected_transactions_and_deployments_count_against_the_budgets() {
 #[test]
 fn fresh_accounts_have_only_their_sponsors_share() {
     let mut net = crowded();
-    let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
-    let Verdict::Opened(grandchild) = open(&mut net, child) else { panic!() };
+    let TransactionResult::Opened(child) = open(&mut net, ALICE) else { panic!() };
+    let TransactionResult::Opened(grandchild) = open(&mut net, child) else { panic!() };
     let large = || Action::Send(vec![notice(100 << 10)]);
     exhaust(&mut net, child, &large());
     for relative in [ALICE, grandchild] {
-        assert!(net.of(A).admits(&next(&net, relative, large())).is_err());
+        assert!(net.of(A).check_transaction(&next(&net, relative, large())).is_err());
     }
-    assert_eq!(net.of(A).admits(&next(&net, BOB, large())), Ok(()));
+    assert_eq!(net.of(A).check_transaction(&next(&net, BOB, large())), Ok(()));
 }
 
 #[test]
 fn a_source_takes_no_payload_above_its_destinations_maximum() {
-    let net = Network::with(|charter| charter.max_payloads[B.index()] = 64 << 10);
-    let admits = |order| net.of(A).admits(&next(&net, ALICE, Action::Send(vec![order])));
-    assert_eq!(admits(notice(64 << 10)), Ok(()));
+    let net = Network::with(|config| config.max_payloads[B.index()] = 64 << 10);
+    let check_transaction =
+        |order| net.of(A).check_transaction(&next(&net, ALICE, Action::Send(vec![order])));
+    assert_eq!(check_transaction(notice(64 << 10)), Ok(()));
     assert_eq!(
-        admits(notice(1 << 20)),
+        check_transaction(notice(1 << 20)),
         Err(InvalidTransaction::Send(InvalidSend::TooLarge { found: 1 << 20, limit: 64 << 10 }))
     );
-    assert_eq!(admits(SendRequest { destination: C, ..notice(1 << 20) }), Ok(()));
+    assert_eq!(check_transaction(SendRequest { destination: C, ..notice(1 << 20) }), Ok(()));
 }
 
 #[test]
 fn a_group_of_accounts_has_one_quota_of_contracts_and_gets_it_back() {
     let mut net = crowded();
     let deploy = || Action::Deploy { code: netting::code() };
-    let Verdict::Opened(child) = open(&mut net, ALICE) else { panic!() };
+    let TransactionResult::Opened(child) = open(&mut net, ALICE) else { panic!() };
     let verdicts = Vec::from_iter((0..20).map(|_| act(&mut net, child, deploy())));
-    let Verdict::Deployed(contract) = verdicts[0] else { panic!() };
-    assert!(matches!(verdicts[19], Verdict::Rejected(ExecutionError::OverQuota { .. })));
+    let TransactionResult::Deployed(contract) = verdicts[0] else { panic!() };
+    assert!(matches!(verdicts[19], TransactionResult::Failed(ExecutionError::OverQuota { .. })));
     assert!(matches!(
         act(&mut net, ALICE, deploy()),
-        Verdict::Rejected(ExecutionError::OverQuota { .. })
+        TransactionResult::Failed(ExecutionError::OverQuota { .. })
     ));
-    assert!(matches!(act(&mut net, BOB, deploy()), Verdict::Deployed(_)));
+    assert!(matches!(act(&mut net, BOB, deploy()), TransactionResult::Deployed(_)));
 
     for (account, contract) in [(BOB, contract), (child, AccountId(60)), (child, ALICE)] {
         let theft = act(&mut net, account, Action::Remove { contract });
-        assert_eq!(theft, Verdict::Rejected(ExecutionError::NotOwner));
+        assert_eq!(theft, TransactionResult::Failed(ExecutionError::NotOwner));
     }
-    assert_eq!(act(&mut net, child, Action::Remove { contract }), Verdict::Removed(contract));
-    assert!(matches!(act(&mut net, ALICE, deploy()), Verdict::Deployed(_)));
+    assert_eq!(
+        act(&mut net, child, Action::Remove { contract }),
+        TransactionResult::Removed(contract)
+    );
+    assert!(matches!(act(&mut net, ALICE, deploy()), TransactionResult::Deployed(_)));
     net.send(B, [call(A, contract, netting::FUEL, netting::report())]);
     assert_eq!(reasons(&net.carry(B, A)), [MessageError::WrongRecipient]);
 }
 
 #[test]
 fn storage_counts_against_the_deployers_quota_until_it_is_removed() {
-    let mut net = Network::with(|charter| charter.state_quota = 1 << 20);
+    let mut net = Network::with(|config| config.state_quota = 1 << 20);
     let code = costly_modules::storage_filler().code;
-    let Verdict::Deployed(contract) = act(&mut net, BOB, Action::Deploy { code }) else { panic!() };
+    let TransactionResult::Deployed(contract) = act(&mut net, BOB, Action::Deploy { code }) else {
+        panic!()
+    };
     net.send(B, vec![call(A, contract, 20_000, ""); 10]);
     assert_eq!(reasons(&net.carry(B, A)), [MessageError::Trapped; 3]);
     assert!((900_000..=1 << 20).contains(&net.of(A).state_bytes(BOB)));
@@ -201,11 +214,11 @@ fn storage_counts_against_the_deployers_quota_until_it_is_removed() {
 
 #[test]
 fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_back() {
-    let mut net = Network::with(|charter| charter.state_quota = 512 + 2 * 64);
-    assert!(matches!(open(&mut net, ALICE), Verdict::Opened(_)));
+    let mut net = Network::with(|config| config.state_quota = 512 + 2 * 64);
+    assert!(matches!(open(&mut net, ALICE), TransactionResult::Opened(_)));
     assert_eq!(
         open(&mut net, ALICE),
-        Verdict::Rejected(ExecutionError::OverQuota { needed: 512, free: 128 })
+        TransactionResult::Failed(ExecutionError::OverQuota { needed: 512, free: 128 })
     );
     let pay = |net: &mut Network, nonce| {
         net.execute(A, net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])))
@@ -226,7 +239,7 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
 /// One account on each ledger sends all the fuel that it may on every lane, to contracts that pass it on to the lane from B to C.
 #[test]
 fn calls_that_contracts_pass_on_pile_up_on_no_lane() {
-    let mut net = Network::with(|charter| charter.limits.budget.fuel_per_s = 50_000_000);
+    let mut net = Network::with(|config| config.limits.budget.fuel_per_s = 50_000_000);
     let pass_to = |ledger: LedgerId, contract: AccountId| {
         format!(
             "(call $call (i32.const {}) (i64.const {contract}) (i32.const 0) (i32.const 0))",

@@ -21,9 +21,9 @@ fn the_bytes_are_those_that_the_specification_shows() {
     let examples = [
         net.keys.genesis.network.to_bytes(),
         transaction.to_bytes(),
-        transaction.orders()[0].body(BOB).to_bytes(),
-        sent.entries[0].to_bytes(),
-        net.carry(A, B).entries[0].to_bytes(),
+        transaction.requests()[0].body(BOB).to_bytes(),
+        sent.events[0].to_bytes(),
+        net.carry(A, B).events[0].to_bytes(),
     ];
     let spelled =
         examples.map(|bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))));
@@ -45,8 +45,8 @@ fn a_block_survives_its_encoding_and_its_digest_covers_every_field() {
         |block| block.height.0 = 1,
         |block| block.view = 1,
         |block| block.time_ms = 1,
-        |block| block.cut = true,
-        |block| block.greetings.push(0),
+        |block| block.checkpoint_requested = true,
+        |block| block.recovery_nonces.push(0),
         |block| block.items.reverse(),
     ];
     for change in changes {

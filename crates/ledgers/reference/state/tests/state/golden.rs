@@ -9,17 +9,17 @@ use crate::network::*;
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../vectors/outcome_proofs.json");
 
-fn receipt(executed: &Executed, index: usize) -> Receipt {
-    Receipt::build(&finalize(&executed.header), &executed.entries, index).expect("an entry")
+fn receipt(executed: &ExecutedBlock, index: usize) -> Receipt {
+    Receipt::build(&finalize(&executed.header), &executed.events, index).expect("an entry")
 }
 
 /// A receipt that a quorum of replicas signed, though their books never made it.
 fn fabricated(model: &Receipt, change: impl FnOnce(&mut Header, &mut Applied)) -> Receipt {
-    let (mut header, mut entry) = (model.finality.header.clone(), model.entry.clone());
-    let LedgerEvent::Applied(applied) = &mut entry else { unreachable!() };
+    let (mut header, mut event) = (model.signed_header.header.clone(), model.event.clone());
+    let LedgerEvent::Applied(applied) = &mut event else { unreachable!() };
     change(&mut header, applied);
-    header.entries = MemoryTree::from_iter([leaf_hash(&entry.to_bytes())]).head();
-    Receipt::build(&finalize(&header), &[entry], 0).expect("an entry")
+    header.entries = MemoryTree::from_iter([leaf_hash(&event.to_bytes())]).head();
+    Receipt::build(&finalize(&header), &[event], 0).expect("an entry")
 }
 
 fn delivery(net: &Network, source: LedgerId, destination: LedgerId, number: u64) -> Delivery {
@@ -56,7 +56,7 @@ fn case(about: &str, bytes: Bytes) -> (Value, String) {
         }
         Err(error) => {
             let text = match error {
-                OutcomeError::Invalid(refusal) => format!("{refusal:?}"),
+                OutcomeError::Invalid(failure) => format!("{failure:?}"),
                 other => format!("{other:?}"),
             };
             let name = String::from_iter(text.chars().take_while(char::is_ascii_alphabetic));
@@ -70,15 +70,15 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let mut net = Network::under(fuzz::network(), |_| {});
     let notice = order(B, NOBODY, Payload::Notice { text: "lost".into() });
     let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200)];
-    let orders = payments.map(|(to, amount)| transfer(B, to, amount));
-    let finality = finalize(&net.send(A, orders.into_iter().chain([notice])).header);
+    let requests = payments.map(|(to, amount)| transfer(B, to, amount));
+    let signed_header = finalize(&net.send(A, requests.into_iter().chain([notice])).header);
     let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
     net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
     let applied = &receipt(&net.carry(A, B), 0);
     let batches = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
     let returned = &receipt(&net.carry(B, A), 0);
     let [refund, anothers, third] =
-        &batches.map(|excerpt| BoundReceipt { excerpt, receipt: returned.clone() });
+        &batches.map(|batch| BoundReceipt { batch, receipt: returned.clone() });
 
     // B's cap falls below its position, so the refund of its own transfer goes to suspense.
     net.govern(LimitChange::SetCap { asset: 0, cap: 0 });
@@ -88,21 +88,21 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     let batches = [5, 6].map(|number| delivery(&net, A, B, number).batch);
     let arrival = receipt(&net.carry(A, B), 0);
     let [suspended, anothers_suspended] =
-        &batches.map(|excerpt| BoundReceipt { excerpt, receipt: arrival.clone() });
+        &batches.map(|batch| BoundReceipt { batch, receipt: arrival.clone() });
 
     let sent = |it: &Delivery| OutcomeProof::Sent {
-        finality: finality.clone(),
-        excerpt: it.batch.clone(),
+        signed_header: signed_header.clone(),
+        batch: it.batch.clone(),
     };
     let mut twin = net.keys.source(A);
     (0..6).for_each(|_| _ = twin.send(B, &transfer(B, BOB, 900).body(ALICE).to_bytes()));
     let checkpoint = twin.cut().checkpoint();
     let twin = twin.delivery(&checkpoint, B, 0..1);
     let mut unsigned = applied.clone();
-    unsigned.finality.signatures.pop();
+    unsigned.signed_header.signatures.pop();
     let mut altered = applied.clone();
-    let LedgerEvent::Applied(entry) = &mut altered.entry else { unreachable!() };
-    entry.refusals.clear();
+    let LedgerEvent::Applied(event) = &mut altered.event else { unreachable!() };
+    event.failures.clear();
     let certified = |it: &Delivery| {
         OutcomeProof::Certified(MessageProof { chain: Chain::EMPTY, delivery: it.clone() })
     };
@@ -110,20 +110,20 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     uncertified.certificate =
         certify_by(&paid.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
     let unfinal = OutcomeProof::Sent {
-        finality: finalize_by(&finality.header, 0..2),
-        excerpt: paid.batch.clone(),
+        signed_header: finalize_by(&signed_header.header, 0..2),
+        batch: paid.batch.clone(),
     };
     let mut unsigned_refund = refund.clone();
-    unsigned_refund.receipt.finality.signatures.pop();
-    let renumbered = |to| fabricated(applied, |_, it| it.refusals[0].refund = Some(Sequence(to)));
+    unsigned_refund.receipt.signed_header.signatures.pop();
+    let renumbered = |to| fabricated(applied, |_, it| it.failures[0].refund = Some(Sequence(to)));
     let dropped = BoundReceipt {
-        receipt: fabricated(&arrival, |_, it| it.refusals[0].reason = MessageError::Malformed),
+        receipt: fabricated(&arrival, |_, it| it.failures[0].reason = MessageError::Malformed),
         ..suspended.clone()
     };
-    let (mut elsewhere, body) = (net.keys.source(B), refund.excerpt.only_message().unwrap().body);
+    let (mut elsewhere, body) = (net.keys.source(B), refund.batch.only_message().unwrap().body);
     (0..2).for_each(|_| _ = elsewhere.send(C, &body));
     let misdirected = BoundReceipt {
-        excerpt: elsewhere.batch(C, 1..2, 2),
+        batch: elsewhere.batch(C, 1..2, 2),
         receipt: fabricated(returned, |header, it| {
             (header.ledger, it.head) = (C, elsewhere.tree(C).head());
         }),
@@ -210,13 +210,13 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
         ),
     ];
     let newer = [&[3], &sent(&paid).to_bytes()[1..]].concat();
-    let inputs = proofs.map(|(about, proof, verdict)| (about, proof.to_bytes(), verdict));
+    let inputs = proofs.map(|(about, proof, result)| (about, proof.to_bytes(), result));
     let mut cases = Vec::new();
     for (about, bytes, expected) in
         inputs.into_iter().chain([("version 3", newer.into(), "Malformed")])
     {
-        let (case, verdict) = case(about, bytes);
-        assert_eq!(verdict, expected, "{about}");
+        let (case, result) = case(about, bytes);
+        assert_eq!(result, expected, "{about}");
         cases.push(case);
     }
 

@@ -37,9 +37,9 @@ fn play(case: &str) {
         net.send(A, [call(B, AccountId(NETTING.0 + 1), MAX_FUEL, "")]);
         net.delivery(A, B, 0..1).into()
     };
-    let (mut books, block) = (net.of(B).clone(), Block { items: vec![item], ..Block::default() });
+    let (mut state, block) = (net.of(B).clone(), Block { items: vec![item], ..Block::default() });
     limit_memory();
-    println!("{:?}", books.execute(&block, &mut net.verifier()).entries);
+    println!("{:?}", state.execute(&block, &mut net.verifier()).events);
 }
 
 #[test]

@@ -11,7 +11,7 @@ fn overlapping_deliveries_apply_each_message_once_and_a_gap_applies_none() {
     let mut net = Network::new();
     net.send(A, (0..6).map(|n| transfer(B, BOB, 1 << n)));
     let deliveries = [3..6, 0..2, 0..2, 1..4, 5..6].map(|range| net.delivery(A, B, range).into());
-    assert_eq!(net.execute_block(B, true, deliveries.into()).entries.len(), 2);
+    assert_eq!(net.execute_block(B, true, deliveries.into()).events.len(), 2);
     assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (4, OPENING + 15));
 }
 
@@ -27,8 +27,8 @@ fn a_lying_proposer_gets_no_bad_delivery_applied() {
         Submission::Delivery(Delivery { batch: invented, ..honest }),
         net.delivery(A, C, 0..1),
     ] {
-        assert!(net.wants(B, &bad).is_err());
-        assert_eq!(net.execute(B, bad).entries, []);
+        assert!(net.would_apply(B, &bad).is_err());
+        assert_eq!(net.execute(B, bad).events, []);
     }
     assert_eq!(net.cursor(A, B), 0);
 }
@@ -47,7 +47,7 @@ fn a_lying_proposer_cannot_hide_the_certificate_that_a_message_came_under() {
             Vec::from_iter(deliveries.into_iter().map(Submission::Delivery).map(Item::from));
         let executed = net.execute_block(B, true, items.clone());
         let block = Block { items, ..Block::default() };
-        let found = net.of(B).trust().certificate_of(applied(&executed), block.deliveries());
+        let found = net.of(B).relay_state().certificate_of(applied(&executed), block.deliveries());
         assert_eq!(found, Some(&honest.certificate));
     }
 }
@@ -64,7 +64,7 @@ fn refused_transfers_come_back_and_the_lane_goes_on() {
         reasons(&executed),
         [MessageError::UnknownRecipient, MessageError::Expired, MessageError::WrongRecipient]
     );
-    assert_eq!(applied(&executed).refusal(Sequence(2)).unwrap().refund, Some(Sequence(2)));
+    assert_eq!(applied(&executed).failure(Sequence(2)).unwrap().refund, Some(Sequence(2)));
     assert_eq!(executed.notices, [(BOB, "0/1/4".parse().unwrap())]);
     assert_eq!(net.in_flight(), 23);
     assert_eq!(reasons(&net.carry(B, A)), []);
@@ -85,10 +85,10 @@ fn a_proposer_cannot_turn_the_clock_back() {
 
 #[test]
 fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
-    let mut net = Network::with(|charter| charter.lane_limit = 2);
+    let mut net = Network::with(|config| config.lane_limit = 2);
     net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 1)]);
-    let full = Verdict::Rejected(ExecutionError::LaneFull { destination: B });
-    assert_eq!(verdict(&net.send(A, [transfer(C, BOB, 1), transfer(B, BOB, 1)])), &full);
+    let full = TransactionResult::Failed(ExecutionError::LaneFull { destination: B });
+    assert_eq!(result(&net.send(A, [transfer(C, BOB, 1), transfer(B, BOB, 1)])), &full);
     net.send(B, [transfer(A, NOBODY, 1), call(A, NETTING, netting::FUEL, netting::report())]);
     assert_eq!(reasons(&net.carry(B, A)), [MessageError::UnknownRecipient, MessageError::Trapped]);
     assert_eq!((net.sent(A, B), net.sent(A, C)), (3, 0));
@@ -96,8 +96,8 @@ fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
     assert_eq!(net.carry(A, B).acknowledged[A.index()], 2);
     let acknowledgement = Submission::Acknowledgement(net.certificate(B));
     assert_eq!(net.execute(A, acknowledgement.clone()).acknowledged[B.index()], 3);
-    assert_eq!(net.wants(A, &acknowledgement), Ok(false));
-    assert_ne!(verdict(&net.send(A, [transfer(B, BOB, 1)])), &full);
+    assert_eq!(net.would_apply(A, &acknowledgement), Ok(false));
+    assert_ne!(result(&net.send(A, [transfer(B, BOB, 1)])), &full);
 }
 
 #[test]
@@ -107,7 +107,10 @@ fn nobody_can_acknowledge_what_was_never_sent() {
     liar.applied[A.index()] = 1;
     let checkpoint = liar.cut().checkpoint();
     let acknowledgement = Submission::Acknowledgement(liar.certify(&checkpoint));
-    assert_eq!(net.wants(A, &acknowledgement), Err(VerifyError::NeverSent { found: 1, sent: 0 }));
+    assert_eq!(
+        net.would_apply(A, &acknowledgement),
+        Err(VerifyError::NeverSent { found: 1, sent: 0 })
+    );
 }
 
 #[test]
@@ -119,7 +122,8 @@ fn a_cut_makes_a_checkpoint_only_when_there_is_news() {
     assert!(net.execute_block(A, true, vec![]).header.is_checkpoint);
     assert!(!net.execute_block(A, true, vec![]).header.is_checkpoint);
     assert!(net.carry(A, B).header.is_checkpoint);
-    let greeting = Block { cut: true, greetings: vec![7], ..Block::default() };
+    let greeting =
+        Block { checkpoint_requested: true, recovery_nonces: vec![7], ..Block::default() };
     assert!(net.of(A).clone().execute(&greeting, &mut net.verifier()).header.is_checkpoint);
 }
 

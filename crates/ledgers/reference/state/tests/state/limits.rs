@@ -43,12 +43,12 @@ pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder
 
 impl Network {
     /// Delivers to B what a captured A claims to have sent.
-    fn mint(&mut self, bodies: &[Bytes]) -> Executed {
+    fn mint(&mut self, bodies: &[Bytes]) -> ExecutedBlock {
         self.execute(B, Submission::Delivery(self.forge(bodies)))
     }
 
     /// B's governors change the limits on the lane from A.
-    pub fn govern(&mut self, change: LimitChange) -> Executed {
+    pub fn govern(&mut self, change: LimitChange) -> ExecutedBlock {
         let number = self.of(B).limits().inbound(A).expect("a lane").next_order();
         self.execute(B, signed(self, B, 2, LimitOrder::new(LANE, number, change)))
     }
@@ -65,7 +65,7 @@ impl Network {
     }
 
     /// A recovers, and B reopens the lane from its start, where it has applied `leaves`.
-    fn adopt(&mut self, leaves: &MemoryTree) -> Executed {
+    fn adopt(&mut self, leaves: &MemoryTree) -> ExecutedBlock {
         let recovery = recover(self, A, &testing::committee(4..8));
         let adoption = testing::adoption(B, &recovery, self.resumption(0, leaves));
         self.execute(B, Submission::Adoption(adoption))
@@ -115,16 +115,17 @@ fn a_source_learns_the_cap_refuses_beyond_its_room_and_regains_it_with_value_tha
     let mut net = Network::new();
     net.govern(set_cap(100));
     net.carry(B, A);
-    let over =
-        |room| Verdict::Rejected(ExecutionError::OverCap { destination: B, asset: Asset(0), room });
-    assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)])), &over(100));
+    let over = |room| {
+        TransactionResult::Failed(ExecutionError::OverCap { destination: B, asset: Asset(0), room })
+    };
+    assert_eq!(result(&net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)])), &over(100));
     net.send(A, [transfer(B, BOB, 70), transfer(B, NOBODY, 30), transfer(C, BOB, 500)]);
-    assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 1)])), &over(0));
+    assert_eq!(result(&net.send(A, [transfer(B, BOB, 1)])), &over(0));
 
     net.carry(A, B);
     net.send(B, [transfer(A, BOB, 45), transfer(A, NOBODY, 200)]);
     net.carry(B, A);
-    assert_eq!(verdict(&net.send(A, [transfer(B, BOB, 76)])), &over(75));
+    assert_eq!(result(&net.send(A, [transfer(B, BOB, 76)])), &over(75));
     net.send(A, [transfer(B, BOB, 75)]);
     assert_eq!(reasons(&net.carry(A, B)), []);
     net.carry(A, C);
@@ -140,21 +141,22 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
     net.send(B, [transfer(A, NOBODY, 40)]);
     net.carry(B, A);
     let arrival = net.carry(A, B);
-    let refused = Refused { sequence: Sequence(1), reason: MessageError::Suspended, refund: None };
-    assert_eq!(applied(&arrival).refusals, [refused]);
+    let failure =
+        MessageFailure { sequence: Sequence(1), reason: MessageError::Suspended, refund: None };
+    assert_eq!(applied(&arrival).failures, [failure]);
     assert_eq!((net.balance(B, ALICE), net.limits(B, A).suspense), (OPENING - 40, 40));
     assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
 
     net.govern(set_cap(1000));
     let other_asset = LimitChange::PayOut { asset: 1, to: ALICE.0, amount: 1 };
     for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 1), pay_out(NETTING, 1), other_asset] {
-        assert_eq!(net.govern(invalid).entries, []);
+        assert_eq!(net.govern(invalid).events, []);
     }
     assert_eq!(net.balance(B, ALICE), OPENING - 40);
 
     net.govern(set_cap(0));
     net.govern(pay_out(ALICE, 40));
-    assert_eq!(net.govern(pay_out(ALICE, 1)).entries, []);
+    assert_eq!(net.govern(pay_out(ALICE, 1)).events, []);
     let limits = net.limits(B, A);
     assert_eq!((limits.position, limits.suspense, limits.room()), (90, 0, 1090));
     assert_eq!((net.balance(B, ALICE), net.in_flight()), (OPENING, 0));
@@ -164,7 +166,7 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
 fn a_pay_out_cannot_overflow_a_balance() {
     let mut net = network(0);
     net.mint(&[refund(u64::MAX)]);
-    assert_eq!(net.govern(pay_out(BOB, u64::MAX)).entries, []);
+    assert_eq!(net.govern(pay_out(BOB, u64::MAX)).events, []);
     assert_eq!(net.limits(B, A).suspense, u64::MAX.into());
 }
 
@@ -186,7 +188,7 @@ fn a_pause_stops_deliveries_until_the_governors_resume() {
     let mut net = Network::new();
     net.govern(LimitChange::Pause);
     net.send(A, [transfer(B, BOB, 1)]);
-    assert_eq!(net.carry(A, B).entries, []);
+    assert_eq!(net.carry(A, B).events, []);
     net.govern(LimitChange::Resume);
     net.carry(A, B);
     assert_eq!(net.balance(B, BOB), OPENING + 1);
@@ -236,26 +238,26 @@ fn only_a_quorum_of_the_destinations_governors_gives_an_order_and_it_works_once(
         signed(&net, B, 2, LimitOrder::new(LANE, 0, set_cap(MAX_CAP + 1))),
         signed(&net, B, 2, LimitOrder::new(LANE, 0, LimitChange::SetCap { asset: 99, cap: 1 })),
     ] {
-        assert_eq!(net.execute(B, invalid).entries, []);
+        assert_eq!(net.execute(B, invalid).events, []);
     }
     let valid = signed(&net, B, 2, pause(LANE, 0));
     net.execute(B, valid.clone());
     assert_eq!(net.of(B).pause(A), Some(Pause::Governors));
     net.govern(LimitChange::Resume);
-    assert_eq!(net.execute(B, valid).entries, []);
+    assert_eq!(net.execute(B, valid).events, []);
     assert_eq!(net.of(B).pause(A), None);
 }
 
 #[test]
 fn a_source_that_never_acknowledges_cannot_fill_the_reverse_lane_with_refunds() {
-    let mut net = Network::with(|charter| charter.lane_limit = 5);
+    let mut net = Network::with(|config| config.lane_limit = 5);
     net.mint(&vec![pay(NOBODY, 1); 100]);
     assert_eq!((net.sent(B, A), net.of(B).pause(A)), (11, Some(Pause::UnacknowledgedRefunds)));
 }
 
 #[test]
 fn three_accounts_that_fill_the_caps_pause_no_lane_and_stop_no_other_asset() {
-    let mut net = Network::with(|charter| charter.limits.cap = 3000);
+    let mut net = Network::with(|config| config.limits.cap = 3000);
     let ring = [(A, B), (B, C), (C, A)];
     // One sum goes round until the caps are full, and once more. Then come transfers of nothing.
     let rounds = [(500, 1); 7].into_iter().chain([(0, 1000); 10]);
@@ -280,10 +282,10 @@ fn three_accounts_that_fill_the_caps_pause_no_lane_and_stop_no_other_asset() {
 #[test]
 fn a_payroll_of_large_sums_is_paid_in_full_up_to_the_default_cap() {
     let opening = LimitsConfig::default().cap as u64;
-    let mut net = Network::with(|charter| charter.opening_balance = opening);
+    let mut net = Network::with(|config| config.opening_balance = opening);
     for _ in 0..100 {
         let sent = net.send(A, [transfer(B, BOB, opening / 100)]);
-        assert!(matches!(verdict(&sent), Verdict::Accepted(_)), "{:?}", verdict(&sent));
+        assert!(matches!(result(&sent), TransactionResult::Accepted(_)), "{:?}", result(&sent));
     }
     net.carry(A, B);
     assert_eq!(net.balance(B, BOB), 2 * opening);
@@ -364,12 +366,12 @@ fn an_order_that_was_just_executed_is_redundant_and_the_greatest_cap_is_allowed(
 #[test]
 fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
     let mut net = Network::new();
-    let charter = net.of(B).charter().clone();
-    let sponsors = charter.accounts() + charter.contracts.len() as u64;
+    let config = net.of(B).config().clone();
+    let sponsors = config.accounts() + config.contracts.len() as u64;
     let executed = [(sponsors, 1), (0, 0), (sponsors - 1, 1)].map(|(sponsor, weight)| {
         let shares = vec![Share { sponsor, weight, quota: 1 << 20 }];
         let order = net.next_order(B, B, LimitChange::SetShares { shares });
-        net.execute(B, Submission::LimitOrder(order)).entries.len()
+        net.execute(B, Submission::LimitOrder(order)).events.len()
     });
     assert_eq!(executed, [0, 0, 1]);
 }

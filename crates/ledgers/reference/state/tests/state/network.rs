@@ -44,29 +44,29 @@ pub fn call(
     order(destination, to, Payload::Call { fuel, input: input.into() })
 }
 
-pub fn verdict(executed: &Executed) -> &Verdict {
-    let [LedgerEvent::Transaction(TransactionEvent { verdict, .. })] = &executed.entries[..] else {
+pub fn result(executed: &ExecutedBlock) -> &TransactionResult {
+    let [LedgerEvent::Transaction(TransactionEvent { result, .. })] = &executed.events[..] else {
         panic!("{executed:?}")
     };
-    verdict
+    result
 }
 
-pub fn applied(executed: &Executed) -> &Applied {
+pub fn applied(executed: &ExecutedBlock) -> &Applied {
     let ([LedgerEvent::Applied(applied)]
-    | [LedgerEvent::Applied(applied), LedgerEvent::Acknowledged { .. }]) = &executed.entries[..]
+    | [LedgerEvent::Applied(applied), LedgerEvent::Acknowledged { .. }]) = &executed.events[..]
     else {
         panic!("{executed:?}")
     };
     applied
 }
 
-pub fn reasons(executed: &Executed) -> Vec<MessageError> {
-    applied(executed).refusals.iter().map(|refused| refused.reason).collect()
+pub fn reasons(executed: &ExecutedBlock) -> Vec<MessageError> {
+    applied(executed).failures.iter().map(|failure| failure.reason).collect()
 }
 
 pub struct Network {
     pub keys: Testnet,
-    books: Vec<LedgerState>,
+    state: Vec<LedgerState>,
     pub time_ms: u64,
     /// What each ledger has sent.
     outboxes: Vec<TestSource>,
@@ -83,18 +83,18 @@ impl Network {
 
     pub fn under(keys: Testnet, amend: impl Fn(&mut LedgerConfig)) -> Self {
         let accounts = self::keys(4);
-        let books = [A, B, C].map(|ledger| {
+        let state = [A, B, C].map(|ledger| {
             let usual = LedgerConfig::new(keys.genesis.clone(), ledger, accounts.clone());
-            let mut charter = LedgerConfig { opening_balance: OPENING, ..usual };
-            amend(&mut charter);
-            LedgerState::new(charter)
+            let mut config = LedgerConfig { opening_balance: OPENING, ..usual };
+            amend(&mut config);
+            LedgerState::new(config)
         });
         let outboxes = [A, B, C].map(|ledger| keys.source(ledger)).into();
-        Self { keys, books: books.into(), time_ms: 1000, outboxes }
+        Self { keys, state: state.into(), time_ms: 1000, outboxes }
     }
 
     pub fn of(&self, ledger: LedgerId) -> &LedgerState {
-        &self.books[ledger.index()]
+        &self.state[ledger.index()]
     }
 
     pub fn verifier(&self) -> UncachedVerifier {
@@ -102,15 +102,27 @@ impl Network {
     }
 
     /// Executes a block, on the books and on their restored snapshot, which must agree.
-    pub fn execute_block(&mut self, ledger: LedgerId, cut: bool, items: Vec<Item>) -> Executed {
-        let (mut verifier, books) = (self.verifier(), &mut self.books[ledger.index()]);
+    pub fn execute_block(
+        &mut self,
+        ledger: LedgerId,
+        cut: bool,
+        items: Vec<Item>,
+    ) -> ExecutedBlock {
+        let (mut verifier, state) = (self.verifier(), &mut self.state[ledger.index()]);
         let mut restored =
-            LedgerState::restore(books.charter().clone(), books.snapshot()).expect("restores");
-        let (parent, height) = (books.header().block, books.header().height.next());
-        let block = Block { parent, height, time_ms: self.time_ms, cut, items, ..Block::default() };
-        let executed = books.execute(&block, &mut verifier);
+            LedgerState::restore(state.config().clone(), state.snapshot()).expect("restores");
+        let (parent, height) = (state.header().block, state.header().height.next());
+        let block = Block {
+            parent,
+            height,
+            time_ms: self.time_ms,
+            checkpoint_requested: cut,
+            items,
+            ..Block::default()
+        };
+        let executed = state.execute(&block, &mut verifier);
         assert_eq!(restored.execute(&block, &mut verifier), executed);
-        assert_eq!(restored.snapshot(), books.snapshot());
+        assert_eq!(restored.snapshot(), state.snapshot());
         for run in &executed.sent {
             let outbox = &mut self.outboxes[ledger.index()];
             run.iter().for_each(|(_, body)| _ = outbox.send(run.lane().destination, body));
@@ -118,12 +130,16 @@ impl Network {
         executed
     }
 
-    pub fn execute(&mut self, ledger: LedgerId, item: impl Into<Item>) -> Executed {
+    pub fn execute(&mut self, ledger: LedgerId, item: impl Into<Item>) -> ExecutedBlock {
         self.execute_block(ledger, true, vec![item.into()])
     }
 
-    pub fn wants(&self, ledger: LedgerId, submission: &Submission) -> Result<bool, VerifyError> {
-        self.of(ledger).trust().wants(submission, &mut self.verifier())
+    pub fn would_apply(
+        &self,
+        ledger: LedgerId,
+        submission: &Submission,
+    ) -> Result<bool, VerifyError> {
+        self.of(ledger).relay_state().would_apply(submission, &mut self.verifier())
     }
 
     pub fn sign(
@@ -139,7 +155,7 @@ impl Network {
     }
 
     /// Alice acts, under her next nonce.
-    pub fn act(&mut self, ledger: LedgerId, action: Action) -> Executed {
+    pub fn act(&mut self, ledger: LedgerId, action: Action) -> ExecutedBlock {
         let nonce = self.of(ledger).account(ALICE).expect("a founder").next_nonce;
         self.execute(ledger, self.sign(ledger, ALICE, nonce, action))
     }
@@ -147,17 +163,18 @@ impl Network {
     pub fn send(
         &mut self,
         ledger: LedgerId,
-        orders: impl IntoIterator<Item = SendRequest>,
-    ) -> Executed {
-        self.act(ledger, Action::Send(orders.into_iter().collect()))
+        requests: impl IntoIterator<Item = SendRequest>,
+    ) -> ExecutedBlock {
+        self.act(ledger, Action::Send(requests.into_iter().collect()))
     }
 
     /// The certificate of the ledger's newest header.
     pub fn certificate(&self, ledger: LedgerId) -> Certificate {
-        let (header, endings) = (self.of(ledger).header(), self.of(ledger).trust().endings());
+        let (header, epoch_changes) =
+            (self.of(ledger).header(), self.of(ledger).relay_state().epoch_changes());
         let recovered =
-            self.of(ledger).trust().recoveries().iter().map(|it| &it.recovery.committee);
-        let mut known = endings.iter().map(Ending::next).chain(recovered);
+            self.of(ledger).relay_state().recoveries().iter().map(|it| &it.recovery.committee);
+        let mut known = epoch_changes.iter().map(EpochChange::next).chain(recovered);
         let committee = known
             .find(|it| it.digest() == header.committee)
             .unwrap_or(&self.keys.genesis.committee);
@@ -170,13 +187,13 @@ impl Network {
         destination: LedgerId,
         range: Range<u64>,
     ) -> Submission {
-        let excerpt =
+        let batch =
             self.outboxes[source.index()].batch(destination, range, self.sent(source, destination));
-        Submission::Delivery(Delivery { certificate: self.certificate(source), batch: excerpt })
+        Submission::Delivery(Delivery { certificate: self.certificate(source), batch })
     }
 
     /// Delivers all that is waiting on a lane.
-    pub fn carry(&mut self, source: LedgerId, destination: LedgerId) -> Executed {
+    pub fn carry(&mut self, source: LedgerId, destination: LedgerId) -> ExecutedBlock {
         let waiting = self.cursor(source, destination)..self.sent(source, destination);
         self.execute(destination, self.delivery(source, destination, waiting))
     }
@@ -208,7 +225,7 @@ impl Network {
 
     /// What has been burned of asset 0 and not minted, after checking each ledger's sums.
     pub fn in_flight(&self) -> i128 {
-        let totals = self.books.iter().map(|books| books.totals()[0]);
+        let totals = self.state.iter().map(|state| state.totals()[0]);
         let net = totals.map(|Totals { opening, held, burned, minted }| {
             assert_eq!(held + burned, opening + minted);
             burned as i128 - minted as i128

@@ -20,18 +20,21 @@ fn era_at(net: &mut Network, time_ms: u64) -> Era {
 #[test]
 fn neither_one_governor_nor_another_ledgers_can_order_a_recovery() {
     let net = Network::new();
-    assert!(matches!(net.wants(B, &order(&net, 1, 4..8)), Err(VerifyError::WrongLedger { .. })));
+    assert!(matches!(
+        net.would_apply(B, &order(&net, 1, 4..8)),
+        Err(VerifyError::WrongLedger { .. })
+    ));
     let mut recovery = net.keys.recovery(A, Era(1), Epoch(1), &committee(4..8));
     recovery.approvals.pop();
     let alone = Submission::Recovery { recovery, lost: None };
-    assert!(matches!(net.wants(A, &alone), Err(VerifyError::TooFewSigners { .. })));
+    assert!(matches!(net.would_apply(A, &alone), Err(VerifyError::TooFewSigners { .. })));
 }
 
 #[test]
 fn governors_cannot_seat_a_committee_below_the_minimum_size() {
     let net = Network::new();
     assert!(matches!(
-        net.wants(A, &order(&net, 1, 4..7)),
+        net.would_apply(A, &order(&net, 1, 4..7)),
         Err(VerifyError::CommitteeTooSmall { .. })
     ));
 }
@@ -41,11 +44,11 @@ fn a_working_committee_is_replaced_only_after_the_delay_and_only_once() {
     let mut net = Network::new();
     let (order, due_ms) = (order(&net, 1, 4..8), net.time_ms + net.keys.genesis.recovery_delay_ms);
     net.execute(A, order.clone());
-    assert_eq!(net.of(A).trust().scheduled_recovery().map(|it| it.due_ms), Some(due_ms));
-    assert_eq!(net.wants(A, &order), Ok(false));
+    assert_eq!(net.of(A).relay_state().scheduled_recovery().map(|it| it.due_ms), Some(due_ms));
+    assert_eq!(net.would_apply(A, &order), Ok(false));
     assert_eq!([due_ms - 1, due_ms].map(|ms| era_at(&mut net, ms)), [Era(0), Era(1)]);
     assert_eq!(net.of(A).header().committee, committee(4..8).digest());
-    assert_eq!(net.wants(A, &order), Ok(false));
+    assert_eq!(net.would_apply(A, &order), Ok(false));
 }
 
 #[test]
@@ -54,7 +57,7 @@ fn an_order_that_replaces_a_pending_one_does_not_inherit_its_delay() {
     let (start_ms, delay_ms) = (net.time_ms, net.keys.genesis.recovery_delay_ms);
     net.execute(A, order(&net, 1, 0..4));
     net.time_ms += delay_ms - 1;
-    assert_eq!(net.wants(A, &order(&net, 1, 4..8)), Ok(false));
+    assert_eq!(net.would_apply(A, &order(&net, 1, 4..8)), Ok(false));
     net.execute(A, order(&net, 2, 4..8));
     let eras = [1, 2].map(|delays| era_at(&mut net, start_ms + delays * delay_ms));
     assert_eq!(eras, [Era(0), Era(2)]);
@@ -83,7 +86,7 @@ fn only_a_header_that_the_ledger_has_not_reached_shows_lost_history() {
     let mut unfinal = finalize(&ahead);
     unfinal.signatures.pop();
     for lost in [finalize(&reached), finalize(&Header { ledger: B, ..ahead.clone() }), unfinal] {
-        assert!(net.wants(A, &with(lost)).is_err());
+        assert!(net.would_apply(A, &with(lost)).is_err());
     }
     assert_eq!(net.execute(A, with(finalize(&ahead))).header.era, Era(1));
 }
@@ -93,7 +96,10 @@ fn a_destination_takes_nothing_from_a_new_era_until_its_own_governors_adopt_it()
     let mut net = Network::new();
     let proof = recover(&mut net, A, &committee(4..8));
     net.send(A, [transfer(B, BOB, 1)]);
-    assert!(matches!(net.wants(B, &net.delivery(A, B, 0..1)), Err(VerifyError::OtherEra { .. })));
+    assert!(matches!(
+        net.would_apply(B, &net.delivery(A, B, 0..1)),
+        Err(VerifyError::OtherEra { .. })
+    ));
     let resumption = net.resumption(0, &MemoryTree::new());
     let resumption = Resumption::at(resumption.from, ConsistencyProof::default(), Sequence(0));
     let header = net.execute(B, Submission::Adoption(adoption(B, &proof, resumption))).header;
@@ -107,9 +113,9 @@ fn a_count_from_before_an_adoption_acknowledges_nothing() {
     net.send(A, [transfer(B, BOB, 1)]);
     net.carry(A, B);
     let acknowledgement = Submission::Acknowledgement(net.certificate(B));
-    assert_eq!(net.wants(A, &acknowledgement), Ok(true));
+    assert_eq!(net.would_apply(A, &acknowledgement), Ok(true));
     recover(&mut net, A, &committee(4..8));
-    assert_eq!(net.wants(A, &acknowledgement), Ok(false));
+    assert_eq!(net.would_apply(A, &acknowledgement), Ok(false));
 }
 
 /// So many handovers that `source` invents, and two certificates for the height after them.
@@ -138,7 +144,7 @@ fn governors_cannot_make_another_ledger_check_the_keys_of_any_invented_committee
     source.recover(&committee(4..8));
     for handovers in [0, 8] {
         let (_, evidence) = conflict_after(handovers, source.clone());
-        assert!(matches!(net.wants(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
+        assert!(matches!(net.would_apply(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
     }
 }
 
@@ -148,12 +154,15 @@ fn evidence_against_a_committee_is_checked_only_by_a_ledger_that_has_followed_it
     let (handovers, _) = conflict_after(8, net.keys.source(A));
     let (_, evidence) = conflict_after(5, net.keys.source(A));
     for ledger in [A, B] {
-        assert!(matches!(net.wants(ledger, &evidence), Err(VerifyError::UnknownCommittee { .. })));
+        assert!(matches!(
+            net.would_apply(ledger, &evidence),
+            Err(VerifyError::UnknownCommittee { .. })
+        ));
     }
     for handover in handovers {
         net.execute(B, Submission::Handover(handover));
     }
-    assert_eq!(net.execute(B, evidence).entries.last(), Some(&LedgerEvent::Frozen { source: A }));
+    assert_eq!(net.execute(B, evidence).events.last(), Some(&LedgerEvent::Frozen { source: A }));
 }
 
 #[test]
@@ -162,7 +171,7 @@ fn a_committee_that_was_followed_for_one_source_cannot_freeze_another() {
     let (handovers, _) = conflict_after(1, net.keys.source(C));
     net.execute(B, Submission::Handover(handovers[0].clone()));
     let (_, evidence) = conflict_after(1, net.keys.source(A));
-    assert!(matches!(net.wants(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
+    assert!(matches!(net.would_apply(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
 }
 
 /// No header of the old era could dispute it.
@@ -231,7 +240,7 @@ fn an_adoption_goes_back_over_any_number_of_forgeries_page_by_page() {
         assert_eq!(net.of(B).header().applied[A.index()], forged);
         let page = Submission::Adoption(adoption(B, &proof, page));
         net.execute(B, page.clone());
-        assert_eq!(net.wants(B, &page), Ok(false));
+        assert_eq!(net.would_apply(B, &page), Ok(false));
     }
     net.carry(A, B);
     assert_eq!(net.balance(B, BOB), OPENING + 500);

@@ -11,8 +11,8 @@ fn change(net: &Network, epoch: u64, sitting: &Committee, next: &Committee) -> S
 
 /// The sitting committee decides on `next`, and certifies ledger A's handover.
 pub fn rotate(net: &mut Network, next: &Committee) -> Submission {
-    let trust = net.of(A).trust();
-    net.execute(A, change(net, trust.epoch().0, trust.committee(), next));
+    let relay_state = net.of(A).relay_state();
+    net.execute(A, change(net, relay_state.epoch().0, relay_state.committee(), next));
     Submission::Handover(Handover::certified(net.certificate(A), next.clone()))
 }
 
@@ -25,7 +25,7 @@ fn every_ledger_hands_over_on_a_change_and_only_once() {
         let header = net.execute_block(ledger, false, twice).header;
         let made = (header.epoch, header.next, header.is_checkpoint);
         assert_eq!(made, (Epoch(0), Some(next.digest()), true));
-        assert_eq!(net.wants(ledger, &change), Ok(false));
+        assert_eq!(net.would_apply(ledger, &change), Ok(false));
         let header = net.execute(ledger, change.clone()).header;
         assert_eq!((header.epoch, header.committee, header.next), (Epoch(1), next.digest(), None));
     }
@@ -35,8 +35,8 @@ fn every_ledger_hands_over_on_a_change_and_only_once() {
 fn true_changes_add_a_bounded_number_of_seats_a_day() {
     let (mut net, largest) = (Network::new(), committee(0..MAX_MEMBERS as u16));
     let hand_over = |net: &mut Network| {
-        let trust = net.of(A).trust();
-        let change = change(net, trust.epoch().0, trust.committee(), &largest);
+        let relay_state = net.of(A).relay_state();
+        let change = change(net, relay_state.epoch().0, relay_state.committee(), &largest);
         net.execute(A, change).header.next.is_some()
     };
     assert_eq!((0..17).filter(|_| hand_over(&mut net)).count(), 16);
@@ -60,15 +60,15 @@ fn only_the_sitting_quorums_commit_votes_seat_a_committee_and_never_a_small_one(
     let approval = approved.proposal.digest(net.keys.genesis.network);
     approved.commits = testing::quorum_signature(&sitting, &approval);
     assert_eq!(
-        net.wants(A, &Submission::CommitteeChange(approved)),
+        net.would_apply(A, &Submission::CommitteeChange(approved)),
         Err(VerifyError::BadSignature)
     );
     let mut minority = net.keys.change(Epoch(0), &sitting, &next);
     minority.commits.signers.0[0] &= !1;
     assert_eq!(net.execute(A, Submission::CommitteeChange(minority)).header.next, None);
-    let foreign = net.wants(A, &change(&net, 0, &committee(4..8), &next));
+    let foreign = net.would_apply(A, &change(&net, 0, &committee(4..8), &next));
     assert!(matches!(foreign, Err(VerifyError::WrongCommittee { .. })));
-    let small = net.wants(A, &change(&net, 0, &sitting, &committee(0..3)));
+    let small = net.would_apply(A, &change(&net, 0, &sitting, &committee(0..3)));
     assert_eq!(small, Err(VerifyError::CommitteeTooSmall { found: 3, minimum: 4 }));
 }
 
@@ -77,7 +77,7 @@ fn a_ledger_that_was_away_for_three_changes_makes_each_in_turn() {
     let mut net = Network::new();
     let chain = [committee(0..4), committee(1..5), committee(0..4), committee(2..6)];
     let changes = [0, 1, 2].map(|it| change(&net, it as u64, &chain[it], &chain[it + 1]));
-    assert!(matches!(net.wants(B, &changes[1]), Err(VerifyError::EpochAhead { .. })));
+    assert!(matches!(net.would_apply(B, &changes[1]), Err(VerifyError::EpochAhead { .. })));
     let named = changes.map(|change| net.execute(B, change).header.next);
     assert_eq!(named, [1, 2, 3].map(|it| Some(chain[it].digest())));
 }
@@ -89,8 +89,8 @@ fn a_handover_strands_no_message_and_retires_the_old_keys() {
     let early = net.delivery(A, B, 0..1);
     let handover = rotate(&mut net, &committee(4..8));
     net.execute(B, handover.clone());
-    assert_eq!(net.wants(B, &handover), Ok(false));
-    assert!(matches!(net.wants(B, &early), Err(VerifyError::EpochOver { .. })));
+    assert_eq!(net.would_apply(B, &handover), Ok(false));
+    assert!(matches!(net.would_apply(B, &early), Err(VerifyError::EpochOver { .. })));
     assert_eq!(reasons(&net.carry(A, B)), []);
 }
 
@@ -102,14 +102,14 @@ fn the_source_keeps_its_handovers_proofs_for_ever() {
     let minority = certify_by(&header.checkpoint(), &committee(0..4), 0..2);
     net.execute(A, Submission::Handover(Handover::certified(minority, next)));
     net.execute(A, Submission::Header(finalize(net.of(A).header())));
-    let ending = &net.of(A).trust().endings()[0];
-    assert!(ending.awaits_certificate() && ending.finality.is_none());
+    let epoch_change = &net.of(A).relay_state().epoch_changes()[0];
+    assert!(epoch_change.awaits_certificate() && epoch_change.signed_header.is_none());
 
     net.execute(A, submission.clone());
     net.execute(A, Submission::Header(finalize(&header)));
-    let ending = &net.of(A).trust().endings()[0];
-    assert_eq!(ending.handover().map(Submission::Handover), Some(submission));
-    assert_eq!(ending.finality, Some(finalize(&header)));
+    let epoch_change = &net.of(A).relay_state().epoch_changes()[0];
+    assert_eq!(epoch_change.handover().map(Submission::Handover), Some(submission));
+    assert_eq!(epoch_change.signed_header, Some(finalize(&header)));
 }
 
 /// No light client follows one, so a source that kept it could never show its handover.
@@ -121,7 +121,7 @@ fn the_source_keeps_no_batch_certificate_of_its_handover() {
     let batched = testing::certify_in_batches(&last, &committee(0..4), 0..3);
     let batched = Submission::Handover(Handover::certified(batched, next));
     assert_eq!(
-        [batched, aggregate].map(|it| net.wants(A, &it)),
+        [batched, aggregate].map(|it| net.would_apply(A, &it)),
         [Err(VerifyError::NotAHandover), Ok(true)]
     );
 }
@@ -131,11 +131,12 @@ fn a_source_keeps_only_a_valid_finality_proof_of_a_handover_or_recovery_that_it_
     let mut net = Network::new();
     let certified = rotate(&mut net, &committee(1..5));
     let header = net.of(A).header().clone();
-    let offer = |net: &Network, finality| net.wants(A, &Submission::Header(finality));
+    let offer =
+        |net: &Network, signed_header| net.would_apply(A, &Submission::Header(signed_header));
     assert!(offer(&net, testing::finalize_by(&header, 0..2)).is_err());
     let at = |height| finalize(&Header { height: Height(height), time_ms: 0, ..header.clone() });
     assert_eq!(offer(&net, at(header.height.0)), Err(VerifyError::NotAHandover));
     assert!(matches!(offer(&net, at(header.height.0 + 1)), Err(VerifyError::EpochAhead { .. })));
     net.execute(A, certified.clone());
-    assert_eq!(net.wants(A, &certified), Ok(false));
+    assert_eq!(net.would_apply(A, &certified), Ok(false));
 }

@@ -30,15 +30,15 @@ fn altered(change: impl FnOnce([&mut [u8]; 3])) -> Transaction {
 
 /// The verdict, which must be the same by either library, alone and anywhere in a batch of any size.
 fn is_signed(transaction: &Transaction) -> bool {
-    let verdict = transaction.verify(NETWORK).is_ok();
+    let result = transaction.verify(NETWORK).is_ok();
     for (others, place) in [(0, 0), (5, 5), (8, 0), (20, 11)] {
         let mut batch = Vec::from_iter((0..others).map(honest));
         let mut expected = vec![true; batch.len()];
         batch.insert(place, transaction.clone());
-        expected.insert(place, verdict);
+        expected.insert(place, result);
         assert_eq!(Transaction::verify_batch(NETWORK, &batch), expected);
     }
-    verdict
+    result
 }
 
 #[test]

@@ -8,8 +8,7 @@ use crate::network::*;
 #[test]
 fn a_snapshot_holds_only_what_differs_from_genesis() {
     let few = Network::new().of(A).snapshot();
-    let many =
-        Network::with(|charter| charter.keys = vec![0; 32 * 100_000].into()).of(A).snapshot();
+    let many = Network::with(|config| config.keys = vec![0; 32 * 100_000].into()).of(A).snapshot();
     assert_eq!(few.len(), many.len());
 }
 
@@ -26,7 +25,7 @@ fn a_clone_does_not_see_later_blocks() {
 #[test]
 fn snapshots_fall_due_by_the_chain_alone() {
     let mut net =
-        Network::with(|charter| charter.snapshots = SnapshotPace { ms: 100, work: 4, blocks: 5 });
+        Network::with(|config| config.snapshots = SnapshotInterval { ms: 100, work: 4, blocks: 5 });
     let mut due = Vec::new();
     for (elapsed_ms, messages) in
         [(0, 9), (100, 0), (500, 0), (0, 3), (0, 0), (0, 0), (0, 0), (0, 0), (0, 0)]
@@ -42,25 +41,25 @@ fn snapshots_fall_due_by_the_chain_alone() {
 fn a_foreign_or_torn_snapshot_is_refused() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
-    let (charter, snapshot) = (net.of(A).charter(), net.of(A).snapshot());
-    assert!(LedgerState::restore(net.of(B).charter().clone(), snapshot.clone()).is_err());
+    let (config, snapshot) = (net.of(A).config(), net.of(A).snapshot());
+    assert!(LedgerState::restore(net.of(B).config().clone(), snapshot.clone()).is_err());
     for len in (0..snapshot.len()).step_by(97) {
-        assert!(LedgerState::restore(charter.clone(), snapshot.slice(..len)).is_err());
+        assert!(LedgerState::restore(config.clone(), snapshot.slice(..len)).is_err());
     }
 }
 
 #[test]
 fn a_snapshot_restores_after_any_number_of_followed_handovers() {
     let net = Network::new();
-    let (mut source, mut books) = (net.keys.source(A), net.of(B).clone());
+    let (mut source, mut state) = (net.keys.source(A), net.of(B).clone());
     let next = net.keys.genesis.committee.clone();
     let handovers =
         Vec::from_iter((0..4097).map(|_| Submission::Handover(source.hand_over(&next))));
     for some in handovers.chunks(32) {
         let items = some.iter().cloned().map(Item::from).collect();
-        books.execute(&Block { items, ..Block::default() }, &mut net.verifier());
+        state.execute(&Block { items, ..Block::default() }, &mut net.verifier());
     }
     let restored =
-        LedgerState::restore(books.charter().clone(), books.snapshot()).expect("restores");
+        LedgerState::restore(state.config().clone(), state.snapshot()).expect("restores");
     assert_eq!(restored.light_clients()[A.index()].epoch(), Epoch(4097));
 }

@@ -10,16 +10,19 @@ fn a_transaction_sent_twice_pays_once() {
     let mut net = Network::new();
     let transaction = net.sign(A, ALICE, 7, Action::Send(vec![transfer(B, BOB, 10)]));
     let twice = vec![transaction.clone().into(), transaction.clone().into()];
-    assert_eq!(net.execute_block(A, true, twice).entries.len(), 1);
-    assert_eq!(net.execute(A, transaction.clone()).entries, []);
-    assert_eq!(net.of(A).admits(&transaction), Err(InvalidTransaction::NonceUsed { nonce: 7 }));
+    assert_eq!(net.execute_block(A, true, twice).events.len(), 1);
+    assert_eq!(net.execute(A, transaction.clone()).events, []);
+    assert_eq!(
+        net.of(A).check_transaction(&transaction),
+        Err(InvalidTransaction::NonceUsed { nonce: 7 })
+    );
     assert_eq!(net.balance(A, ALICE), OPENING - 10);
 }
 
 #[test]
 fn after_its_deadline_a_transaction_gets_a_receipt_that_it_never_took_effect() {
     let net = Network::new();
-    let (network, mut books) = (net.keys.genesis.network, net.of(A).clone());
+    let (network, mut state) = (net.keys.genesis.network, net.of(A).clone());
     let [timely, late] = [0, 1].map(|nonce| {
         let action = Action::Send(vec![transfer(B, BOB, 10)]);
         Transaction::sign_with_deadline(network, A, ALICE, nonce, Some(5000), action, &key(ALICE))
@@ -27,13 +30,13 @@ fn after_its_deadline_a_transaction_gets_a_receipt_that_it_never_took_effect() {
     });
     let mut execute = |time_ms, items: &[&Transaction]| {
         let items = items.iter().map(|it| Item::from((*it).clone())).collect();
-        books.execute(&Block { time_ms, items, ..Block::default() }, &mut net.verifier())
+        state.execute(&Block { time_ms, items, ..Block::default() }, &mut net.verifier())
     };
-    assert!(matches!(verdict(&execute(5000, &[&timely])), Verdict::Accepted(_)));
+    assert!(matches!(result(&execute(5000, &[&timely])), TransactionResult::Accepted(_)));
     execute(5001, &[]);
     let executed = execute(4000, &[&timely, &late]);
-    assert_eq!(executed.entries.len(), 1);
-    assert_eq!(*verdict(&executed), Verdict::Rejected(ExecutionError::DeadlinePassed));
+    assert_eq!(executed.events.len(), 1);
+    assert_eq!(*result(&executed), TransactionResult::Failed(ExecutionError::DeadlinePassed));
     assert_eq!(executed.header.outbound[B.index()].size, 1, "a leader cannot set the time back");
 }
 
@@ -50,9 +53,9 @@ fn nonces_may_come_in_any_order() {
 #[test]
 fn thousands_of_messages_go_together_and_each_has_its_name() {
     let mut net = Network::new();
-    let orders = (0..5000).map(|n| transfer([B, C][n % 2], BOB, u64::from(n < 1000)));
-    let transaction = net.sign(A, ALICE, 0, Action::Send(orders.collect()));
-    let ids = verdict(&net.execute(A, transaction.clone())).messages(&transaction);
+    let requests = (0..5000).map(|n| transfer([B, C][n % 2], BOB, u64::from(n < 1000)));
+    let transaction = net.sign(A, ALICE, 0, Action::Send(requests.collect()));
+    let ids = result(&net.execute(A, transaction.clone())).messages(&transaction);
     assert_eq!([ids[0], ids[4999]].map(|id| id.to_string()), ["0/1/0", "0/2/2499"]);
     assert_eq!((net.balance(A, ALICE), net.in_flight()), (0, 1000));
 }
@@ -64,8 +67,8 @@ fn an_overdraft_in_the_last_message_sends_none_and_is_for_good() {
         let executed = net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, last)]);
         let overdraft = ExecutionError::Overdraft { asset: Asset(0), balance: OPENING };
         assert_eq!(
-            (verdict(&executed), &executed.sent[..]),
-            (&Verdict::Rejected(overdraft), &[][..])
+            (result(&executed), &executed.sent[..]),
+            (&TransactionResult::Failed(overdraft), &[][..])
         );
     }
     assert_eq!(net.balance(A, ALICE), OPENING);
@@ -90,10 +93,7 @@ fn a_forger_cannot_spend_or_use_up_a_nonce() {
         bytes[at] ^= 1;
         Transaction::from_bytes(bytes.into()).ok()
     }));
-    assert_eq!(
-        net.execute_block(A, true, forged.into_iter().map(Item::from).collect()).entries,
-        []
-    );
+    assert_eq!(net.execute_block(A, true, forged.into_iter().map(Item::from).collect()).events, []);
     net.execute(A, honest);
     assert_eq!(net.sent(A, B), 1);
 }
@@ -101,29 +101,30 @@ fn a_forger_cannot_spend_or_use_up_a_nonce() {
 #[test]
 fn what_could_not_be_delivered_is_turned_away() {
     let net = Network::new();
-    let admits = |orders| net.of(A).admits(&net.sign(A, ALICE, 0, Action::Send(orders)));
+    let check_transaction =
+        |requests| net.of(A).check_transaction(&net.sign(A, ALICE, 0, Action::Send(requests)));
     let notice = |len| order(B, BOB, Payload::Notice { text: vec![0; len].into() });
     let gold = Payload::Transfer { asset: Asset(9), amount: 1, memo: Bytes::new() };
-    assert_eq!(admits(vec![]), Err(InvalidTransaction::Empty));
+    assert_eq!(check_transaction(vec![]), Err(InvalidTransaction::Empty));
     for destination in [A, LedgerId(3)] {
         assert_eq!(
-            admits(vec![transfer(destination, BOB, 1)]),
+            check_transaction(vec![transfer(destination, BOB, 1)]),
             Err(InvalidTransaction::Send(InvalidSend::NoLane { destination }))
         );
     }
     assert_eq!(
-        admits(vec![order(B, BOB, gold)]),
+        check_transaction(vec![order(B, BOB, gold)]),
         Err(InvalidTransaction::Send(InvalidSend::UnknownAsset { asset: Asset(9) }))
     );
     assert!(matches!(
-        admits(vec![call(B, NETTING, MAX_FUEL + 1, "")]),
+        check_transaction(vec![call(B, NETTING, MAX_FUEL + 1, "")]),
         Err(InvalidTransaction::Send(InvalidSend::TooMuchFuel { .. }))
     ));
     assert!(matches!(
-        admits(vec![notice(MAX_DATA + 1)]),
+        check_transaction(vec![notice(MAX_DATA + 1)]),
         Err(InvalidTransaction::Send(InvalidSend::TooLarge { .. }))
     ));
-    assert_eq!(admits(vec![notice(MAX_DATA)]), Ok(()));
+    assert_eq!(check_transaction(vec![notice(MAX_DATA)]), Ok(()));
 }
 
 #[test]
@@ -131,7 +132,7 @@ fn an_opened_account_receives_and_spends() {
     let mut net = Network::new();
     let carol = AccountId(5);
     let opened = net.act(B, Action::Open { key: key(carol).verifying_key() });
-    assert_eq!(verdict(&opened), &Verdict::Opened(carol));
+    assert_eq!(result(&opened), &TransactionResult::Opened(carol));
     net.send(A, [transfer(B, carol, 30)]);
     net.carry(A, B);
     net.execute(B, net.sign(B, carol, 0, Action::Send(vec![transfer(C, BOB, 20)])));
@@ -142,15 +143,16 @@ fn an_opened_account_receives_and_spends() {
 fn a_receipt_proves_its_own_entry_and_no_other() {
     let mut net = Network::new();
     let send = |nonce| net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])).into();
-    let Executed { header, entries, .. } = net.execute_block(A, true, (0..5).map(send).collect());
-    let receipt = Receipt::build(&finalize(&header), &entries, 3).unwrap();
+    let ExecutedBlock { header, events, .. } =
+        net.execute_block(A, true, (0..5).map(send).collect());
+    let receipt = Receipt::build(&finalize(&header), &events, 3).unwrap();
     let receipt = Receipt::from_bytes(receipt.to_bytes()).unwrap();
-    assert_eq!(receipt.verify(&net.keys.genesis).unwrap().entry(), &entries[3]);
+    assert_eq!(receipt.verify(&net.keys.genesis).unwrap().event(), &events[3]);
     for doctored in [
-        Receipt { entry: entries[2].clone(), ..receipt.clone() },
+        Receipt { event: events[2].clone(), ..receipt.clone() },
         Receipt { index: 2, ..receipt.clone() },
         Receipt { index: u64::MAX, ..receipt.clone() },
-        Receipt { finality: finalize_by(&header, 0..2), ..receipt },
+        Receipt { signed_header: finalize_by(&header, 0..2), ..receipt },
     ] {
         assert!(doctored.verify(&net.keys.genesis).is_err());
     }
@@ -162,12 +164,12 @@ fn a_transaction_cannot_be_replayed_on_another_network_or_ledger() {
     let payment = || Action::Send(vec![transfer(C, BOB, 1)]);
     let abroad =
         Transaction::sign(NetworkId(Digest::of(b"another")), A, ALICE, 0, payment(), &key(ALICE));
-    assert_eq!(net.execute(A, abroad.unwrap()).entries, []);
+    assert_eq!(net.execute(A, abroad.unwrap()).events, []);
     let here = net.sign(A, ALICE, 0, payment());
     assert_eq!(
-        net.of(B).admits(&here),
+        net.of(B).check_transaction(&here),
         Err(InvalidTransaction::WrongLedger { found: A, expected: B })
     );
-    assert_eq!(net.execute(B, here.clone()).entries, []);
-    assert!(matches!(verdict(&net.execute(A, here)), Verdict::Accepted(_)));
+    assert_eq!(net.execute(B, here.clone()).events, []);
+    assert!(matches!(result(&net.execute(A, here)), TransactionResult::Accepted(_)));
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidewater_ledger_state::{Block, Executed};
+use tidewater_ledger_state::{Block, ExecutedBlock};
 use tidewater_protocol::{Height, SignedHeader};
 
 pub use self::index::Key;
@@ -58,7 +58,7 @@ impl History {
     }
 
     /// Commits the next heights with one sync. The caller has checked their order.
-    pub fn append(&self, batch: &[(&Executed, Place)], decision: &Bytes) -> Result<()> {
+    pub fn append(&self, batch: &[(&ExecutedBlock, Place)], decision: &Bytes) -> Result<()> {
         let (Some((first, _)), Some((last, _))) = (batch.first(), batch.last()) else {
             return Ok(());
         };
@@ -77,7 +77,7 @@ impl History {
         let first_unsealed = self.view.read().first_unsealed;
         let mut pen = SegmentWriter { log: &mut active.log, rows: Vec::new() };
         for &(executed, place) in batch {
-            let Executed { header, entries, notices, acknowledged, .. } = executed;
+            let ExecutedBlock { header, events: entries, notices, acknowledged, .. } = executed;
             let (header, acknowledged, kept) = (header.clone(), acknowledged.clone(), Some(place));
             let decision = decision.clone();
             let mut commit =

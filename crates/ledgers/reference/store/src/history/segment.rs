@@ -60,7 +60,7 @@ fn rows(
         LedgerEvent::Transaction(TransactionEvent { account, nonce, id, .. }) => {
             [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
         }
-        LedgerEvent::Followed { source, .. } => [Some(Key::followed(source, height)), None],
+        LedgerEvent::HandoverFollowed { source, .. } => [Some(Key::followed(source, height)), None],
         _ => [None, None],
     });
     let notices = notices.iter().map(move |&(account, _)| Key::notice(account, height));

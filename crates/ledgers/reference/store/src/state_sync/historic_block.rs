@@ -1,7 +1,7 @@
 //! A height from a peer's history, and how it is checked without executing it.
 //! Assumes that an honest replica votes for no block with a delivery that does not prove itself.
 
-use tidewater_ledger_state::{AccountId, Applied, Block, Body, LedgerEvent, entries_head};
+use tidewater_ledger_state::{AccountId, Applied, Block, Body, LedgerEvent, events_head};
 use tidewater_protocol::{Delivery, Digest, Genesis, MessageId, SignedHeader, canonical};
 
 use crate::history::{Fetched, Outcomes};
@@ -29,7 +29,7 @@ impl HistoricBlock {
         };
         let is_true = finality.header.digest() == *trusted
             && finality.header.block == block.digest()
-            && finality.header.entries == entries_head(&entries)
+            && finality.header.entries == events_head(&entries)
             && finality.verify(genesis).is_ok()
             && block.deliveries().all(proves);
         if !is_true {
@@ -54,7 +54,7 @@ fn notices_in(
 ) -> impl Iterator<Item = (AccountId, MessageId)> {
     delivery.batch.messages.iter().filter_map(|(sequence, body)| {
         let took_effect =
-            applied.sequences.contains(&sequence) && applied.refusal(sequence).is_none();
+            applied.sequences.contains(&sequence) && applied.failure(sequence).is_none();
         let body = Body::parse(body).filter(|body| took_effect && body.content.is_notice())?;
         Some((body.to, MessageId { lane: delivery.lane(), sequence }))
     })

@@ -24,10 +24,10 @@ fn history(store: &Store, height: u64) -> Result<()> {
     let held = if height >= oldest { Lookup::Found(Height(height)) } else { Lookup::Pruned };
     assert_eq!(store.block_at(Height(height))?, held.map(|_| step.block.clone()));
     let record = store.record(Height(height))?.map(|record| (record.finality, record.entries));
-    assert_eq!(record, held.map(|_| (Some(step.finality.clone()), step.executed.entries.clone())));
+    assert_eq!(record, held.map(|_| (Some(step.finality.clone()), step.executed.events.clone())));
 
     let counted = if height > oldest || oldest == 1 { held } else { Lookup::Pruned };
-    for entry in &step.executed.entries {
+    for entry in &step.executed.events {
         match entry {
             LedgerEvent::Transaction(TransactionEvent { account, nonce, id, .. }) => {
                 assert_eq!(store.find_transaction(*account, *nonce)?, held);

@@ -32,7 +32,7 @@ static CHAIN: LazyLock<Vec<Step>> = LazyLock::new(|| {
 
 pub struct Step {
     pub block: Block,
-    pub executed: Executed,
+    pub executed: ExecutedBlock,
     pub finality: SignedHeader,
     /// At every tenth height.
     pub snapshot: Option<Bytes>,
@@ -126,7 +126,14 @@ impl Ledger {
             inbound.map(|delivery| Item::Submission(Submission::Delivery(delivery).into())),
         );
         let (parent, time_ms) = (last.block, height.0 * 1000);
-        let block = Block { parent, height, time_ms, cut: true, items, ..Block::default() };
+        let block = Block {
+            parent,
+            height,
+            time_ms,
+            checkpoint_requested: true,
+            items,
+            ..Block::default()
+        };
 
         let executed = self.books.execute(&block, &mut UncachedVerifier);
         for run in &executed.sent {

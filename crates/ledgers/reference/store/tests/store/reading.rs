@@ -64,9 +64,11 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         let block = Block { height: Height(height), time_ms: height * 1000, ..Block::default() };
         (header.parent, header.block) = (header.digest(), block.digest());
         (header.height, header.time_ms) = (block.height, block.time_ms);
-        executed.entries.clear();
+        executed.events.clear();
         if height % 13 == 0 {
-            executed.entries.push(LedgerEvent::Followed { source: PARTNER, epoch: Epoch(height) });
+            executed
+                .events
+                .push(LedgerEvent::HandoverFollowed { source: PARTNER, epoch: Epoch(height) });
             last_applied.truncate(last_applied.len() - [0, 2, 20, 0, 30][height as usize / 13]);
         }
         let first = last_applied.len() as u64;
@@ -74,9 +76,16 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         header.applied[PARTNER.index()] = first + 3;
         let (sequences, head) = (Sequence(first)..Sequence(first + 3), header.entries);
         let (source, certified, refusals, replies) = (PARTNER, Height(1), vec![], vec![]);
-        let applied =
-            Applied { source, sequences, certified, head, refusals, replies, burned: vec![] };
-        executed.entries.push(LedgerEvent::Applied(applied));
+        let applied = Applied {
+            source,
+            sequences,
+            certified,
+            head,
+            failures: refusals,
+            replies,
+            burned: vec![],
+        };
+        executed.events.push(LedgerEvent::Applied(applied));
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
 
         for sequence in 0..200 {

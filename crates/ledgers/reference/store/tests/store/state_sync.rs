@@ -137,7 +137,7 @@ fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
     let ask_blocks = |start, end| ask(Request::Blocks { heights: Height(start)..Height(end) });
     assert!(matches!(ask_blocks(53, 55), Response::Blocks(blocks) if blocks.len() == 2));
     let Response::Blocks(blocks) = ask_blocks(53, u64::MAX) else { panic!() };
-    assert!(blocks.iter().zip(53..).all(|(past, h)| past.entries == step(h).executed.entries));
+    assert!(blocks.iter().zip(53..).all(|(past, h)| past.entries == step(h).executed.events));
     let blocks = Vec::from_iter(blocks.into_iter().map(|past| (past.finality, past.block)));
     assert_eq!(blocks, [53, 54, 55].map(|h| (step(h).finality.clone(), step(h).block.clone())));
     assert!(matches!(ask_blocks(0, u64::MAX), Response::Pruned));
