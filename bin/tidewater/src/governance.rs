@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
+use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
 use tidewater_net::Dialer;
 use tidewater_protocol::{Genesis, LedgerId, Submission};
-use tidewater_validator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, seconds};
@@ -74,7 +74,7 @@ impl GovernanceClient {
 
     async fn continued(&self, history: CommitteeHistory) -> Result<CommitteeHistory> {
         let ledger = history.source();
-        let read = self.chain.read_roster(history, &*self.sources[ledger.index()]).await;
+        let read = self.chain.read_committees(history, &*self.sources[ledger.index()]).await;
         read.map_err(|error| anyhow!("ledger {ledger}: {error}. {NETWORK_DOWN_HINT}"))
     }
 

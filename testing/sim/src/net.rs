@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_aggregator::{Reply, Request};
 use tidewater_connector::InboundLane;
 use tidewater_ledger_state::Transaction;
 use tidewater_protocol::{
     BatchWithProof, Certificate, Height, LedgerId, SignedHeader, Submission, Vote,
 };
-use tidewater_validator::{Reply, Request};
 use tokio::sync::mpsc;
 
 use crate::rng::SimRng;

@@ -6,9 +6,10 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_ledger_state::{Block, LedgerConfig, LedgerState, UncachedVerifier};
+use tidewater_protocol::SignError;
 use tidewater_protocol::testing::{self, Testnet, vote_key};
 use tidewater_protocol::*;
-use tidewater_validator::{Declined, Journal, Medium, Signer, new_journal};
+use tidewater_validator::{Signer, VoteLog, WalStorage, new_vote_log};
 
 const SOURCE: LedgerId = LedgerId(0);
 
@@ -45,22 +46,22 @@ impl Branch {
     }
 
     /// Offers `block` with whatever proofs this branch can give.
-    fn offer(&self, block: &VerifiedHeader, signer: &mut Signer) -> Result<(), Declined> {
-        let asked = signer.on_final(block, &[]);
-        let Err(Declined::Unproven(lanes)) = asked else { return asked };
+    fn offer(&self, block: &VerifiedHeader, signer: &mut Signer) -> Result<(), SignError> {
+        let asked = signer.on_header(block, &[]);
+        let Err(SignError::MissingProofs(lanes)) = asked else { return asked };
         let prove = |(to, old, new): (LedgerId, TreeHead, TreeHead)| {
             (to, ConsistencyProof::build(&self.trail, old.size, new.size).unwrap())
         };
-        signer.on_final(block, &Vec::from_iter(lanes.into_iter().map(prove)))
+        signer.on_header(block, &Vec::from_iter(lanes.into_iter().map(prove)))
     }
 }
 
 /// A write-ahead log that is opened and never written.
 struct Blank;
 
-impl Medium for Blank {
+impl WalStorage for Blank {
     fn read(&mut self) -> io::Result<Vec<u8>> {
-        Ok(new_journal(2))
+        Ok(new_vote_log(2))
     }
 
     fn write(&mut self, _: usize, _: &[u8]) -> io::Result<()> {
@@ -73,8 +74,8 @@ impl Medium for Blank {
 }
 
 fn signer(net: &Testnet, number: u16) -> Signer {
-    let journal = Journal::open(Blank, &net.genesis).unwrap();
-    Signer::new(&Arc::new(net.genesis.clone()), vote_key(number), &journal)
+    let journal = VoteLog::open(Blank, &net.genesis).unwrap();
+    Signer::new(&Arc::new(net.genesis.clone()), vote_key(number), journal.histories())
 }
 
 #[test]
@@ -87,6 +88,6 @@ fn a_validator_keeps_to_its_branch_though_the_lanes_of_both_are_the_same() {
 
     other.cut(2);
     let (forked, next) = (other.cut(2), chosen.cut(1));
-    assert!(matches!(other.offer(&forked, &mut signer), Err(Declined::Unproven(_))));
+    assert!(matches!(other.offer(&forked, &mut signer), Err(SignError::MissingProofs(_))));
     chosen.offer(&next, &mut signer).unwrap();
 }

@@ -1,11 +1,11 @@
 //! Message proofs under one BLS aggregate, for verifiers that cannot afford a list of signatures.
 //! The gateway and `tidewater proof --aggregate` both use this module.
 
+use tidewater_aggregator::request_aggregate;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
 use tidewater_protocol::{Delivery, Header, MessageId, MessageProof};
-use tidewater_validator::request_aggregate;
 
 use crate::{Observer, observer::sent};
 
@@ -24,7 +24,7 @@ impl Observer {
         let validators = Vec::from_iter(validators.iter().map(|it| self.validators.channel(it)));
         let source = &*self.ledgers[id.lane.source.index()].chain.source;
         let includes = |header: &Header| sent(header, to) > id.sequence.0;
-        let sitting = (roster.epoch(), roster.sitting());
+        let sitting = (roster.epoch(), roster.current());
         let certified = request_aggregate(genesis, source, includes, sitting, &validators).await?;
 
         let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;

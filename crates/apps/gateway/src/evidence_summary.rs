@@ -1,12 +1,12 @@
 //! A summary of one piece of evidence. It can only be built by verifying the evidence.
 
 use serde::Serialize;
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::NodeName;
 use tidewater_protocol::{
     Attestation, Bytes, Digest, Encode, Evidence, Genesis, LedgerId, Offence, Offender,
     OfflineEvidence, VerifiedEvidence, VerifyError,
 };
-use tidewater_validator::CommitteeHistory;
 use utoipa::ToSchema;
 
 /// One piece of evidence, and what it proves.

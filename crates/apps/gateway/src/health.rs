@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::future::{join, join_all, join3};
 use serde::Serialize;
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{Header, Height};
-use tidewater_validator::CommitteeHistory;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
@@ -66,9 +66,9 @@ impl Observer {
         let tips = self.network.ledgers().zip(snapshots.iter());
         let rosters =
             join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
-        let roster = CommitteeHistory::prevailing(&rosters).expect("a network has a ledger");
-        let committee = roster.sitting();
-        let members = roster.sitting_validators();
+        let roster = CommitteeHistory::majority_view(&rosters).expect("a network has a ledger");
+        let committee = roster.current();
+        let members = roster.current_validators();
         let poll_validators = async {
             let answers = self.validators.call(&members, None).await;
             let lags = snapshots.iter().flatten().map(|it| self.lags(&it.tip, &answers));

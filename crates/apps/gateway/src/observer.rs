@@ -9,11 +9,11 @@ use std::{
 
 use futures::future::{join_all, try_join};
 use parking_lot::Mutex;
+use tidewater_aggregator::{CommitteeHistory, SharedChain};
 use tidewater_connector::{Destination, InboundLane, connect_all};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Header, Lane, LedgerId};
-use tidewater_validator::{CommitteeHistory, SharedChain};
 use tokio::time::timeout;
 
 use crate::{
@@ -158,11 +158,11 @@ impl Observer {
     pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> CommitteeHistory {
         let Ledger { chain, roster, roster_read, .. } = &self.ledgers[ledger.index()];
         let known = roster.lock().clone();
-        let term = (known.era(), known.settled());
+        let term = (known.era(), known.oldest_active_epoch());
         if tip.is_some_and(|tip| (tip.era, tip.epoch) != term || !known.is_on_chain()) {
             let read = async {
                 let known = roster.lock().clone();
-                if let Ok(newer) = self.committees.read_roster(known, &*chain.source).await {
+                if let Ok(newer) = self.committees.read_committees(known, &*chain.source).await {
                     *roster.lock() = newer;
                 }
             };

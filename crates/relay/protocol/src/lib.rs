@@ -38,6 +38,7 @@ mod message_proof;
 mod recovery;
 mod resumption;
 mod signature_cache;
+mod signing;
 mod submission;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -76,6 +77,7 @@ pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};
 pub use resumption::{MAX_REOPENED, Resumption};
+pub use signing::{KnownCommittees, LaneProofs, SignError, SigningHistory};
 pub use submission::{MAX_SUBMISSION_BYTES, Submission};
 pub use text::ParseError;
 pub use tree::{

@@ -10,7 +10,7 @@ use std::{
 
 use tidewater_protocol::{ApprovedProposal, Decode, Digest, Encode, NetworkId};
 
-use crate::rotation_file;
+use tidewater_aggregator::rotation_file;
 
 const EXTENSION: &str = "proposal";
 

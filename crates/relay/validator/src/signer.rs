@@ -9,15 +9,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
 use tidewater_protocol::{
-    Checkpoint, Digest, Encode, Genesis, Height, LedgerId, PublicKey, ValidatorIndex,
-    VerifiedHeader, Vote, VoteKey,
+    Bytes, Checkpoint, Encode, Genesis, Height, KnownCommittees, LaneProofs, LedgerId, PublicKey,
+    SignError, SigningHistory, ValidatorIndex, VerifiedHeader, Vote, VoteKey,
 };
+use tidewater_wal::Durable;
 
-use crate::{
-    CommitteeChain, CommitteeHistory, Declined, Durable, Journal, Medium, Pledges,
-    pledges::LaneProofs,
-};
+// A `CommitteeHistory` ends this many epochs after the oldest handover that is not final, and
+// nothing later is signed. So the signing history covers every epoch that may still need a vote.
+const _: () = assert!(tidewater_connector::EPOCHS_PER_READ < SigningHistory::EPOCHS);
 
 /// How many of one source's checkpoints a batch holds, handovers aside.
 const BACKLOG: usize = 8;
@@ -30,22 +31,26 @@ pub struct Signer {
     key: Arc<VoteKey>,
     public: PublicKey,
     chain: CommitteeChain,
-    sources: BTreeMap<LedgerId, Watched>,
+    sources: BTreeMap<LedgerId, SourceState>,
 }
 
 #[derive(Debug)]
-struct Watched {
-    roster: CommitteeHistory,
-    pledges: Pledges,
+struct SourceState {
+    committees: CommitteeHistory,
+    signed: SigningHistory,
     ready: BTreeMap<Height, (Checkpoint, ValidatorIndex)>,
 }
 
 impl Signer {
-    /// A signer that is bound by all that `journal` remembers.
-    pub fn new(genesis: &Arc<Genesis>, key: VoteKey, journal: &Journal<impl Medium>) -> Self {
-        let watch = |source| Watched {
-            roster: CommitteeHistory::new(genesis.clone(), source),
-            pledges: journal.pledges().get(&source).cloned().unwrap_or_default(),
+    /// A signer that is bound by all that was `signed` before.
+    pub fn new(
+        genesis: &Arc<Genesis>,
+        key: VoteKey,
+        signed: &BTreeMap<LedgerId, SigningHistory>,
+    ) -> Self {
+        let watch = |source| SourceState {
+            committees: CommitteeHistory::new(genesis.clone(), source),
+            signed: signed.get(&source).cloned().unwrap_or_default(),
             ready: BTreeMap::new(),
         };
         let sources = genesis.ledger_ids().map(|source| (source, watch(source))).collect();
@@ -58,42 +63,23 @@ impl Signer {
     }
 
     /// Takes on a final block for the next batch. Offering one again signs the same bytes again.
-    pub fn on_final(
+    pub fn on_header(
         &mut self,
         block: &VerifiedHeader,
         proofs: &LaneProofs,
-    ) -> Result<(), Declined> {
+    ) -> Result<(), SignError> {
         let header = block.header();
-        let (height, epoch) = (header.height, header.epoch);
-        let source = self.sources.get_mut(&header.ledger).filter(|_| header.is_checkpoint);
-        let Watched { roster, pledges, ready } = source.ok_or(Declined::NotACheckpoint(height))?;
-
-        if header.era < roster.era() {
-            return Err(Declined::EraOver(header.era));
-        }
-        // A later era counts only once its recovery has been verified, and a later epoch only once
-        // the handovers before it are known, so that it remembers every epoch that may await its vote.
-        if header.era > roster.era() || epoch > roster.epoch() {
-            return Err(Declined::UnknownCommittee(epoch));
-        }
-        // Whatever follows a recovery to a committee that is not on its own chain is not for it to sign.
-        if !roster.is_on_chain() {
-            return Err(Declined::UnknownCommittee(epoch));
-        }
-        // A final header is not consent: its committee must be on this validator's own chain,
-        let committee = self.chain.committee(epoch).filter(|it| it.digest() == header.committee);
-        let committee = committee.ok_or(Declined::UnknownCommittee(epoch))?;
-        // and so must the successor that it names.
-        let decided = self.chain.change(epoch).map(|change| change.proposal.next.digest());
-        if header.next.is_some() && header.next != decided {
-            return Err(Declined::UnknownCommittee(epoch.next()));
-        }
-        let seat = committee.index_of(&self.public).ok_or(Declined::NoSeat(epoch))?;
-        let checkpoint = header.checkpoint();
-        pledges.permit(&checkpoint, proofs)?;
-
-        pledges.insert(checkpoint.clone());
-        ready.insert(height, (checkpoint, seat));
+        let source = self.sources.get_mut(&header.ledger);
+        let SourceState { committees, signed, ready } =
+            source.ok_or(SignError::NotACheckpoint(header.height))?;
+        let known = KnownCommittees {
+            era: committees.era(),
+            epoch: committees.epoch(),
+            is_on_chain: committees.is_on_chain(),
+            committee: self.chain.committee(header.epoch),
+            successor: self.chain.change(header.epoch).map(|change| change.proposal.next.digest()),
+        };
+        ready.insert(header.height, signed.accept(block, proofs, known, &self.public)?);
         let skippable = ready.values().rev().map(|(it, _)| it).filter(|it| it.next.is_none());
         if skippable.clone().count() > BACKLOG
             && let Some(skipped) =
@@ -105,21 +91,23 @@ impl Signer {
     }
 
     /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
-    pub fn on_roster(&mut self, mut newer: CommitteeHistory) -> Vec<VerifiedHeader> {
+    pub fn on_committees(&mut self, mut newer: CommitteeHistory) -> Vec<VerifiedHeader> {
         if self.chain.merge(newer.committee_chain()) {
             self.share_chain();
         }
         newer.on_chain(&self.chain);
-        let Some(Watched { roster, pledges, ready }) = self.sources.get_mut(&newer.source()) else {
+        let Some(SourceState { committees, signed, ready }) = self.sources.get_mut(&newer.source())
+        else {
             return Vec::new();
         };
-        let goes_on = newer.epoch() >= roster.epoch() && newer.settled() >= roster.settled();
-        if (newer.era(), goes_on) >= (roster.era(), true) {
+        let goes_on = newer.epoch() >= committees.epoch()
+            && newer.oldest_active_epoch() >= committees.oldest_active_epoch();
+        if (newer.era(), goes_on) >= (committees.era(), true) {
             ready.retain(|_, (checkpoint, _)| checkpoint.era == newer.era());
-            pledges.enter(newer.era());
-            *roster = newer;
+            signed.enter_era(newer.era());
+            *committees = newer;
         }
-        roster.owed_by(&self.public).cloned().collect()
+        committees.awaiting_vote_of(&self.public).cloned().collect()
     }
 
     /// Whether every source has a checkpoint ready, so that waiting would add nothing to the batch.
@@ -141,12 +129,12 @@ impl Signer {
 
     /// The highest checkpoint of `source` that it has taken on.
     pub fn newest(&self, source: LedgerId) -> Option<&Checkpoint> {
-        self.sources.get(&source)?.pledges.newest()
+        self.sources.get(&source)?.signed.newest()
     }
 
     /// What it knows of a source's committees.
-    pub fn roster(&self, source: LedgerId) -> Option<&CommitteeHistory> {
-        self.sources.get(&source).map(|source| &source.roster)
+    pub fn committees(&self, source: LedgerId) -> Option<&CommitteeHistory> {
+        self.sources.get(&source).map(|source| &source.committees)
     }
 
     /// The key under which it looks for its seat.
@@ -173,13 +161,15 @@ impl Signer {
     }
 
     fn share_chain(&mut self) {
-        self.sources.values_mut().for_each(|source| source.roster.on_chain(&self.chain));
+        self.sources.values_mut().for_each(|source| source.committees.on_chain(&self.chain));
     }
 
     /// Whether its chain has dropped it, and no source needs its votes any longer.
     pub fn is_retired(&self) -> bool {
         let last = self.chain.dropped_after(&self.public);
-        last.is_some_and(|last| self.sources.values().all(|it| it.roster.settled() > last))
+        last.is_some_and(|last| {
+            self.sources.values().all(|it| it.committees.oldest_active_epoch() > last)
+        })
     }
 }
 
@@ -192,37 +182,37 @@ pub struct Batch {
 
 impl Batch {
     /// Signs them with one batch signature, except that each handover gets a BLS vote.
-    pub fn sign(&self) -> Withheld {
+    pub fn sign(&self) -> UnsyncedVotes {
         let (handovers, others): (Vec<_>, Vec<_>) =
             self.entries.iter().cloned().partition(|(checkpoint, _)| checkpoint.next.is_some());
-        let handovers = handovers.into_iter().map(|(it, seat)| Vote::sign(it, seat, &self.key));
+        let handovers = handovers.into_iter().map(|(it, signer)| Vote::sign(it, signer, &self.key));
         let mut votes = Vec::from_iter(handovers.chain(Vote::sign_batch(&others, &self.key)));
         votes.sort_by_key(|vote| (vote.checkpoint.source, vote.checkpoint.height));
-        Withheld { batch: self.id(), votes }
+        UnsyncedVotes { log_payload: self.log_payload(), votes }
     }
 
     pub(crate) fn checkpoints(&self) -> impl Iterator<Item = &Checkpoint> {
         self.entries.iter().map(|(checkpoint, _)| checkpoint)
     }
 
-    pub(crate) fn id(&self) -> Digest {
-        Digest::of(&self.entries.to_bytes())
+    pub(crate) fn log_payload(&self) -> Bytes {
+        Vec::from_iter(self.checkpoints()).to_bytes()
     }
 }
 
 /// Votes that may not leave yet.
-pub struct Withheld {
-    batch: Digest,
+pub struct UnsyncedVotes {
+    log_payload: Bytes,
     votes: Vec<Vote>,
 }
 
-impl Withheld {
+impl UnsyncedVotes {
     /// The votes, in return for the journal's word on their batch.
     ///
     /// # Panics
     /// If that word is about another batch.
     pub fn release(self, durable: Durable) -> Vec<Vote> {
-        assert_eq!(self.batch, durable.0, "these votes are not the ones that were journalled");
+        assert_eq!(self.log_payload, durable.payload(), "the log synced another batch");
         self.votes
     }
 }

@@ -10,7 +10,9 @@ use tidewater_protocol::{
     Checkpoint, ConsistencyProof, Header, LedgerId, TreeHead, VerifiedHeader,
 };
 
-use crate::{CommitteeHistory, Declined, Signer};
+use crate::Signer;
+use tidewater_aggregator::CommitteeHistory;
+use tidewater_protocol::SignError;
 
 /// What to ask the source.
 #[derive(Debug)]
@@ -121,8 +123,8 @@ impl Voting {
                     return VotingStep::Done(VotingOutcome::Skipped);
                 }
             }
-            (Some(SourceReply::Handovers(roster)), _) => {
-                let owed = signer.on_roster(*roster).into_iter().rev();
+            (Some(SourceReply::Handovers(committees)), _) => {
+                let owed = signer.on_committees(*committees).into_iter().rev();
                 let owed = owed.filter(|handover| !is_published(handover.header()));
                 self.offers.extend(owed.map(|handover| Offer::new(handover, Vec::new())));
             }
@@ -141,27 +143,29 @@ impl Voting {
     fn offer_all(&mut self, signer: &mut Signer) -> VotingStep {
         let mut outcome = VotingOutcome::Skipped;
         while let Some(offer) = self.offers.last_mut() {
-            outcome = match signer.on_final(&offer.block, &offer.proofs) {
+            outcome = match signer.on_header(&offer.block, &offer.proofs) {
                 Ok(()) => VotingOutcome::Accepted,
-                Err(Declined::Unproven(lanes)) if !offer.has_asked_for_proofs => {
+                Err(SignError::MissingProofs(lanes)) if !offer.has_asked_for_proofs => {
                     offer.has_asked_for_proofs = true;
                     return VotingStep::Ask(SourceQuery::Proofs(lanes));
                 }
-                Err(Declined::UnknownCommittee(_)) if !self.has_asked_for_handovers => {
+                Err(SignError::UnknownCommittee(_)) if !self.has_asked_for_handovers => {
                     return self.ask_for_handovers(signer);
                 }
-                Err(Declined::UnknownCommittee(_))
-                    if signer.roster(self.source).is_some_and(|it| !it.is_on_chain()) =>
+                Err(SignError::UnknownCommittee(_))
+                    if signer.committees(self.source).is_some_and(|it| !it.is_on_chain()) =>
                 {
                     VotingOutcome::OffChain
                 }
-                Err(Declined::Unproven(_) | Declined::UnknownCommittee(_)) => VotingOutcome::NotYet,
-                Err(Declined::Conflict(_)) => VotingOutcome::Forked,
+                Err(SignError::MissingProofs(_) | SignError::UnknownCommittee(_)) => {
+                    VotingOutcome::NotYet
+                }
+                Err(SignError::Conflict(_)) => VotingOutcome::Forked,
                 Err(
-                    Declined::NotACheckpoint(_)
-                    | Declined::NoSeat(_)
-                    | Declined::TooOld(_)
-                    | Declined::EraOver(_),
+                    SignError::NotACheckpoint(_)
+                    | SignError::NotAMember(_)
+                    | SignError::TooOld(_)
+                    | SignError::EraOver(_),
                 ) => VotingOutcome::Skipped,
             };
             self.offers.pop();
@@ -171,8 +175,10 @@ impl Voting {
 
     fn ask_for_handovers(&mut self, signer: &Signer) -> VotingStep {
         self.has_asked_for_handovers = true;
-        match signer.roster(self.source) {
-            Some(roster) => VotingStep::Ask(SourceQuery::Handovers(Box::new(roster.clone()))),
+        match signer.committees(self.source) {
+            Some(committees) => {
+                VotingStep::Ask(SourceQuery::Handovers(Box::new(committees.clone())))
+            }
             None => VotingStep::Done(VotingOutcome::Skipped),
         }
     }

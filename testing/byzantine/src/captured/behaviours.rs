@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tidewater_aggregator::{AggregatorEvent, subscribe};
 use tidewater_connector::{Destination, SubmitResult};
 use tidewater_ledger_state::{AccountId, Asset, Body, Content};
 use tidewater_net::{Dialer, Network};
@@ -13,7 +14,6 @@ use tidewater_protocol::{
     Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
     SigningKey, Submission, TreeHead, ValidatorIndex, ValidatorInfo, VoteKey,
 };
-use tidewater_validator::{Finding, follow};
 use tokio::time::sleep;
 
 use super::{Branch, Branches};
@@ -150,9 +150,9 @@ impl Attacker {
         let (dialer, ledger) = (Dialer::anonymous(), self.branch().lock().tip.ledger);
         let (mut sources, _) = tidewater_connector::connect_all(&self.network, &dialer, 0);
         let own = vec![sources.swap_remove(ledger.index())];
-        let mut follower = follow(self.network.genesis().clone(), dialer, own);
+        let mut follower = subscribe(self.network.genesis().clone(), dialer, own);
         while let Some(finding) = follower.next().await {
-            if let Finding::Certified(certified) = finding {
+            if let AggregatorEvent::Certified(certified) = finding {
                 *self.certificate.lock() = Some(certified.certificate().clone());
             }
         }

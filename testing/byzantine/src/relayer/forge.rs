@@ -9,12 +9,12 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
+use tidewater_aggregator::{CommitteeHistory, read_committees};
 use tidewater_connector::Source;
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Delivery, Handover, SignerBitmap, Submission,
     ValidatorIndex, VoteKey,
 };
-use tidewater_validator::{CommitteeHistory, read_roster};
 use tokio::time::Instant;
 
 use super::ByzantineRelayer;
@@ -53,7 +53,7 @@ async fn forge(
         due = Instant::now() + PAUSE;
         let truth = finalized.finality.header().checkpoint();
         if truth.epoch > roster.epoch() {
-            roster = read_roster(roster.clone(), source).await.unwrap_or(roster);
+            roster = read_committees(roster.clone(), source).await.unwrap_or(roster);
         }
         let Some(committee) = roster.committee(truth.epoch) else { continue };
         let destinations = relayer.network.ledgers().filter(|ledger| *ledger != truth.source);

@@ -12,9 +12,9 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream, SelectAll},
 };
+use tidewater_aggregator::{AggregatorEvent, Subscription, subscribe};
 use tidewater_connector::{CheckpointUpdate, InboundEvent};
 use tidewater_protocol::{BatchWithProof, Lane, LedgerId, TreeHead, VerifiedCertificate};
-use tidewater_validator::{Finding, Follower, follow};
 
 use super::ByzantineRelayer;
 
@@ -48,7 +48,7 @@ struct Seen {
 }
 
 pub(super) struct Opportunities {
-    follower: Follower,
+    follower: Subscription,
     news: SelectAll<BoxStream<'static, News>>,
     /// The shortest time between two opportunities on one lane.
     pause: Duration,
@@ -67,7 +67,7 @@ impl Opportunities {
             destination.inbound(&[]).map(move |news| News::Inbound(ledger, news)).boxed()
         });
         Self {
-            follower: follow(network.genesis().clone(), dialer.clone(), sources.to_vec()),
+            follower: subscribe(network.genesis().clone(), dialer.clone(), sources.to_vec()),
             news: stream::select_all(checkpoints.chain(inbound)),
             pause,
             lanes: BTreeMap::new(),
@@ -81,7 +81,7 @@ impl Opportunities {
             tokio::select! {
                 biased;
                 news = self.news.next() => self.on_news(news?),
-                finding = self.follower.next() => if let Finding::Certified(certified) = finding? {
+                finding = self.follower.next() => if let AggregatorEvent::Certified(certified) = finding? {
                     self.on_certified(&certified);
                 }
             }

@@ -9,12 +9,13 @@ use std::{
 use anyhow::Result;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
+use tidewater_aggregator::{CommitteeHistory, read_committees};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_net::{Dialer, Network, keyfile};
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Header, Submission, ValidatorIndex, Vote, VoteKey,
 };
-use tidewater_validator::{CommitteeHistory, Config, read_roster};
+use tidewater_validator::Config;
 
 use super::validator_service::ValidatorService;
 use crate::{ColludingKeys, Counters};
@@ -78,7 +79,8 @@ impl ByzantineValidator {
                     loop {
                         let header = blocks.next().await?.finality.header().clone();
                         if header.epoch > roster.epoch() {
-                            roster = read_roster(roster.clone(), &*source).await.unwrap_or(roster);
+                            roster =
+                                read_committees(roster.clone(), &*source).await.unwrap_or(roster);
                         }
                         if let Some(committee) = roster.committee(header.epoch).cloned()
                             && let Some(seat) = committee.index_of(&public)

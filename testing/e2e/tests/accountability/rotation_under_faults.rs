@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::json;
+use tidewater_aggregator::{Offer, Request};
 use tidewater_ledger_rpc::pb::{
     self, RotationMessage, relay_client::RelayClient, rotation_client::RotationClient,
     validator_client::ValidatorClient,
 };
 use tidewater_net::{Dialer, keyfile};
 use tidewater_protocol::{CommitteeChange, Digest, Encode, Epoch, Proposal, QuorumSignature};
-use tidewater_validator::{Offer, Request};
 use tokio::{runtime::Runtime, time::sleep};
 
 use crate::driver::{OPENING_BALANCE, Workspace, eventually};

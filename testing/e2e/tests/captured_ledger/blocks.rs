@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use tidewater_aggregator::{AggregatorEvent, subscribe};
 use tidewater_byzantine::forged_handover::attacker_committee;
 use tidewater_connector::{SubmitResult, connect_all};
 use tidewater_net::Dialer;
 use tidewater_protocol::*;
-use tidewater_validator::{Finding, follow};
 
 use crate::capture::{CAPTURED, Capture, finalize};
 use crate::driver::eventually;
@@ -27,10 +27,10 @@ fn certified_lane(capture: &Capture, sizes: &[usize]) -> impl Fn(Range<u64>) -> 
     let certificate = capture.runtime.block_on(async {
         let dialer = Dialer::new(&capture.keys[0]);
         let own = vec![connect_all(&capture.network, &dialer, 0).0.remove(0)];
-        let mut follower = follow(capture.network.genesis().clone(), dialer, own);
+        let mut follower = subscribe(capture.network.genesis().clone(), dialer, own);
         loop {
             match follower.next().await.unwrap() {
-                Finding::Certified(it) if it.checkpoint().height == header.height => {
+                AggregatorEvent::Certified(it) if it.checkpoint().height == header.height => {
                     break it.certificate().clone();
                 }
                 _ => {}

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
+use tidewater_protocol::SigningHistory;
 use tidewater_protocol::{
     Certificate, Checkpoint, CheckpointSignature, Era, Height, LedgerId, ValidatorIndex, Vote,
 };
-use tidewater_validator::Pledges;
 
 use super::QUORUM;
 use crate::net::Name;
@@ -39,12 +39,12 @@ impl Votes {
         &self,
         name: Name,
         drive: DriveId,
-        pledges: &BTreeMap<LedgerId, Pledges>,
+        pledges: &BTreeMap<LedgerId, SigningHistory>,
     ) -> Result<()> {
         for ((_, source), (era, height)) in self.released.iter().filter(|((of, _), _)| *of == drive)
         {
             let pledge = pledges.get(source).and_then(|pledges| pledges.at(*height));
-            let newest = pledges.get(source).and_then(Pledges::newest);
+            let newest = pledges.get(source).and_then(SigningHistory::newest);
             let is_safe =
                 pledge.is_some_and(|it| it.era == *era) || newest.is_some_and(|it| it.era > *era);
             ensure!(is_safe, "{name:?} voted at {source}/{height}, and has forgotten it");

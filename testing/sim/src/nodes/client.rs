@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use tidewater_aggregator::{Offer, Request};
 use tidewater_ledger_state::{
     AccountId, Action, Asset, LedgerState, Payload, SendRequest, Transaction,
 };
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::{approve, proposal};
 use tidewater_protocol::{Encode, Epoch, LedgerId, Submission};
-use tidewater_validator::{Offer, Request};
 
 use super::{Caller, REPEAT};
 use crate::net::{Name, Packet};

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::testing::adoption;
 use tidewater_protocol::{
     ConsistencyProof, Epoch, Era, Lane, LedgerId, MemoryTree, MessageId, RecoveryProof, Resumption,
     Sequence, Submission,
 };
-use tidewater_validator::CommitteeHistory;
 
 use super::client::retry_until;
 use super::{Caller, REPEAT};

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_connector::{AwaitedHandover, Handovers, LedgerError};
 use tidewater_ledger_node::Replica;
 use tidewater_ledger_store::Lookup;
@@ -12,7 +13,6 @@ use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Header, Height, Lane, LedgerId, RecoveryProof, Sequence,
     TreeHead, VerifiedHeader, faults,
 };
-use tidewater_validator::CommitteeHistory;
 
 use crate::attack::private_handover;
 use crate::net::Name;

@@ -7,6 +7,9 @@ use anyhow::Result;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidewater_aggregator::{
+    AggregationOutcome, CommitteeChain, CommitteeHistory, Reply, Request, SourceAggregator,
+};
 use tidewater_connector::{CheckpointUpdate, LedgerError};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::identity_key;
@@ -17,9 +20,6 @@ use tidewater_protocol::{
 use tidewater_relayer::{
     Action, ClaimResponse, DeliveryScheduler, EvidenceInputs, EvidencePool, EvidenceRequest,
     Monitor, ReadRequest, TICK,
-};
-use tidewater_validator::{
-    CommitteeChain, CommitteeHistory, Outcome, Reply, Request, SourceAggregator,
 };
 
 use super::{Caller, REPEAT};
@@ -144,16 +144,17 @@ impl Relayer {
                 let roster = *roster;
                 self.chain.merge(roster.committee_chain());
                 let followed = &mut self.ledgers[roster.source().index()];
-                if roster.era() > followed.aggregator.roster().era() {
+                if roster.era() > followed.aggregator.committees().era() {
                     self.scheduler.on_recovery(roster.source(), roster.era());
                 }
                 followed.monitor.on_history(roster.clone());
                 let (aggregator, handovers) =
                     (&mut self.ledgers[roster.source().index()].aggregator, roster.handovers());
-                let progress =
-                    |roster: &CommitteeHistory| (roster.era(), roster.epoch(), roster.settled());
-                if progress(&roster) > progress(aggregator.roster()) {
-                    aggregator.on_roster(roster);
+                let progress = |roster: &CommitteeHistory| {
+                    (roster.era(), roster.epoch(), roster.oldest_active_epoch())
+                };
+                if progress(&roster) > progress(aggregator.committees()) {
+                    aggregator.on_committees(roster);
                     handovers.into_iter().for_each(|handover| self.on_handover(handover));
                 }
             }
@@ -181,7 +182,7 @@ impl Relayer {
     }
 
     fn ask_for_change(&self) {
-        let (epoch, committee) = (self.chain.epoch(), self.chain.sitting().digest());
+        let (epoch, committee) = (self.chain.epoch(), self.chain.current().digest());
         let request = Packet::RotationRequest(Request { epoch, committee, offer: None });
         self.caller.world.post(self.caller.me, Name::is_validator, request);
     }
@@ -190,12 +191,12 @@ impl Relayer {
     /// freezes its lane.
     fn repeat(&mut self, source: LedgerId) {
         let (Caller { world, me }, followed) = (self.caller.clone(), &self.ledgers[source.index()]);
-        let mut roster = followed.aggregator.roster().clone();
+        let mut roster = followed.aggregator.committees().clone();
         roster.on_chain(&self.chain);
         if let Some(change) = roster.change_due() {
             world.submit(me, source, Submission::CommitteeChange(change.clone()));
         }
-        if (roster.era(), roster.settled()) < followed.term {
+        if (roster.era(), roster.oldest_active_epoch()) < followed.term {
             self.call(async |caller| {
                 caller.read_roster(roster).await.ok().map(Box::new).map(Answer::Roster)
             });
@@ -245,14 +246,16 @@ impl Relayer {
         for outcome in self.ledgers[source.index()].aggregator.poll(now) {
             let followed = &mut self.ledgers[source.index()];
             match outcome {
-                Outcome::Certified(certified) => {
+                AggregationOutcome::Certified(certified) => {
                     world.note("certificates", (me, source, certified.checkpoint().height));
                     followed.monitor.on_certified(now, certified.clone());
                     self.scheduler.on_certified(now, certified);
                 }
-                Outcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
-                Outcome::Equivocation(one, other) => self.accuse(one.into(), other.into()),
-                Outcome::Stalled => {
+                AggregationOutcome::Fork(one, other) => self.accuse((&one).into(), (&other).into()),
+                AggregationOutcome::Equivocation(one, other) => {
+                    self.accuse(one.into(), other.into())
+                }
+                AggregationOutcome::Stalled => {
                     world.post(me, Name::is_validator, Packet::Sign(source, followed.checkpoint));
                 }
             }
@@ -294,7 +297,7 @@ impl Relayer {
     fn accuse(&mut self, one: Attestation, other: Attestation) {
         let claimed = one.checkpoint();
         let committee =
-            self.ledgers[claimed.source.index()].aggregator.roster().committee(claimed.epoch);
+            self.ledgers[claimed.source.index()].aggregator.committees().committee(claimed.epoch);
         if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, committee, &[])
         {
             self.file(found);

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tidewater_validator::{Reply, Rotation, Signer, Synced};
+use tidewater_aggregator::Reply;
+use tidewater_validator::{DurableRotation, Rotation, Signer};
 
 use super::Caller;
 use crate::net::{Name, Packet};
@@ -56,7 +57,7 @@ impl RotationNode {
         }
     }
 
-    fn step(&mut self, signer: &mut Signer) -> Arc<Synced> {
+    fn step(&mut self, signer: &mut Signer) -> Arc<DurableRotation> {
         let Caller { world, me } = &self.caller;
         self.core.on_chain(signer.chain());
         self.core.advance(world.now(), world.now().as_millis() as u64, &signer.key());

@@ -10,8 +10,8 @@ use tidewater_ledger_store::{Disk, File};
 use tidewater_protocol::testing::vote_key;
 use tidewater_protocol::{Header, Height, Lane, LedgerId, Vote};
 use tidewater_validator::{
-    Journal, JournalError, Medium, Signer, SourceQuery, SourceReply, Voting, VotingOutcome,
-    VotingStep, new_journal,
+    Signer, SourceQuery, SourceReply, VoteLog, VoteLogError, Voting, VotingOutcome, VotingStep,
+    WalStorage, new_vote_log,
 };
 
 use super::rotation::RotationNode;
@@ -36,17 +36,17 @@ struct Validator {
 pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbox) -> Result<()> {
     let Caller { world, me } = caller.clone();
     if drive.disk.contents(FILE).is_none() {
-        drive.disk.damage(FILE, |bytes| *bytes = new_journal(LEDGERS.len()));
+        drive.disk.damage(FILE, |bytes| *bytes = new_vote_log(LEDGERS.len()));
     }
     let mut journal =
-        match Journal::open(SimulatedWalStorage(drive.disk.open(FILE)?), &world.genesis) {
-            Err(JournalError::Io(error)) => return Err(error.into()),
+        match VoteLog::open(SimulatedWalStorage(drive.disk.open(FILE)?), &world.genesis) {
+            Err(VoteLogError::Io(error)) => return Err(error.into()),
             journal => journal?,
         };
     world.check_invariants(|invariants| {
-        invariants.votes.on_journal_opened(me, drive.id, journal.pledges())
+        invariants.votes.on_journal_opened(me, drive.id, journal.histories())
     });
-    let mut signer = Signer::new(&world.genesis, vote_key(number), &journal);
+    let mut signer = Signer::new(&world.genesis, vote_key(number), journal.histories());
     let rotation = RotationNode::open(caller.clone(), &mut signer)?;
     let mut validator = Validator {
         caller,
@@ -129,8 +129,9 @@ impl Validator {
             self.post(votes);
 
             let hands_over = self.signer.newest(source).filter(|newest| newest.next.is_some());
-            let is_unsettled = self.signer.roster(source).is_some_and(|roster| {
-                roster.settled() < hands_over.map_or(roster.epoch(), |it| it.epoch.next())
+            let is_unsettled = self.signer.committees(source).is_some_and(|roster| {
+                roster.oldest_active_epoch()
+                    < hands_over.map_or(roster.epoch(), |it| it.epoch.next())
             });
             if is_unsettled {
                 self.vote(source, Voting::handovers(source)).await;
@@ -181,7 +182,7 @@ async fn ask(caller: &Caller, source: LedgerId, query: SourceQuery) -> SourceRep
 /// The write-ahead log's storage, on a simulated disk.
 struct SimulatedWalStorage(Arc<dyn File>);
 
-impl Medium for SimulatedWalStorage {
+impl WalStorage for SimulatedWalStorage {
     fn read(&mut self) -> io::Result<Vec<u8>> {
         let mut image = vec![0; self.0.size()? as usize];
         self.0.read(0, &mut image).map(|()| image)

@@ -13,11 +13,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanDuration;
 use serde_json::json;
+use tidewater_aggregator::{CommitteeChain, ask_for_change, largest_proposal};
 use tidewater_net::keyfile;
 use tidewater_protocol::{ApprovedProposal, Genesis};
-use tidewater_validator::{
-    CommitteeChain, ProposalFile, ProposalInbox, ask_for_change, largest_proposal,
-};
+use tidewater_validator::{ProposalFile, ProposalInbox};
 use tokio::time::{Instant, sleep};
 
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
@@ -98,7 +97,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 );
                 let expires_ms = now_ms() + 1000 * u64::from(expires_in);
                 let proposal = ProposalFile::new(genesis.network, chain.epoch(), expires_ms, next);
-                proposal.proposal(genesis, chain.sitting())?;
+                proposal.proposal(genesis, chain.current())?;
                 proposal.save(&file)?;
                 pending(&proposal, &file, &chain, &dir_arg, out)
             }
@@ -106,7 +105,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let chain = chain.await?;
                 let proposal = approve(&file, &key, genesis, &chain)?;
                 let is_over = chain.epoch() > proposal.epoch;
-                if is_over || proposal.approvers().len() >= chain.sitting().quorum() {
+                if is_over || proposal.approvers().len() >= chain.current().quorum() {
                     submit_and_wait(&proposal, &key, genesis, chain, wait, &dir_arg, out).await
                 } else {
                     pending(&proposal, &file, &chain, &dir_arg, out)
@@ -130,7 +129,7 @@ fn approve(
         time_left(&proposal)?;
         for key in keys {
             let approved =
-                proposal.approve(genesis, chain.sitting(), &keyfile::read_vote_key(key)?);
+                proposal.approve(genesis, chain.current(), &keyfile::read_vote_key(key)?);
             approved.with_context(|| format!("cannot approve with {}", key.display()))?;
         }
         proposal.save(file)?;
@@ -157,7 +156,7 @@ fn pending(
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
-    let sitting = chain.sitting();
+    let sitting = chain.current();
     let members = chain.validators(chain.epoch());
     let change = CommitteeDiff::between(&members, &proposal.members);
     let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
@@ -206,13 +205,13 @@ async fn submit_and_wait(
 ) -> Result<()> {
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
-        hand_to_validators(&proposal.approved(genesis, chain.sitting())?, keys, genesis)?;
+        hand_to_validators(&proposal.approved(genesis, chain.current())?, keys, genesis)?;
         let (dialer, deadline) = (dir_arg.open()?.dialer().clone(), Instant::now() + wait.timeout);
         while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(
                 Instant::now() < deadline,
                 "the validators have not decided yet: yours and {} in all must be running. Any member can safely repeat this command",
-                chain.sitting().quorum()
+                chain.current().quorum()
             );
             sleep(POLL_INTERVAL).await;
         }

@@ -4,10 +4,10 @@ use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_connector::InboundLane;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
-use tidewater_validator::CommitteeHistory;
 
 use crate::connection::NETWORK_DOWN_HINT;
 use crate::governance::GovernanceClient;
@@ -38,7 +38,7 @@ impl LedgerProgress {
             (!found.is_empty()).then(|| format!("{words} ledger {found}"))
         };
         let outstanding = [
-            (history.sitting() != sitting).then(|| "has another committee".to_owned()),
+            (history.current() != sitting).then(|| "has another committee".to_owned()),
             history.awaited().next().map(|_| "awaits its handover's certificate".to_owned()),
             destinations("frozen on", &|lane| lane.frozen),
             destinations("not yet followed by", &|lane| {
@@ -46,7 +46,7 @@ impl LedgerProgress {
             }),
         ];
         let (committee, outstanding) =
-            (history.sitting().digest(), outstanding.into_iter().flatten());
+            (history.current().digest(), outstanding.into_iter().flatten());
         Self {
             ledger,
             epoch: Some(epoch),
@@ -66,7 +66,7 @@ pub async fn sitting(ledgers: &GovernanceClient, client: &Client, out: Output) -
     let (histories, inbound) = join(ledgers.histories(), join_all(inbound)).await;
     ensure!(histories.iter().any(Option::is_some), "no ledger answers. {NETWORK_DOWN_HINT}");
     let chain = ledgers.chain().await?;
-    let (committee, epoch) = (chain.sitting(), chain.epoch());
+    let (committee, epoch) = (chain.current(), chain.epoch());
     let ledger_progress =
         Vec::from_iter(ids().zip(&histories).map(|(ledger, history)| match history {
             Some(history) => LedgerProgress::of(history, committee, &inbound),

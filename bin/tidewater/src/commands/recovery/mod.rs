@@ -150,7 +150,7 @@ async fn propose(
     committee.check_size(ledgers.genesis.min_committee)?;
     let unchecked = check_not_convicted(&next, &dir_arg.open()?).await?;
     // One epoch has one committee, so another committee takes the next epoch.
-    let epoch = if committee == *chain.sitting() { chain.epoch() } else { chain.epoch().next() };
+    let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));

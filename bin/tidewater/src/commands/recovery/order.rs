@@ -29,7 +29,7 @@ pub async fn run(
     // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
     let (current, scheduled, lost, mut text) = match ledgers.history(source).await {
         Ok(history) => {
-            let change = CommitteeDiff::between(&history.sitting_validators(), &plan.members);
+            let change = CommitteeDiff::between(&history.current_validators(), &plan.members);
             (history.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
         }
         Err(error) => {

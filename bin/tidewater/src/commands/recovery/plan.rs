@@ -8,12 +8,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::{ValidatorEntry, durable_file, keyfile, versioned_toml};
 use tidewater_protocol::{
     Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
     Signature, SigningKey, VerifyingKey,
 };
-use tidewater_validator::CommitteeHistory;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

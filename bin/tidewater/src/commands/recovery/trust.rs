@@ -7,9 +7,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_aggregator::TrustAnchor;
 use tidewater_deploy::NetworkDir;
 use tidewater_net::keyfile;
-use tidewater_validator::TrustAnchor;
 
 use super::plan::Plan;
 use tidewater_cli::Output;

@@ -22,12 +22,12 @@ use std::{
 use crate::timing::TIMERS;
 use checkpoint_cache::CheckpointCache;
 pub use request::{EvidenceInputs, EvidenceRequest};
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_connector::CheckpointUpdate;
 use tidewater_protocol::{
     Attestation, BatchWithProof, Certificate, Checkpoint, Committee, Digest, Epoch, Era, Evidence,
     Genesis, Handover, LedgerId, Offence, VerifiedCertificate, VerifiedEvidence, VerifiedHeader,
 };
-use tidewater_validator::CommitteeHistory;
 
 const MAX_UNMATCHED: usize = 1024;
 /// In each queue. Requesting is slow, and one forgery is enough to freeze a lane.

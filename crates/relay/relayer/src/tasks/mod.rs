@@ -19,12 +19,12 @@ use futures::FutureExt;
 use metrics::RelayerMetrics;
 use parking_lot::Mutex;
 use storage::Storage;
+use tidewater_aggregator::{CommitteeHistory, SharedChain};
 use tidewater_connector::{CheckpointUpdate, Destination, InboundLane, Source};
 use tidewater_net::{CpuShare, Network, listen};
 use tidewater_protocol::{
     Certificate, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
 };
-use tidewater_validator::{CommitteeHistory, SharedChain};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -167,7 +167,7 @@ pub async fn run(
         }
     });
     let (chain, dialer) = (context.chain.clone(), config.dialer()?);
-    tasks.spawn(async move { chain.follow_validators(&dialer).map(Ok).await });
+    tasks.spawn(async move { chain.poll_validators(&dialer).map(Ok).await });
     tasks.spawn(evidence_submit::file(context.clone(), evidence_arrivals));
     for (&source, event) in context.served.iter().zip(monitor_events) {
         tasks.spawn(monitor::run(context.clone(), source, event).map(Ok));

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tidewater_aggregator::{AggregatorEvent, CommitteeHistory, subscribe};
 use tidewater_connector::InboundEvent;
 use tidewater_net::Dialer;
 use tidewater_protocol::{Epoch, LedgerId, Submission};
-use tidewater_validator::{CommitteeHistory, Finding, follow};
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -17,7 +17,7 @@ use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
-    let mut follower = follow(context.chain.clone(), dialer, sources);
+    let mut follower = subscribe(context.chain.clone(), dialer, sources);
     let mut actions = FuturesUnordered::new();
     loop {
         let finding = tokio::select! {
@@ -25,13 +25,13 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
             finding = follower.next() => finding,
         };
         match finding {
-            Some(Finding::Certified(it)) => context.notify_both(Event::Certified(it)).await,
-            Some(Finding::Handover(handover)) => {
+            Some(AggregatorEvent::Certified(it)) => context.notify_both(Event::Certified(it)).await,
+            Some(AggregatorEvent::Handover(handover)) => {
                 context.notify_scheduler(Event::Handover(Box::new(handover.clone()))).await;
                 let source = context.destination(handover.source());
                 actions.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
             }
-            Some(Finding::Evidence(it)) => {
+            Some(AggregatorEvent::Evidence(it)) => {
                 actions.push(context.evidence.send(it).map(drop).boxed())
             }
             None => return,
@@ -77,7 +77,7 @@ async fn follow_handovers(
         let known = history.borrow().clone();
         let (source, told) = (context.source(known.source()), known.handovers());
         let era = known.era();
-        if let Ok(newer) = context.chain.read_roster(known, &**source).await {
+        if let Ok(newer) = context.chain.read_committees(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
                 context.notify_scheduler(Event::Recovery(Box::new(proof.clone()))).await;
             }
@@ -92,7 +92,7 @@ async fn follow_handovers(
 
 /// A source whose committee is not on the chain is read at the idle pace, whatever its headers show.
 fn is_behind(history: &CommitteeHistory, shown: Epoch) -> bool {
-    history.is_on_chain() && shown > history.settled()
+    history.is_on_chain() && shown > history.oldest_active_epoch()
 }
 
 pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId) {

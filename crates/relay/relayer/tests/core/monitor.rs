@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_connector::{AwaitedHandover, CheckpointUpdate, Handovers};
 use tidewater_protocol::{
     testing::{TestSource, Testnet, certify_by, committee, finalize, finalize_by, vote},
     *,
 };
 use tidewater_relayer::{Detection, EvidenceInputs, EvidencePool, Monitor};
-use tidewater_validator::CommitteeHistory;
 
 const TO: LedgerId = LedgerId(1);
 

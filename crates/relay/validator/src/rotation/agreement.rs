@@ -18,26 +18,11 @@ use std::{
 };
 
 use crate::timing::TIMERS;
+use tidewater_aggregator::{MAX_PROPOSALS, PhaseVote, ProposalStatus, Report};
 use tidewater_protocol::{
     ApprovedProposal, Committee, CommitteeChange, CompactSignature, Digest, Encode, Genesis,
     QuorumSignature, ValidatorIndex, VerifyError, VoteKey, canonical,
 };
-
-/// A bound for decoding reports. Each proposal takes a quorum of operators to make.
-const MAX_PROPOSALS: usize = 256;
-
-/// One member's prepare vote or commit vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ballot {
-    /// The attempt in which it was cast.
-    pub attempt: u32,
-    /// The digest of the proposal.
-    pub proposal: Digest,
-    /// The member's signature over the phase's digest.
-    pub signature: CompactSignature,
-}
-
-canonical!(struct Ballot { attempt, proposal, signature });
 
 /// The two votes of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,8 +35,12 @@ pub enum Phase {
 
 impl Phase {
     /// Casts this phase's vote.
-    pub fn sign(self, attempt: u32, proposal: Digest, key: &VoteKey) -> Ballot {
-        Ballot { attempt, proposal, signature: key.sign(&self.digest(attempt, proposal)).compact() }
+    pub fn sign(self, attempt: u32, proposal: Digest, key: &VoteKey) -> PhaseVote {
+        PhaseVote {
+            attempt,
+            proposal,
+            signature: key.sign(&self.digest(attempt, proposal)).compact(),
+        }
     }
 
     fn digest(self, attempt: u32, proposal: Digest) -> Digest {
@@ -61,37 +50,6 @@ impl Phase {
         }
     }
 }
-
-/// A prepare certificate: an attempt, and a quorum's prepare votes in it for one proposal.
-pub type Prepared = (u32, QuorumSignature);
-
-/// What a member knows of one proposal that it holds.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ProposalStatus {
-    /// The proposal's digest.
-    pub digest: Digest,
-    /// When its latest approvals expire, in Unix milliseconds.
-    pub expires_ms: u64,
-    /// The highest prepare certificate for it.
-    pub prepared: Option<Prepared>,
-}
-
-canonical!(struct ProposalStatus { digest, expires_ms, prepared });
-
-/// All that a member tells its peers.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Report {
-    /// Each proposal that it holds.
-    pub proposals: Vec<ProposalStatus>,
-    /// It has given up on the attempts below this one.
-    pub wanted_attempt: u32,
-    /// Its latest prepare vote. A leader's is also its choice for that attempt.
-    pub prepare: Option<Ballot>,
-    /// Its latest commit vote, which is also its lock.
-    pub commit: Option<Ballot>,
-}
-
-canonical!(struct Report { proposals <= MAX_PROPOSALS, wanted_attempt, prepare, commit });
 
 /// What a member must remember across a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -109,14 +67,14 @@ canonical!(struct State { proposals, report, attempt });
 pub(super) struct Agreement {
     genesis: Arc<Genesis>,
     committee: Committee,
-    seat: ValidatorIndex,
+    signer: ValidatorIndex,
     state: State,
     /// When the current attempt began, or resumed after a restart.
     began: Option<Duration>,
     /// The proposals that could still get its vote when it last advanced, by index.
     candidates: Vec<usize>,
     /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
-    ballots: BTreeMap<(Phase, ValidatorIndex), Ballot>,
+    ballots: BTreeMap<(Phase, ValidatorIndex), PhaseVote>,
     /// The members that sent an invalid signature, and are no longer heard.
     faulty: BTreeSet<ValidatorIndex>,
     wanted_attempts: BTreeMap<ValidatorIndex, u32>,
@@ -126,16 +84,16 @@ impl Agreement {
     pub fn new(
         genesis: Arc<Genesis>,
         committee: Committee,
-        seat: ValidatorIndex,
+        signer: ValidatorIndex,
         state: State,
     ) -> Self {
         let own = [(Phase::Prepare, state.report.prepare), (Phase::Commit, state.report.commit)];
         let ballots =
-            own.into_iter().filter_map(|(phase, it)| Some(((phase, seat), it?))).collect();
+            own.into_iter().filter_map(|(phase, it)| Some(((phase, signer), it?))).collect();
         Self {
             genesis,
             committee,
-            seat,
+            signer,
             state,
             began: None,
             candidates: Vec::new(),
@@ -189,17 +147,17 @@ impl Agreement {
 
     /// Takes in a report, which the connection proves to be from the member in `seat`.
     /// An error shows that this member is faulty.
-    pub fn on_report(&mut self, seat: ValidatorIndex, report: Report) -> Result<(), VerifyError> {
-        if self.faulty.contains(&seat) {
+    pub fn on_report(&mut self, signer: ValidatorIndex, report: Report) -> Result<(), VerifyError> {
+        if self.faulty.contains(&signer) {
             return Err(VerifyError::BadSignature);
         }
-        let wanted = self.wanted_attempts.entry(seat).or_default();
+        let wanted = self.wanted_attempts.entry(signer).or_default();
         *wanted = report.wanted_attempt.max(*wanted);
         report.proposals.into_iter().try_for_each(|status| self.on_status(status))?;
         for (phase, ballot) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
-            let known = self.ballots.get(&(phase, seat)).map(|it| it.attempt);
+            let known = self.ballots.get(&(phase, signer)).map(|it| it.attempt);
             if let Some(ballot) = ballot.filter(|it| known < Some(it.attempt)) {
-                self.ballots.insert((phase, seat), ballot);
+                self.ballots.insert((phase, signer), ballot);
             }
         }
         Ok(())
@@ -258,7 +216,7 @@ impl Agreement {
         let joined = self.wanted_by(self.committee.faults() + 1);
         let wanted = &mut self.state.report.wanted_attempt;
         *wanted = own.max(joined).max(*wanted);
-        self.wanted_attempts.insert(self.seat, *wanted);
+        self.wanted_attempts.insert(self.signer, *wanted);
         let agreed = self.wanted_by(self.committee.quorum());
         if agreed > self.state.attempt {
             (self.state.attempt, self.began) = (agreed, Some(now));
@@ -285,7 +243,7 @@ impl Agreement {
         if let [only] = self.candidates[..] {
             // A proposal without a rival needs no leader.
             Some(only)
-        } else if leader == self.seat {
+        } else if leader == self.signer {
             // The leader first waits to hear of every honest member's lock, which its choice must override.
             let highest =
                 self.candidates.iter().copied().max_by_key(|&index| self.prepared_in(index));
@@ -302,9 +260,9 @@ impl Agreement {
         self.prepared_in(index) >= self.state.report.commit.map(|lock| lock.attempt)
     }
 
-    fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> Ballot {
+    fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> PhaseVote {
         let ballot = phase.sign(self.state.attempt, self.state.report.proposals[index].digest, key);
-        self.ballots.insert((phase, self.seat), ballot);
+        self.ballots.insert((phase, self.signer), ballot);
         ballot
     }
 
@@ -312,11 +270,11 @@ impl Agreement {
     /// A prepare certificate that is no higher than the known one is left out.
     fn quorum_of(&mut self, phase: Phase) -> Option<(usize, (u32, QuorumSignature))> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for ((_, seat), ballot) in self.ballots.iter().filter(|((of, _), _)| *of == phase) {
+        for ((_, signer), ballot) in self.ballots.iter().filter(|((of, _), _)| *of == phase) {
             groups
                 .entry((ballot.attempt, ballot.proposal))
                 .or_default()
-                .push((*seat, ballot.signature));
+                .push((*signer, ballot.signature));
         }
         let ((attempt, proposal), votes) =
             groups.into_iter().find(|(_, votes)| votes.len() >= self.committee.quorum())?;
@@ -326,15 +284,15 @@ impl Agreement {
         }
         let digest = phase.digest(attempt, proposal);
         let sum = self.sum(&digest, &votes).or_else(|| {
-            let is_valid = |(seat, signature): &(ValidatorIndex, CompactSignature)| {
+            let is_valid = |(signer, signature): &(ValidatorIndex, CompactSignature)| {
                 signature
                     .expand()
-                    .and_then(|it| self.committee.verify(&digest, [*seat], &it))
+                    .and_then(|it| self.committee.verify(&digest, [*signer], &it))
                     .is_ok()
             };
             let (valid, invalid): (Vec<_>, Vec<_>) = votes.into_iter().partition(is_valid);
-            self.faulty.extend(invalid.into_iter().map(|(seat, _)| seat));
-            self.ballots.retain(|(_, seat), _| !self.faulty.contains(seat));
+            self.faulty.extend(invalid.into_iter().map(|(signer, _)| signer));
+            self.ballots.retain(|(_, signer), _| !self.faulty.contains(signer));
             self.sum(&digest, &valid)
         });
         Some((index, (attempt, sum?)))
@@ -346,10 +304,12 @@ impl Agreement {
         digest: &Digest,
         votes: &[(ValidatorIndex, CompactSignature)],
     ) -> Option<QuorumSignature> {
-        let votes = votes.iter().map(|(seat, it)| Some((*seat, it.expand().ok()?)));
+        let votes = votes.iter().map(|(signer, it)| Some((*signer, it.expand().ok()?)));
         let votes = votes.collect::<Option<Vec<_>>>()?;
-        let sum =
-            QuorumSignature::aggregate(&self.committee, votes.iter().map(|(seat, it)| (*seat, it)));
+        let sum = QuorumSignature::aggregate(
+            &self.committee,
+            votes.iter().map(|(signer, it)| (*signer, it)),
+        );
         sum.ok().filter(|sum| sum.verify(&self.committee, digest).is_ok())
     }
 

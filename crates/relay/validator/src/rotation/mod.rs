@@ -2,15 +2,14 @@
 //! extends it. This is a pure core. No ledger takes part, so none can force, block or delay a change.
 
 mod agreement;
-mod chain;
-mod exchange;
+mod durable_state;
 
 use std::{io, sync::Arc, time::Duration};
 
+pub use agreement::Phase;
 use agreement::{Agreement, State};
-pub use agreement::{Ballot, Phase, Prepared, ProposalStatus, Report};
-pub use chain::{CommitteeChain, TrustAnchor};
-pub use exchange::{Offer, Reply, Request, Synced};
+pub use durable_state::DurableRotation;
+use tidewater_aggregator::{CommitteeChain, Offer, Reply, TrustAnchor};
 use tidewater_protocol::{
     Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, VerifyError, VoteKey,
 };
@@ -24,7 +23,7 @@ pub struct Rotation {
     agreement: Option<Agreement>,
     /// When it learnt that the chain has dropped it, in Unix milliseconds.
     dropped_at_ms: Option<u64>,
-    synced: Option<Arc<Synced>>,
+    synced: Option<Arc<DurableRotation>>,
 }
 
 impl Rotation {
@@ -89,13 +88,13 @@ impl Rotation {
 
     /// Takes in the reply of the member with the vote key `from`, whose identity the connection proved.
     pub fn on_reply(&mut self, from: &PublicKey, reply: Reply) -> Result<(), VerifyError> {
-        let sitting = self.chain.sitting();
+        let current = self.chain.current();
         match (reply, &mut self.agreement) {
             (Reply::Decided(change), _) => self.on_change(&change),
             (Reply::Undecided(epoch, committee, report), Some(agreement))
-                if (epoch, committee) == (self.chain.epoch(), sitting.digest()) =>
+                if (epoch, committee) == (self.chain.epoch(), current.digest()) =>
             {
-                sitting.index_of(from).map_or(Ok(()), |seat| agreement.on_report(seat, report))
+                current.index_of(from).map_or(Ok(()), |signer| agreement.on_report(signer, report))
             }
             _ => Ok(()),
         }
@@ -111,9 +110,12 @@ impl Rotation {
     }
 
     /// Has `store` make the state durable if it has changed, and only then gives it out.
-    pub fn sync(&mut self, store: impl FnOnce(&[u8]) -> io::Result<()>) -> io::Result<Arc<Synced>> {
+    pub fn sync(
+        &mut self,
+        store: impl FnOnce(&[u8]) -> io::Result<()>,
+    ) -> io::Result<Arc<DurableRotation>> {
         let new = self.snapshot();
-        let is_same = |old: &&Arc<Synced>| {
+        let is_same = |old: &&Arc<DurableRotation>| {
             (old.chain.anchor(), old.chain.epoch(), &old.agreement, old.dropped_at_ms)
                 == (new.chain.anchor(), new.chain.epoch(), &new.agreement, new.dropped_at_ms)
                 && old.is_deciding == new.is_deciding
@@ -128,10 +130,10 @@ impl Rotation {
         Ok(self.synced.insert(Arc::new(new)).clone())
     }
 
-    fn snapshot(&self) -> Synced {
+    fn snapshot(&self) -> DurableRotation {
         let agreement = self.agreement.as_ref().map(Agreement::state).cloned().unwrap_or_default();
         let is_deciding = self.agreement.as_ref().is_some_and(Agreement::is_deciding);
-        Synced {
+        DurableRotation {
             chain: self.chain.clone(),
             agreement,
             is_deciding,
@@ -140,8 +142,9 @@ impl Rotation {
     }
 
     fn begin_epoch(&mut self, state: State) {
-        let (genesis, sitting) = (self.chain.genesis().clone(), self.chain.sitting());
-        let seat = sitting.index_of(&self.key);
-        self.agreement = seat.map(|seat| Agreement::new(genesis, sitting.clone(), seat, state));
+        let (genesis, current) = (self.chain.genesis().clone(), self.chain.current());
+        let signer = current.index_of(&self.key);
+        self.agreement =
+            signer.map(|signer| Agreement::new(genesis, current.clone(), signer, state));
     }
 }

@@ -6,10 +6,11 @@ use std::{
     time::Duration,
 };
 
+use tidewater_aggregator::*;
 use tidewater_protocol::*;
 use tidewater_validator::*;
 
-use crate::world::*;
+use crate::fixtures::*;
 
 const STEP: Duration = Duration::from_millis(500);
 
@@ -33,7 +34,7 @@ struct Honest {
     key: VoteKey,
     core: Rotation,
     disk: Option<Bytes>,
-    synced: Arc<Synced>,
+    synced: Arc<DurableRotation>,
 }
 
 impl Honest {
@@ -57,7 +58,7 @@ impl Honest {
     }
 }
 
-type Ballots = BTreeMap<(Phase, u32, Digest), BTreeMap<ValidatorIndex, Ballot>>;
+type Ballots = BTreeMap<(Phase, u32, Digest), BTreeMap<ValidatorIndex, PhaseVote>>;
 
 /// The first f seats, which lead the first f attempts. They see every honest vote, and tell each
 /// member something else.
@@ -65,17 +66,17 @@ struct Liars {
     committee: Committee,
     rivals: [Digest; 2],
     seen: Ballots,
-    signed: BTreeMap<(Phase, u32, Digest, u16), Ballot>,
+    signed: BTreeMap<(Phase, u32, Digest, u16), PhaseVote>,
 }
 
 impl Liars {
-    fn seats(&self) -> std::ops::Range<u16> {
+    fn signers(&self) -> std::ops::Range<u16> {
         0..self.committee.faults() as u16
     }
 
-    fn sign(&mut self, phase: Phase, attempt: u32, proposal: Digest, seat: u16) -> Ballot {
-        let sign = || phase.sign(attempt, proposal, &vote_key(seat));
-        *self.signed.entry((phase, attempt, proposal, seat)).or_insert_with(sign)
+    fn sign(&mut self, phase: Phase, attempt: u32, proposal: Digest, signer: u16) -> PhaseVote {
+        let sign = || phase.sign(attempt, proposal, &vote_key(signer));
+        *self.signed.entry((phase, attempt, proposal, signer)).or_insert_with(sign)
     }
 
     /// The attempts and proposals for which their votes would complete a quorum.
@@ -92,13 +93,16 @@ impl Liars {
             self.within_reach(Phase::Prepare).filter(|it| it.1 == proposal).last()?;
         let mut votes = self.seen[&(Phase::Prepare, attempt, proposal)].clone();
         votes.extend(
-            self.seats()
+            self.signers()
                 .map(|it| (ValidatorIndex(it), self.sign(Phase::Prepare, attempt, proposal, it))),
         );
-        let votes =
-            Vec::from_iter(votes.iter().map(|(seat, it)| (*seat, it.signature.expand().unwrap())));
-        let sum =
-            QuorumSignature::aggregate(&self.committee, votes.iter().map(|(seat, it)| (*seat, it)));
+        let votes = Vec::from_iter(
+            votes.iter().map(|(signer, it)| (*signer, it.signature.expand().unwrap())),
+        );
+        let sum = QuorumSignature::aggregate(
+            &self.committee,
+            votes.iter().map(|(signer, it)| (*signer, it)),
+        );
         Some((attempt, sum.unwrap()))
     }
 
@@ -106,7 +110,7 @@ impl Liars {
         let proposal = self.rivals[rng.below(2) as usize];
         let certificate = rng.percent(30).then(|| self.certificate(proposal)).flatten();
         let (commits, wanted_attempt) = (rng.percent(3), attempt + rng.below(3) as u32);
-        for seat in self.seats() {
+        for signer in self.signers() {
             let report = Report {
                 proposals: vec![ProposalStatus {
                     digest: proposal,
@@ -114,34 +118,37 @@ impl Liars {
                     prepared: certificate.clone(),
                 }],
                 wanted_attempt,
-                prepare: Some(self.sign(Phase::Prepare, attempt, proposal, seat)),
-                commit: commits.then(|| self.sign(Phase::Commit, attempt, proposal, seat)),
+                prepare: Some(self.sign(Phase::Prepare, attempt, proposal, signer)),
+                commit: commits.then(|| self.sign(Phase::Commit, attempt, proposal, signer)),
             };
             let reply = Reply::Undecided(Epoch(0), self.committee.digest(), report);
-            victim.core.on_reply(&self.committee.members()[usize::from(seat)].key, reply).unwrap();
+            victim
+                .core
+                .on_reply(&self.committee.members()[usize::from(signer)].key, reply)
+                .unwrap();
         }
     }
 }
 
 fn rivals(genesis: &Genesis) -> [ApprovedProposal; 2] {
-    let (sitting, size) = (&genesis.committee, genesis.committee.len() as u16);
+    let (current, size) = (&genesis.committee, genesis.committee.len() as u16);
     [1, 2].map(|shift| {
-        let proposal = testing::proposal(Epoch(0), sitting, &committee(shift..size + shift));
-        testing::approve(genesis.network, proposal, sitting)
+        let proposal = testing::proposal(Epoch(0), current, &committee(shift..size + shift));
+        testing::approve(genesis.network, proposal, current)
     })
 }
 
 /// Plays `stormy` steps of loss, crashes and lies. Then reports arrive, and the liars go on or fall silent.
 fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, stormy: u32) {
-    let (sitting, rng) = (&genesis.committee, &mut Rng(seed));
+    let (current, rng) = (&genesis.committee, &mut Rng(seed));
     let digests = rivals.each_ref().map(|it| it.proposal.digest(genesis.network));
     let mut liars = Liars {
-        committee: sitting.clone(),
+        committee: current.clone(),
         rivals: digests,
         seen: Ballots::new(),
         signed: BTreeMap::new(),
     };
-    let numbers = Vec::from_iter(liars.seats().end..sitting.len() as u16);
+    let numbers = Vec::from_iter(liars.signers().end..current.len() as u16);
     let mut members = Vec::from_iter(numbers.iter().map(|&it| Honest::start(genesis, it, None)));
     for (index, member) in members.iter_mut().enumerate() {
         member.core.on_offer(Offer::Proposal(rivals[index % 2].clone())).unwrap();
@@ -152,17 +159,17 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
         let (now, is_stormy) = (STEP * step, step < stormy);
         for (index, &number) in numbers.iter().enumerate() {
             for peer in (0..members.len()).filter(|&peer| peer != index) {
-                let reply = members[peer].synced.reply(Epoch(0), sitting.digest());
+                let reply = members[peer].synced.reply(Epoch(0), current.digest());
                 let hides_decision = matches!(reply, Reply::Decided(_)) || !rng.percent(arrives);
                 if members[index].synced.is_deciding() && !(is_stormy && hides_decision) {
                     let offer = members[index].synced.request(Some(&reply)).offer;
                     offer.into_iter().for_each(|it| members[peer].core.on_offer(it).unwrap());
-                    let from = sitting.members()[usize::from(numbers[peer])].key;
+                    let from = current.members()[usize::from(numbers[peer])].key;
                     members[index].core.on_reply(&from, reply).unwrap();
                 }
             }
             let member = &mut members[index];
-            if let Reply::Undecided(.., report) = member.synced.reply(Epoch(0), sitting.digest())
+            if let Reply::Undecided(.., report) = member.synced.reply(Epoch(0), current.digest())
                 && (is_stormy || keep_lying)
             {
                 liars.deceive(member, report.wanted_attempt, rng);
@@ -173,7 +180,7 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
                 *member = Honest::start(genesis, number, member.disk.clone());
             }
             member.step(now);
-            let Reply::Undecided(.., report) = member.synced.reply(Epoch(0), sitting.digest())
+            let Reply::Undecided(.., report) = member.synced.reply(Epoch(0), current.digest())
             else {
                 continue;
             };
@@ -291,14 +298,14 @@ fn an_expired_proposal_is_not_decided_and_blocks_neither_a_rival_nor_its_own_ren
 #[test]
 fn a_proposal_with_a_prepare_certificate_never_expires() {
     let genesis = genesis(4);
-    let ([approved, _], sitting) = (rivals(&genesis), &genesis.committee);
+    let ([approved, _], current) = (rivals(&genesis), &genesis.committee);
     let digest = approved.proposal.digest(genesis.network);
     let mut members = bare_quorum(&genesis, &expiring(&genesis, &approved, 5000));
     // Only the first member hears the liar's vote, and locks. The third has heard nothing at all.
     let prepare = Some(Phase::Prepare.sign(0, digest, &vote_key(0)));
     let reply =
-        Reply::Undecided(Epoch(0), sitting.digest(), Report { prepare, ..Report::default() });
-    members[0].core.on_reply(&sitting.members()[0].key, reply).unwrap();
+        Reply::Undecided(Epoch(0), current.digest(), Report { prepare, ..Report::default() });
+    members[0].core.on_reply(&current.members()[0].key, reply).unwrap();
     confer(&mut members[..2], 0..3);
     assert!(members[0].decision().is_none());
 
@@ -339,20 +346,20 @@ fn the_deadline_for_erasure_runs_from_the_decision_and_across_restarts() {
 #[test]
 fn a_liars_invalid_signature_spoils_no_quorum() {
     let genesis = genesis(4);
-    let ([proposal, _], sitting) = (rivals(&genesis), &genesis.committee);
+    let ([proposal, _], current) = (rivals(&genesis), &genesis.committee);
     let digest = proposal.proposal.digest(genesis.network);
     let mut member = Honest::start(&genesis, 3, None);
     member.core.on_offer(Offer::Proposal(proposal)).unwrap();
-    for (seat, signer) in [(0, 9), (1, 1), (2, 2)] {
+    for (signer, key) in [(0, 9), (1, 1), (2, 2)] {
         assert!(member.decision().is_none());
         let [prepare, commit] =
-            [Phase::Prepare, Phase::Commit].map(|it| Some(it.sign(0, digest, &vote_key(signer))));
+            [Phase::Prepare, Phase::Commit].map(|it| Some(it.sign(0, digest, &vote_key(key))));
         let reply = Reply::Undecided(
             Epoch(0),
-            sitting.digest(),
+            current.digest(),
             Report { prepare, commit, ..Report::default() },
         );
-        member.core.on_reply(&sitting.members()[seat].key, reply).unwrap();
+        member.core.on_reply(&current.members()[signer].key, reply).unwrap();
         member.step(Duration::ZERO);
     }
     assert!(member.decision().is_some());

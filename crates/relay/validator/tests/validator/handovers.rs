@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use tidewater_aggregator::*;
 use tidewater_connector::{EPOCHS_PER_READ, Handovers};
 use tidewater_protocol::*;
-use tidewater_validator::*;
 
-use crate::{disk::*, world::*};
+use crate::{fixtures::*, test_disk::*};
 
 #[test]
 fn a_handover_and_a_later_height_of_its_epoch_are_never_both_signed() {
@@ -20,10 +20,10 @@ fn a_handover_and_a_later_height_of_its_epoch_are_never_both_signed() {
     let (_, mut other, _) = start();
     for (core, one, another) in [(&mut core, &handover, &later), (&mut other, &later, &handover)] {
         core.signer.on_chain(&history.chain());
-        core.signer.on_final(&first, NO_PROOFS).unwrap();
+        core.signer.on_header(&first, NO_PROOFS).unwrap();
         core.offer(one, &fork).unwrap();
         let declined = core.offer(another, &fork);
-        assert_eq!(declined, Err(Declined::Conflict(one.header().height)));
+        assert_eq!(declined, Err(SignError::Conflict(one.header().height)));
     }
 }
 
@@ -32,13 +32,13 @@ fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_s
     let (mut history, mut core, _) = start();
     history.hand_over(committee(1..5));
     let tip = (0..50).map(|_| history.send("a")).last().unwrap();
-    assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
+    assert_eq!(core.signer.on_header(&tip, NO_PROOFS), Err(SignError::UnknownCommittee(Epoch(1))));
 
-    let owed = core.signer.on_roster(history.roster());
-    core.signer.on_final(&owed[0], NO_PROOFS).unwrap();
-    core.signer.on_final(&tip, NO_PROOFS).unwrap();
-    let seats: Vec<_> = core.flush().iter().map(|vote| vote.signer).collect();
-    assert_eq!(seats, [ValidatorIndex(1), ValidatorIndex(0)]);
+    let owed = core.signer.on_committees(history.committees());
+    core.signer.on_header(&owed[0], NO_PROOFS).unwrap();
+    core.signer.on_header(&tip, NO_PROOFS).unwrap();
+    let signers: Vec<_> = core.flush().iter().map(|vote| vote.signer).collect();
+    assert_eq!(signers, [ValidatorIndex(1), ValidatorIndex(0)]);
 }
 
 #[test]
@@ -49,14 +49,14 @@ fn a_member_who_stays_never_signs_a_certified_handover_against_its_vote_on_the_o
     chosen.send("a");
     let last = chosen.hand_over(next.clone());
     let certificate = testing::certify(&last.header().checkpoint(), &chosen.genesis.committee);
-    let mut roster = CommitteeHistory::new(chosen.genesis.clone(), SOURCE);
-    roster.update(Handovers {
+    let mut committees = CommitteeHistory::new(chosen.genesis.clone(), SOURCE);
+    committees.update(Handovers {
         certified: vec![Handover { certificate, next }],
         ..chosen.handovers()
     });
-    core.signer.on_roster(roster);
+    core.signer.on_committees(committees);
 
-    assert_eq!(core.offer(&last, &chosen), Err(Declined::Conflict(Height(1))));
+    assert_eq!(core.offer(&last, &chosen), Err(SignError::Conflict(Height(1))));
     core.offer(&chosen.send("c"), &chosen).unwrap();
     assert!(core.offer(&last, &chosen).is_err());
     assert_eq!(heights(core.flush()), [1, 3]);
@@ -68,12 +68,12 @@ fn a_vote_in_a_later_era_forbids_the_earlier_era_after_a_power_cut() {
     let (forked, other) = (history.clone().send("b"), history.clone());
     core.record(&history.send("a"), &history).unwrap();
     history.recover(committee(0..4), testing::addresses(&committee(0..4)));
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     core.record(&history.send("c"), &history).unwrap();
 
     disk.lose_power(0);
-    let mut core = Core::start(&history.genesis, 1, &disk);
-    assert_eq!(core.offer(&forked, &other), Err(Declined::EraOver(Era(0))));
+    let mut core = TestValidator::start(&history.genesis, 1, &disk);
+    assert_eq!(core.offer(&forked, &other), Err(SignError::EraOver(Era(0))));
 }
 
 #[test]
@@ -85,11 +85,11 @@ fn a_source_cannot_name_its_own_successor_or_committee() {
     let usurped = history.send("minted");
     for chain in [history.chain(), honest.chain()] {
         core.signer.on_chain(&chain);
-        assert!(core.signer.on_roster(history.roster()).is_empty());
+        assert!(core.signer.on_committees(history.committees()).is_empty());
         for block in [&usurpation, &usurped] {
             assert_eq!(
-                core.signer.on_final(block, NO_PROOFS),
-                Err(Declined::UnknownCommittee(Epoch(1)))
+                core.signer.on_header(block, NO_PROOFS),
+                Err(SignError::UnknownCommittee(Epoch(1)))
             );
         }
     }
@@ -101,7 +101,7 @@ fn a_validator_that_learnt_a_change_elsewhere_does_not_skip_this_sources_handove
     history.hand_over(committee(1..5));
     core.signer.on_chain(&history.chain());
     let tip = history.send("a");
-    assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
+    assert_eq!(core.signer.on_header(&tip, NO_PROOFS), Err(SignError::UnknownCommittee(Epoch(1))));
 }
 
 #[test]
@@ -109,19 +109,19 @@ fn no_height_is_filled_in_once_a_later_epoch_was_signed() {
     let (mut history, mut core, _) = start();
     let (first, skipped) = (history.send("a"), history.send("b"));
     let (last, later) = (history.hand_over(committee(0..4)), history.send("c"));
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     for block in [first, last, later] {
         core.offer(&block, &history).unwrap();
     }
-    assert_eq!(core.offer(&skipped, &history), Err(Declined::TooOld(Height(2))));
+    assert_eq!(core.offer(&skipped, &history), Err(SignError::TooOld(Height(2))));
 }
 
 #[test]
 fn a_handover_is_never_skipped_or_forgotten() {
     let (mut history, mut core, disk) = start();
     let handover = history.hand_over(committee(1..5));
-    core.signer.on_roster(history.roster());
-    core.signer.on_final(&handover, NO_PROOFS).unwrap();
+    core.signer.on_committees(history.committees());
+    core.signer.on_header(&handover, NO_PROOFS).unwrap();
     for _ in 0..20 {
         core.offer(&history.send("a"), &history).unwrap();
     }
@@ -130,9 +130,9 @@ fn a_handover_is_never_skipped_or_forgotten() {
         core.offer(&history.send("a"), &history).unwrap();
         core.flush();
     }
-    let mut core = Core::start(&history.genesis, 1, &disk);
+    let mut core = TestValidator::start(&history.genesis, 1, &disk);
     core.signer.on_chain(&history.chain());
-    core.signer.on_final(&handover, NO_PROOFS).unwrap();
+    core.signer.on_header(&handover, NO_PROOFS).unwrap();
     assert_eq!(heights(core.flush()), [1]);
 }
 
@@ -140,10 +140,10 @@ fn a_handover_is_never_skipped_or_forgotten() {
 fn an_outgoing_validator_signs_nothing_new_and_stays_while_a_certificate_is_missing() {
     let (mut history, mut core, _) = start();
     history.hand_over(committee(2..6));
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     assert_eq!(
-        core.signer.on_final(&history.send("a"), NO_PROOFS),
-        Err(Declined::NoSeat(Epoch(1)))
+        core.signer.on_header(&history.send("a"), NO_PROOFS),
+        Err(SignError::NotAMember(Epoch(1)))
     );
     assert!(!core.signer.is_retired());
 }
@@ -155,12 +155,12 @@ fn a_validator_retires_only_when_the_last_source_has_certified_its_handover() {
     for (source, is_last) in [(SOURCE, false), (DESTINATION, true)] {
         let mut history = History::new(genesis, source);
         let checkpoint = history.hand_over(next.clone()).header().checkpoint();
-        let by = |seats| testing::certify_by(&checkpoint, &genesis.committee, seats);
+        let by = |signers| testing::certify_by(&checkpoint, &genesis.committee, signers);
         for (certificate, retired) in [(by(0..2), false), (by(0..3), is_last)] {
-            let mut roster = CommitteeHistory::new(genesis.clone(), source);
+            let mut committees = CommitteeHistory::new(genesis.clone(), source);
             let certified = vec![Handover::certified(certificate, next.clone())];
-            roster.update(Handovers { certified, ..history.handovers() });
-            core.signer.on_roster(roster);
+            committees.update(Handovers { certified, ..history.handovers() });
+            core.signer.on_committees(committees);
             assert_eq!(core.signer.is_retired(), retired);
         }
     }
@@ -174,16 +174,16 @@ fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobo
         core.offer(&losing.send("lost"), &losing).unwrap();
     }
     losing.hand_over(committee(1..5));
-    assert_eq!(core.signer.on_roster(losing.roster()).len(), 1);
+    assert_eq!(core.signer.on_committees(losing.committees()).len(), 1);
 
     // The new era begins below the heights that were signed, and counts only once it is proved.
     history.recover(committee(0..4), testing::addresses(&committee(0..4)));
     let won = history.send("won");
-    assert_eq!(core.signer.on_final(&won, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(0))));
-    assert!(core.signer.on_roster(history.roster()).is_empty());
-    core.signer.on_final(&won, NO_PROOFS).unwrap();
-    let late = core.signer.on_final(&losing.send("late"), NO_PROOFS);
-    assert_eq!(late, Err(Declined::EraOver(Era(0))));
+    assert_eq!(core.signer.on_header(&won, NO_PROOFS), Err(SignError::UnknownCommittee(Epoch(0))));
+    assert!(core.signer.on_committees(history.committees()).is_empty());
+    core.signer.on_header(&won, NO_PROOFS).unwrap();
+    let late = core.signer.on_header(&losing.send("late"), NO_PROOFS);
+    assert_eq!(late, Err(SignError::EraOver(Era(0))));
 }
 
 #[test]
@@ -193,12 +193,15 @@ fn governors_cannot_seat_a_committee_that_its_members_operators_have_not_adopted
     history.recover(committee.clone(), addresses.clone());
     let recovered = history.send("a");
     let epoch = recovered.header().epoch;
-    core.signer.on_roster(history.roster());
-    assert_eq!(core.signer.on_final(&recovered, NO_PROOFS), Err(Declined::UnknownCommittee(epoch)));
+    core.signer.on_committees(history.committees());
+    assert_eq!(
+        core.signer.on_header(&recovered, NO_PROOFS),
+        Err(SignError::UnknownCommittee(epoch))
+    );
 
     let anchor = TrustAnchor { epoch, committee, addresses };
     core.signer.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
-    core.signer.on_final(&recovered, NO_PROOFS).unwrap();
+    core.signer.on_header(&recovered, NO_PROOFS).unwrap();
 }
 
 #[test]
@@ -206,8 +209,8 @@ fn a_validator_that_knows_the_next_committee_still_does_not_skip_the_handover_to
     let (mut history, mut core, _) = start();
     history.hand_over(committee(1..5));
     core.signer.on_chain(&history.chain());
-    let declined = core.signer.on_final(&history.send("a"), NO_PROOFS);
-    assert_eq!(declined, Err(Declined::UnknownCommittee(Epoch(1))));
+    let declined = core.signer.on_header(&history.send("a"), NO_PROOFS);
+    assert_eq!(declined, Err(SignError::UnknownCommittee(Epoch(1))));
 }
 
 #[test]
@@ -217,19 +220,22 @@ fn a_handover_can_be_signed_long_after_the_next_epoch_began_and_after_a_power_cu
     let mut fork = history.clone();
     history.send("b");
     let handover = history.hand_over(committee(1..5));
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     for _ in 0..500 {
         core.record(&history.send("c"), &history).unwrap();
     }
     disk.lose_power(0);
-    let mut core = Core::start(&history.genesis, 1, &disk);
-    core.signer.on_roster(history.roster());
+    let mut core = TestValidator::start(&history.genesis, 1, &disk);
+    core.signer.on_committees(history.committees());
 
-    assert!(matches!(core.signer.on_final(&handover, NO_PROOFS), Err(Declined::Unproven(_))));
+    assert!(matches!(
+        core.signer.on_header(&handover, NO_PROOFS),
+        Err(SignError::MissingProofs(_))
+    ));
     core.offer(&handover, &history).unwrap();
     assert_eq!(heights(core.flush()), [3]);
     let rival = fork.hand_over(committee(1..5));
-    assert_eq!(core.offer(&rival, &fork), Err(Declined::Conflict(Height(3))));
+    assert_eq!(core.offer(&rival, &fork), Err(SignError::Conflict(Height(3))));
 }
 
 #[test]
@@ -241,15 +247,15 @@ fn a_late_handover_is_not_signed_below_its_own_epoch_or_among_the_next() {
     forks.push(history.clone());
     (0..2).for_each(|_| drop(forks[1].send("b")));
     history.hand_over(committee(1..5));
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     core.offer(&history.send("a"), &history).unwrap();
     history.send("a");
     core.offer(&history.send("a"), &history).unwrap();
 
     for mut fork in forks {
         let handover = fork.hand_over(committee(1..5));
-        let declined = core.signer.on_final(&handover, NO_PROOFS);
-        assert!(matches!(declined, Err(Declined::Conflict(_))), "{declined:?}");
+        let declined = core.signer.on_header(&handover, NO_PROOFS);
+        assert!(matches!(declined, Err(SignError::Conflict(_))), "{declined:?}");
     }
 }
 
@@ -258,7 +264,7 @@ fn a_validator_stays_within_a_few_epochs_of_a_handover_that_is_not_final() {
     let (mut history, mut core, _) = start();
     let handovers = Vec::from_iter((0..20).map(|_| history.hand_over(committee(0..4))));
     core.signer.on_chain(&history.chain());
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     let signed = handovers[1..].iter().filter(|it| core.offer(it, &history).is_ok()).count();
     assert_eq!(signed, EPOCHS_PER_READ);
     core.offer(&handovers[0], &history).unwrap();
@@ -281,17 +287,23 @@ fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
 fn a_roster_keeps_no_handover_of_a_committee_off_its_chain_until_that_is_adopted() {
     let genesis = genesis(4);
     let (anchor, handovers) = puppet_history(&genesis);
-    let mut roster = CommitteeHistory::new(genesis.clone(), SOURCE);
-    roster.update(handovers.clone());
-    assert_eq!((roster.era(), roster.epoch(), roster.is_on_chain()), (Era(1), Epoch(1), false));
-    assert_eq!((roster.serving().count(), roster.validators(Epoch(1))), (0, Vec::new()));
+    let mut committees = CommitteeHistory::new(genesis.clone(), SOURCE);
+    committees.update(handovers.clone());
+    assert_eq!(
+        (committees.era(), committees.epoch(), committees.is_on_chain()),
+        (Era(1), Epoch(1), false)
+    );
+    assert_eq!(
+        (committees.active_committees().count(), committees.validators(Epoch(1))),
+        (0, Vec::new())
+    );
 
-    roster.on_chain(&CommitteeChain::new(genesis.clone(), anchor));
-    (0..5).for_each(|_| roster.update(handovers.clone()));
-    assert_eq!((roster.settled(), roster.is_on_chain()), (Epoch(21), true));
+    committees.on_chain(&CommitteeChain::new(genesis.clone(), anchor));
+    (0..5).for_each(|_| committees.update(handovers.clone()));
+    assert_eq!((committees.oldest_active_epoch(), committees.is_on_chain()), (Epoch(21), true));
 
-    roster.on_chain(&CommitteeChain::from_genesis(&genesis));
-    assert_eq!((roster.handovers(), roster.is_on_chain()), (Vec::new(), false));
+    committees.on_chain(&CommitteeChain::from_genesis(&genesis));
+    assert_eq!((committees.handovers(), committees.is_on_chain()), (Vec::new(), false));
 }
 
 #[test]
@@ -301,45 +313,49 @@ fn a_source_that_was_recovered_to_a_later_committee_is_served_once_the_chain_rea
     let address = |number| Address { number, endpoint: "governors.example:1".into() };
     history.recover(next.clone(), Addresses((0..4).map(address).collect()));
     let tip = history.send("a");
-    core.signer.on_roster(history.roster());
-    assert_eq!(core.signer.on_final(&tip, NO_PROOFS), Err(Declined::UnknownCommittee(Epoch(1))));
+    core.signer.on_committees(history.committees());
+    assert_eq!(core.signer.on_header(&tip, NO_PROOFS), Err(SignError::UnknownCommittee(Epoch(1))));
 
     other.hand_over(next);
-    core.signer.on_roster(other.roster());
-    core.signer.on_final(&tip, NO_PROOFS).unwrap();
-    let dialled = core.signer.roster(SOURCE).unwrap().validators(Epoch(1));
+    core.signer.on_committees(other.committees());
+    core.signer.on_header(&tip, NO_PROOFS).unwrap();
+    let dialled = core.signer.committees(SOURCE).unwrap().validators(Epoch(1));
     assert_eq!(dialled, other.chain().validators(Epoch(1)));
 }
 
 #[test]
 fn a_chain_from_an_anchor_reads_the_handovers_that_lead_to_it_and_serves_none_of_them() {
     let (mut history, ..) = start();
-    let (mut sitting, mut certified) = (history.genesis.committee.clone(), Vec::new());
+    let (mut current, mut certified) = (history.genesis.committee.clone(), Vec::new());
     for next in [committee(1..5), committee(2..6)] {
         let last = history.hand_over(next.clone()).header().checkpoint();
-        certified.push(Handover::certified(testing::certify(&last, &sitting), next.clone()));
-        sitting = next;
+        certified.push(Handover::certified(testing::certify(&last, &current), next.clone()));
+        current = next;
     }
-    let addresses = testing::addresses(&sitting);
-    let anchor = TrustAnchor { epoch: Epoch(2), committee: sitting, addresses };
-    let mut roster = CommitteeHistory::new(history.genesis.clone(), SOURCE);
-    roster.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
-    roster.update(history.handovers());
-    assert_eq!((roster.epoch(), roster.serving().count()), (Epoch(0), 0));
-    roster.update(Handovers { certified, ..history.handovers() });
-    assert_eq!((roster.settled(), roster.is_on_chain()), (Epoch(2), true));
+    let addresses = testing::addresses(&current);
+    let anchor = TrustAnchor { epoch: Epoch(2), committee: current, addresses };
+    let mut committees = CommitteeHistory::new(history.genesis.clone(), SOURCE);
+    committees.on_chain(&CommitteeChain::new(history.genesis.clone(), anchor));
+    committees.update(history.handovers());
+    assert_eq!((committees.epoch(), committees.active_committees().count()), (Epoch(0), 0));
+    committees.update(Handovers { certified, ..history.handovers() });
+    assert_eq!((committees.oldest_active_epoch(), committees.is_on_chain()), (Epoch(2), true));
 }
 
 #[test]
 fn a_signer_goes_back_to_no_shorter_chain_and_to_no_roster_with_fewer_handovers() {
     let (mut history, mut core, _) = start();
-    let (chain, roster) = (history.chain(), history.roster());
+    let (chain, committees) = (history.chain(), history.committees());
     history.hand_over(committee(1..5));
-    core.signer.on_roster(history.roster());
+    core.signer.on_committees(history.committees());
     core.signer.on_chain(&chain);
     assert_eq!(core.signer.chain().epoch(), Epoch(1));
-    assert_eq!(core.signer.on_roster(roster).len(), 1, "the handover still awaits its vote");
+    assert_eq!(
+        core.signer.on_committees(committees).len(),
+        1,
+        "the handover still awaits its vote"
+    );
     assert!(!core.signer.has_batch());
-    core.signer.on_final(&history.send("a"), NO_PROOFS).unwrap();
+    core.signer.on_header(&history.send("a"), NO_PROOFS).unwrap();
     assert!(core.signer.has_batch());
 }

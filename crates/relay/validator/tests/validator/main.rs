@@ -2,13 +2,14 @@
 #![allow(clippy::unwrap_used)]
 
 mod agreement;
-mod collector;
-mod disk;
+#[allow(unused, reason = "the aggregator's tests use the rest")]
+#[path = "../../../aggregator/tests/aggregator/fixtures.rs"]
+mod fixtures;
 mod handovers;
-mod journal;
-mod ledger;
 mod process;
-mod proposal;
+mod proposal_file;
 mod signer;
+mod test_disk;
+mod test_ledger;
+mod vote_log;
 mod voting;
-mod world;

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tempfile::TempDir;
+use tidewater_aggregator::*;
 use tidewater_connector::pb::validator_client::ValidatorClient;
 use tidewater_connector::*;
 use tidewater_net::*;
@@ -10,7 +11,7 @@ use tidewater_protocol::*;
 use tidewater_validator::*;
 use tokio::{net::TcpSocket, task::JoinHandle, time::timeout};
 
-use crate::{ledger::Ledger, world::*};
+use crate::{fixtures::*, test_ledger::Ledger};
 
 /// Only so that a failure does not hang.
 const FOR_EVER: Duration = Duration::from_secs(120);
@@ -101,16 +102,16 @@ impl NetworkDir {
         Network::load(self.config(0).network).unwrap()
     }
 
-    fn follow(&self) -> Follower {
-        follow(SharedChain::of(&self.network()), Dialer::anonymous(), self.sources(None))
+    fn subscribe(&self) -> Subscription {
+        subscribe(SharedChain::of(&self.network()), Dialer::anonymous(), self.sources(None))
     }
 
     /// Does a relayer's part in a handover: it gives the source the certificate.
     fn relay_handovers(&self) -> JoinHandle<()> {
-        let (mut follower, ledgers) = (self.follow(), self.ledgers.clone());
+        let (mut subscription, ledgers) = (self.subscribe(), self.ledgers.clone());
         tokio::spawn(async move {
-            while let Some(finding) = follower.next().await {
-                if let Finding::Handover(handover) = finding {
+            while let Some(finding) = subscription.next().await {
+                if let AggregatorEvent::Handover(handover) = finding {
                     ledgers[handover.source().index()].submit(Submission::Handover(handover)).await;
                 }
             }
@@ -144,12 +145,12 @@ impl NetworkDir {
 }
 
 async fn await_certificate(
-    follower: &mut Follower,
+    subscription: &mut Subscription,
     checkpoint: &Checkpoint,
 ) -> VerifiedCertificate {
     loop {
-        match timeout(FOR_EVER, follower.next()).await.unwrap().unwrap() {
-            Finding::Certified(certified) if certified.checkpoint() == checkpoint => {
+        match timeout(FOR_EVER, subscription.next()).await.unwrap().unwrap() {
+            AggregatorEvent::Certified(certified) if certified.checkpoint() == checkpoint => {
                 return certified;
             }
             _ => {}
@@ -174,9 +175,9 @@ async fn stop(validator: JoinHandle<()>) {
 #[tokio::test]
 async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without() {
     let site = NetworkDir::new();
-    let mut follower = site.follow();
+    let mut subscription = site.subscribe();
     let [_, _, mut needed] = site.start([0, 1, 2]);
-    await_certificate(&mut follower, &site.send(1)).await;
+    await_certificate(&mut subscription, &site.send(1)).await;
     for disk_is_lost in [false, true] {
         stop(needed).await;
         let tip = site.send(100);
@@ -184,7 +185,7 @@ async fn a_needed_validator_returns_to_an_idle_source_with_its_disk_or_without()
             std::fs::remove_dir_all(site.config(2).data).unwrap();
         }
         [needed] = site.start([2]);
-        await_certificate(&mut follower, &tip).await;
+        await_certificate(&mut subscription, &tip).await;
     }
 }
 
@@ -193,7 +194,7 @@ async fn validators_stuck_at_different_heights_line_up_when_asked() {
     let site = NetworkDir::new();
     let tip = site.send(5);
     let _stuck = [1, 2, 3].map(|number| site.start_on(number, site.sources(Some(number.into()))));
-    await_certificate(&mut site.follow(), &tip).await;
+    await_certificate(&mut site.subscribe(), &tip).await;
 }
 
 #[tokio::test]
@@ -231,7 +232,7 @@ async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
     let tip = site.send(1);
     let [_, _, last] = site.start([1, 2, 3]);
 
-    let certified = await_certificate(&mut site.follow(), &tip).await;
+    let certified = await_certificate(&mut site.subscribe(), &tip).await;
     assert_eq!(certified.checkpoint().epoch, Epoch(2));
     until(async || (1..4).all(|number| !site.config(number).vote_key.exists())).await;
     for (id, ledger) in [SOURCE, DESTINATION].into_iter().zip(&site.ledgers) {
@@ -255,13 +256,15 @@ async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
     // The certificate shows that the follower has the vote of each of these three.
-    let ([_, _, liar], mut follower) = (site.start([0, 1, 3]), site.follow());
-    await_certificate(&mut follower, &site.send(1)).await;
+    let ([_, _, liar], mut subscription) = (site.start([0, 1, 3]), site.subscribe());
+    await_certificate(&mut subscription, &site.send(1)).await;
     stop(liar).await;
     std::fs::remove_dir_all(site.config(3).data).unwrap();
     let _liar = site.start_on(3, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
     let evidence = loop {
-        if let Some(Finding::Evidence(it)) = timeout(FOR_EVER, follower.next()).await.unwrap() {
+        if let Some(AggregatorEvent::Evidence(it)) =
+            timeout(FOR_EVER, subscription.next()).await.unwrap()
+        {
             break it;
         }
     };
@@ -274,17 +277,17 @@ async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
 async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize>) {
     let site = NetworkDir::new();
     let _relayer = site.relay_handovers();
-    let (_running, mut follower) = (site.start([0, 1, 2, 3, 4, 5]), site.follow());
-    await_certificate(&mut follower, &site.send(1)).await;
+    let (_running, mut subscription) = (site.start([0, 1, 2, 3, 4, 5]), site.subscribe());
+    await_certificate(&mut subscription, &site.send(1)).await;
     let ledger = &site.ledgers[0];
     let mut chosen = ledger.history.borrow().clone();
     let committee = |members| ValidatorEntry::split(&site.members[members]).unwrap();
     let ((next, addresses), ordered) = (committee(1..5), committee(ordered));
-    await_certificate(&mut follower, &site.send(1)).await;
+    await_certificate(&mut subscription, &site.send(1)).await;
     ledger.grow(|history| history.hand_over_to(addresses, next));
     until(async || ledger.handovers.lock().len() == 1).await;
     if goes_on {
-        await_certificate(&mut follower, &site.send(1)).await;
+        await_certificate(&mut subscription, &site.send(1)).await;
     } else {
         // Time for everybody to read that the handover is complete.
         tokio::time::sleep(Duration::from_secs(3)).await;
@@ -301,7 +304,7 @@ async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize
     }
     let tip = chosen.send("recovered").header().checkpoint();
     ledger.history.send_replace(chosen);
-    await_certificate(&mut follower, &tip).await;
+    await_certificate(&mut subscription, &tip).await;
 }
 
 #[tokio::test]
@@ -368,9 +371,9 @@ async fn governors_who_name_a_validator_many_times_do_not_use_up_a_followers_con
     })
     .await;
     let mut votes = votes.unwrap().into_inner();
-    let mut follower = follow(site.genesis.clone(), dialer, site.sources(None));
+    let mut subscription = subscribe(site.genesis.clone(), dialer, site.sources(None));
     for _ in 0..20 {
-        await_certificate(&mut follower, &site.send(1)).await;
+        await_certificate(&mut subscription, &site.send(1)).await;
         timeout(FOR_EVER, votes.message()).await.unwrap().unwrap().unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

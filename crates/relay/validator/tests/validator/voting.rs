@@ -1,14 +1,15 @@
 //! What a validator does when a source will not prove that its lanes continue what was signed.
 
+use tidewater_aggregator::*;
 use tidewater_connector::LedgerError;
 use tidewater_protocol::*;
 use tidewater_validator::*;
 
-use crate::{disk::*, world::*};
+use crate::{fixtures::*, test_disk::*};
 
 /// Votes on `block` against a source that has `history`, and says that every proof is pruned.
 fn vote_without_proofs(
-    core: &mut Core,
+    core: &mut TestValidator,
     block: &VerifiedHeader,
     history: &History,
 ) -> VotingOutcome {
@@ -17,7 +18,7 @@ fn vote_without_proofs(
         reply = Some(match voting.step(&mut core.signer, reply, |_| false) {
             VotingStep::Ask(SourceQuery::Proofs(_)) => SourceReply::Failed(LedgerError::Pruned),
             VotingStep::Ask(SourceQuery::Handovers(_)) => {
-                SourceReply::Handovers(history.roster().into())
+                SourceReply::Handovers(history.committees().into())
             }
             VotingStep::Done(outcome) => return outcome,
         });
@@ -46,9 +47,9 @@ fn an_abstention_for_want_of_proofs_ends_with_the_epoch() {
     let certificate = testing::certify(&handover, &history.genesis.committee);
     let mut handovers = history.handovers();
     handovers.certified.push(Handover { certificate, next });
-    let mut roster = CommitteeHistory::new(history.genesis.clone(), SOURCE);
-    roster.update(handovers);
-    core.signer.on_roster(roster);
+    let mut committees = CommitteeHistory::new(history.genesis.clone(), SOURCE);
+    committees.update(handovers);
+    core.signer.on_committees(committees);
     let tip = history.send("c");
     assert_eq!(vote_without_proofs(&mut core, &tip, &history), VotingOutcome::Accepted);
 }

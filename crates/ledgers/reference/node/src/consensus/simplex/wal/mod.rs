@@ -1,4 +1,4 @@
-//! The engine's storage: a few small blobs in memory, whose changes go to a [`Log`].
+//! The engine's storage: a few small blobs in memory, whose changes go to a [`Wal`].
 //!
 //! The engine asks for a sync at each of its four steps in a view, and gets one: before the vote
 //! that ends the view leaves. What that keeps across a crash is enough (journal/one-sync-a-view.md):
@@ -10,7 +10,7 @@
 //! Certificates may be lost, as peers repeat them. Assumes small blobs, as each is logged whole.
 
 mod context;
-mod log;
+mod storage;
 mod sync_rule;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,8 +25,9 @@ use tidewater_protocol::{Decode, Encode};
 use tokio::sync::watch;
 
 pub use context::WalContext;
-use log::Log;
+use storage::LogFile;
 pub use sync_rule::Outgoing;
+use tidewater_wal::Wal;
 
 use super::{UNSYNCED_VIEWS, View};
 
@@ -48,11 +49,23 @@ struct Blobs {
     durable: Option<View>,
 }
 
+impl Blobs {
+    /// The log record of the blobs with these keys, and the newest view among them.
+    fn encode<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> (Bytes, Option<View>) {
+        let content = |key: &Key| self.contents.get(key).map(|bytes| Bytes::copy_from_slice(bytes));
+        let changes: Changes = keys.map(|key| (key.clone(), content(key))).collect();
+        let written = changes.iter().filter(|(_, content)| content.is_some());
+        let views = written.filter_map(|((_, name), _)| View::from_bytes(name.clone()).ok());
+        (changes.to_bytes(), views.max())
+    }
+}
+
 /// What a replica remembers of its own votes.
 #[derive(Clone)]
 pub struct ConsensusWal {
     blobs: Arc<Mutex<Blobs>>,
-    log: Arc<Mutex<Log>>,
+    log: Arc<Mutex<Wal<LogFile>>>,
+    was_damaged: bool,
     failure: watch::Sender<Option<Arc<io::Error>>>,
 }
 
@@ -65,25 +78,34 @@ impl ConsensusWal {
 
     /// The same, in files of so many bytes, a whole number of pages.
     pub fn with_laps_of(bytes: u64, disk: &dyn Disk) -> io::Result<Self> {
-        let (log, records) = Log::open(disk, bytes)?;
+        let (mut log, found) =
+            storage::open(disk, storage::format(bytes as usize), &Changes::new().to_bytes())?;
         let mut blobs = Blobs::default();
-        let changes = records.into_iter().map_while(|record| Changes::from_bytes(record).ok());
+        let changes =
+            found.payloads.into_iter().map_while(|record| Changes::from_bytes(record).ok());
         for (key, content) in changes.flatten() {
             match content {
                 Some(content) => blobs.contents.insert(key, content.into()),
                 None => blobs.contents.remove(&key),
             };
         }
+        // After a failed sync, a record may be readable and yet never become durable. So the
+        // recovered state is written again.
+        let (snapshot, newest) = blobs.encode(blobs.contents.keys());
+        log.write_snapshot(&snapshot)?;
+        blobs.durable = newest;
         let (blobs, log) = (Arc::new(Mutex::new(blobs)), Arc::new(Mutex::new(log)));
-        let journal = Self { blobs, log, failure: watch::Sender::default() };
-        // What a killed process wrote may be readable and yet not durable.
-        journal.sync()?;
-        Ok(journal)
+        Ok(Self {
+            blobs,
+            log,
+            was_damaged: found.damage.is_some(),
+            failure: watch::Sender::default(),
+        })
     }
 
     /// Whether records were found damaged at the start.
     pub fn was_damaged(&self) -> bool {
-        self.log.lock().was_damaged
+        self.was_damaged
     }
 
     /// The newest view of which the disk holds anything.
@@ -139,20 +161,18 @@ impl ConsensusWal {
             return Err(io::Error::other(cause));
         }
         let (record, newest) = {
-            let Blobs { contents, changed, .. } = &mut *self.blobs.lock();
-            let mut keys = std::mem::take(changed);
-            if log.is_full() {
-                keys = contents.keys().cloned().collect();
-            } else if keys.is_empty() {
+            let mut blobs = self.blobs.lock();
+            let keys = std::mem::take(&mut blobs.changed);
+            if keys.is_empty() {
                 return Ok(());
             }
-            let content = |key: &Key| contents.get(key).map(|bytes| Bytes::copy_from_slice(bytes));
-            let changes: Changes = keys.iter().map(|key| (key.clone(), content(key))).collect();
-            let written = changes.iter().filter(|(_, content)| content.is_some());
-            let views = written.filter_map(|((_, name), _)| View::from_bytes(name.clone()).ok());
-            (changes.to_bytes(), views.max())
+            blobs.encode(keys.iter())
         };
-        log.append(&record).map_err(Arc::new).map_err(|cause| {
+        let snapshot = || {
+            let blobs = self.blobs.lock();
+            blobs.encode(blobs.contents.keys()).0
+        };
+        log.append(record, snapshot).map_err(Arc::new).map_err(|cause| {
             self.failure.send_replace(Some(cause.clone()));
             io::Error::other(cause)
         })?;
@@ -279,18 +299,21 @@ mod tests {
         vote_until_failure(&journal);
         disk.restart();
         assert!(!ConsensusWal::open(&disk.copy()).unwrap().was_damaged());
-        for at in [10, 4096 + 10] {
+        // The newest snapshot begins the second segment, and a record follows it.
+        let snapshot = 4096 + (64 << 10);
+        for at in [10, snapshot + 10, snapshot + 4096 + 10] {
             let damaged = disk.copy();
-            damaged.damage("votes-1", |bytes| bytes[at] ^= 1);
+            damaged.damage(storage::FILE, |bytes| bytes[at] ^= 1);
             assert!(ConsensusWal::open(&damaged).unwrap().was_damaged());
         }
 
-        let mut record = (9u16, (1u64, 1u64), Bytes::new()).to_bytes().to_vec();
-        crc32fast::hash(&record).encode(&mut record);
-        disk.damage("votes-0", |bytes| *bytes = record);
-        let operations = disk.operations();
-        assert!(ConsensusWal::open(&disk).is_err_and(|it| it.to_string().contains("version 9")));
-        assert_eq!(disk.operations(), operations);
+        let newer = tidewater_wal::Format { version: 9, ..storage::format(64 << 10) }.new_file(&[]);
+        for (name, words) in [(storage::FILE, "version 9"), ("votes-0", "older than version 3")] {
+            disk.damage(name, |bytes| bytes.clone_from(&newer));
+            let operations = disk.operations();
+            assert!(ConsensusWal::open(&disk).is_err_and(|it| it.to_string().contains(words)));
+            assert_eq!(disk.operations(), operations);
+        }
     }
 
     #[test]

@@ -1,0 +1,68 @@
+//! The file and format of the consensus write-ahead log, on the replica's [`Disk`].
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_ledger_store::{Disk, File};
+use tidewater_wal::{Contents, Format, Wal, WalError, WalStorage};
+
+pub const FILE: &str = "votes.wal";
+const DRAFT: &str = "votes.wal.draft";
+/// The files of versions 1 and 2, which had no header.
+const OLDER_FILES: [&str; 2] = ["votes-0", "votes-1"];
+const VERSION: u32 = 3;
+/// Each record begins on a page of its own, so that a torn write damages no earlier record.
+const PAGE: usize = 4096;
+
+pub struct LogFile(Arc<dyn File>);
+
+pub fn format(segment_len: usize) -> Format {
+    let (magic, checksum_tag) = (b"tidewater consensus log\n", "tidewater/consensus-log-record");
+    Format { magic, version: VERSION, checksum_tag, block_len: PAGE, segment_len }
+}
+
+/// Opens the log on `disk`. If there is none, creates one whose only record is `empty_snapshot`.
+pub fn open(
+    disk: &dyn Disk,
+    format: Format,
+    empty_snapshot: &[u8],
+) -> io::Result<(Wal<LogFile>, Contents)> {
+    let other_release = |why| {
+        io::Error::other(format!("{why}. Nothing was changed: run the release that wrote it"))
+    };
+    let names = disk.list()?;
+    if names.iter().any(|name| OLDER_FILES.contains(&name.as_str())) {
+        return Err(other_release(format!("its format is older than version {VERSION}")));
+    }
+    if !names.iter().any(|name| name == FILE) {
+        let draft = disk.create(DRAFT)?;
+        // Page by page, or the kernel would cache the file in large folios and sync each one whole.
+        for (offset, page) in (0..).step_by(PAGE).zip(format.new_file(empty_snapshot).chunks(PAGE))
+        {
+            draft.write(offset, page)?;
+        }
+        draft.sync()?;
+        disk.rename(DRAFT, FILE)?;
+    }
+    let opened = Wal::open(LogFile(disk.open(FILE)?), format).map_err(|error| match error {
+        WalError::Io(error) => error,
+        error => other_release(error.to_string()),
+    })?;
+    // This run or a killed one may have renamed the file, so the name is always synced.
+    disk.sync().map(|()| opened)
+}
+
+impl WalStorage for LogFile {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        let mut image = vec![0; self.0.size()? as usize];
+        self.0.read(0, &mut image).map(|()| image)
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(offset as u64, bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}

@@ -1,0 +1,152 @@
+//! The network's one chain of committees, as far as its holder has verified it.
+//!
+//! It begins at a trust anchor and grows only by valid [`CommitteeChange`]s. Nothing that a ledger
+//! or its governors sign can add to it or take from it.
+
+use std::sync::Arc;
+
+use tidewater_net::ValidatorEntry;
+use tidewater_protocol::{
+    Addresses, Committee, CommitteeChange, Digest, Epoch, Genesis, PublicKey, VerifyError,
+    canonical,
+};
+
+/// The committee that a chain starts from: the founders, or one that the holder's own operator
+/// adopted after a governance recovery.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrustAnchor {
+    /// The committee's epoch.
+    pub epoch: Epoch,
+    /// The committee.
+    pub committee: Committee,
+    /// Where its members listen.
+    pub addresses: Addresses,
+}
+
+canonical!(struct TrustAnchor { epoch, committee, addresses });
+
+impl TrustAnchor {
+    /// The founders.
+    pub fn of(genesis: &Genesis) -> Self {
+        let Genesis { committee, addresses, .. } = genesis;
+        Self { epoch: Epoch(0), committee: committee.clone(), addresses: addresses.clone() }
+    }
+}
+
+/// A trust anchor and the verified changes that follow it. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct CommitteeChain {
+    genesis: Arc<Genesis>,
+    anchor: Arc<TrustAnchor>,
+    changes: Arc<Vec<CommitteeChange>>,
+}
+
+impl CommitteeChain {
+    /// A chain that holds only `anchor`.
+    pub fn new(genesis: Arc<Genesis>, anchor: TrustAnchor) -> Self {
+        Self { genesis, anchor: Arc::new(anchor), changes: Arc::default() }
+    }
+
+    /// A chain that holds only the founders.
+    pub fn from_genesis(genesis: &Arc<Genesis>) -> Self {
+        Self::new(genesis.clone(), TrustAnchor::of(genesis))
+    }
+
+    /// A chain whose changes this validator verified before it stored them.
+    pub fn restore(
+        genesis: Arc<Genesis>,
+        anchor: TrustAnchor,
+        changes: Vec<CommitteeChange>,
+    ) -> Self {
+        Self { genesis, anchor: Arc::new(anchor), changes: Arc::new(changes) }
+    }
+
+    /// Appends `change` if it ends the newest epoch, and says whether it does.
+    pub fn extend(&mut self, change: &CommitteeChange) -> Result<bool, VerifyError> {
+        if change.proposal.epoch != self.epoch() || self.epoch().next() == self.epoch() {
+            return Ok(false);
+        }
+        change.verify(&self.genesis, self.current())?;
+        Arc::make_mut(&mut self.changes).push(change.clone());
+        Ok(true)
+    }
+
+    /// Appends those of `changes`, which are in order, that continue the chain.
+    pub fn extend_with<'a>(&mut self, changes: impl IntoIterator<Item = &'a CommitteeChange>) {
+        changes.into_iter().for_each(|change| _ = self.extend(change));
+    }
+
+    /// Becomes `other` if that is this same chain, only longer, and says whether it is.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let is_longer = other.epoch() > self.epoch()
+            && other.anchor == self.anchor
+            && other.contains(self.epoch(), self.current().digest());
+        if is_longer {
+            self.changes = other.changes.clone();
+        }
+        is_longer
+    }
+
+    /// Where the chain starts.
+    pub fn anchor(&self) -> &TrustAnchor {
+        &self.anchor
+    }
+
+    /// The changes, oldest first.
+    pub fn changes(&self) -> &[CommitteeChange] {
+        &self.changes
+    }
+
+    /// The newest epoch.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.anchor.epoch.0 + self.changes.len() as u64)
+    }
+
+    /// The committee of the newest epoch.
+    pub fn current(&self) -> &Committee {
+        self.changes.last().map_or(&self.anchor.committee, |change| &change.proposal.next)
+    }
+
+    /// The change that ended `epoch`.
+    pub fn change(&self, epoch: Epoch) -> Option<&CommitteeChange> {
+        self.changes.get(usize::try_from(epoch.0.checked_sub(self.anchor.epoch.0)?).ok()?)
+    }
+
+    /// The committee of `epoch`.
+    pub fn committee(&self, epoch: Epoch) -> Option<&Committee> {
+        self.entry(epoch).map(|(committee, _)| committee)
+    }
+
+    /// Whether the committee of `epoch` is the one with this digest.
+    pub fn contains(&self, epoch: Epoch, committee: Digest) -> bool {
+        self.committee(epoch).is_some_and(|known| known.digest() == committee)
+    }
+
+    /// The members in `epoch` with their addresses, or nobody if that epoch is not on the chain.
+    pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorEntry> {
+        let entry = self.entry(epoch);
+        entry
+            .map_or(Vec::new(), |(committee, addresses)| ValidatorEntry::join(committee, addresses))
+    }
+
+    /// The last epoch in which `key` had a seat, if a change has since dropped it.
+    pub fn dropped_after(&self, key: &PublicKey) -> Option<Epoch> {
+        let is_member =
+            |epoch: &Epoch| self.committee(*epoch).is_some_and(|it| it.index_of(key).is_some());
+        let last = (self.anchor.epoch.0..=self.epoch().0).map(Epoch).rfind(is_member)?;
+        (last < self.epoch()).then_some(last)
+    }
+
+    /// The network's genesis.
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    fn entry(&self, epoch: Epoch) -> Option<(&Committee, &Addresses)> {
+        if epoch == self.anchor.epoch {
+            return Some((&self.anchor.committee, &self.anchor.addresses));
+        }
+        let proposal = &self.change(Epoch(epoch.0.checked_sub(1)?))?.proposal;
+        Some((&proposal.next, &proposal.addresses))
+    }
+}

@@ -1,0 +1,159 @@
+//! Keeps a process's knowledge of committees up to date, from the sources and from the validators.
+//! Decoding and verifying run on other threads than the caller's.
+
+use std::{io, path::PathBuf, sync::Arc, time::SystemTime};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewater_connector::{EPOCHS_PER_READ, LedgerError, Source};
+use tidewater_net::{Channel, Dialer, Network};
+use tidewater_protocol::{Decode, Epoch, Genesis};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use crate::timing::TIMERS;
+use crate::{
+    CommitteeChain, CommitteeHistory, Reply, Request, TrustAnchor, largest_proposal,
+    rotation_client::exchange,
+};
+
+/// After a reply that was slow to check, its sender is left alone for so many times as long.
+const PAUSE_PER_COST: u32 = 100;
+
+/// `roster`, continued by the handovers that `source` has now. It reads on only while each answer
+/// takes it further along its own chain of committees, so the source cannot prolong it.
+pub async fn read_committees(
+    mut committees: CommitteeHistory,
+    source: &dyn Source,
+) -> Result<CommitteeHistory, LedgerError> {
+    // Of a source that is off the chain, only a later recovery is of interest.
+    let mut from = committees.next_to_read().unwrap_or(Epoch(u64::MAX));
+    let (mut handovers, mut is_first) = (source.handovers(from).await?, true);
+    loop {
+        let is_full = handovers.certified.len().max(handovers.changes.len()) >= EPOCHS_PER_READ;
+        let era = committees.era();
+        let update = spawn_blocking(move || {
+            committees.update(handovers);
+            committees
+        });
+        committees = update.await.map_err(|error| LedgerError::Unavailable(error.to_string()))?;
+        // The changes of a source's earlier eras may bring the chain up to its recovery's committee.
+        let next = committees.next_to_read().unwrap_or(committees.committee_chain().epoch());
+        let reads_on = if committees.era() == era { is_full && next > from } else { is_first };
+        if !reads_on {
+            return Ok(committees);
+        }
+        let Ok(more) = source.handovers(next).await else { return Ok(committees) };
+        (from, handovers, is_first) = (next, more, false);
+    }
+}
+
+/// The one [`CommitteeChain`] that the tasks of a relayer, a gateway or a command share.
+#[derive(Clone, Debug)]
+pub struct SharedChain {
+    chain: watch::Sender<CommitteeChain>,
+    /// Where its operator may put a trust anchor.
+    anchor_path: Option<PathBuf>,
+    /// When that file was written, as last read.
+    anchor_written: Arc<Mutex<Option<SystemTime>>>,
+}
+
+impl From<Arc<Genesis>> for SharedChain {
+    /// A chain that always begins with the founders.
+    fn from(genesis: Arc<Genesis>) -> Self {
+        let chain = watch::Sender::new(CommitteeChain::from_genesis(&genesis));
+        Self { chain, anchor_path: None, anchor_written: Arc::default() }
+    }
+}
+
+impl SharedChain {
+    /// A chain that begins with the founders, or with the trust anchor beside the network's file.
+    pub fn of(network: &Network) -> Self {
+        Self { anchor_path: network.anchor_path(), ..network.genesis().clone().into() }
+    }
+
+    /// The chain as it stands.
+    pub fn get(&self) -> CommitteeChain {
+        self.chain.borrow().clone()
+    }
+
+    /// Takes over what `other` has verified beyond this chain's end.
+    pub fn merge(&self, other: &CommitteeChain) {
+        self.chain.send_if_modified(|chain| chain.merge(other));
+    }
+
+    /// Starts again from the operator's trust anchor, if there is a new one that is not on the chain.
+    pub fn load_anchor(&self) -> io::Result<()> {
+        let Some(path) = &self.anchor_path else { return Ok(()) };
+        let written = std::fs::metadata(path).and_then(|it| it.modified()).ok();
+        let (mut known, chain) = (self.anchor_written.lock(), self.get());
+        if *known != written
+            && let Some(anchor) =
+                TrustAnchor::load(path, chain.genesis().network).map_err(|error| {
+                    io::Error::other(format!("cannot use {}: {error}", path.display()))
+                })?
+            && !chain.contains(anchor.epoch, anchor.committee.digest())
+        {
+            self.chain.send_replace(CommitteeChain::new(chain.genesis().clone(), anchor));
+        }
+        *known = written;
+        Ok(())
+    }
+
+    /// As [`read_committees`], along this chain, which also learns the changes that `source` shows.
+    pub async fn read_committees(
+        &self,
+        mut committees: CommitteeHistory,
+        source: &dyn Source,
+    ) -> Result<CommitteeHistory, LedgerError> {
+        if let Err(error) = self.load_anchor() {
+            tracing::warn!(%error, "the trust anchor is ignored");
+        }
+        committees.on_chain(&self.get());
+        let committees = read_committees(committees, source).await?;
+        self.merge(committees.committee_chain());
+        Ok(committees)
+    }
+
+    /// Extends the chain for ever by what its newest committee decides. One honest member is enough.
+    pub async fn poll_validators(&self, dialer: &Dialer) {
+        let mut changes = self.chain.subscribe();
+        loop {
+            let chain = changes.borrow_and_update().clone();
+            let members = chain.validators(chain.epoch());
+            // The members are asked in turn, so the first honest answer comes early in a period.
+            let polls = (0..).zip(&members).map(async |(signer, member)| {
+                sleep(TIMERS.change_poll * signer / members.len() as u32).await;
+                self.poll_member(&chain, dialer.channel(&member.contact())).await
+            });
+            tokio::select! {
+                _ = changes.changed() => {}
+                _ = join_all(polls) => {}
+            }
+        }
+    }
+
+    /// Asks one member again and again whether the newest committee of `chain` has a successor.
+    async fn poll_member(&self, chain: &CommitteeChain, member: Channel) {
+        let (epoch, committee) = (chain.epoch(), chain.current().digest());
+        let request = Request { epoch, committee, offer: None };
+        loop {
+            let reply = exchange(chain.genesis(), member.clone(), &request).await;
+            let (shared, mut chain) = (self.clone(), chain.clone());
+            let check = spawn_blocking(move || {
+                let (began, keys) = (Instant::now(), largest_proposal(chain.genesis()));
+                if let Some(Ok(Reply::Decided(change))) =
+                    reply.map(|bytes| Reply::with_keys_up_to(keys, bytes))
+                    && chain.extend(&change) == Ok(true)
+                {
+                    shared.merge(&chain);
+                }
+                began.elapsed()
+            });
+            sleep(TIMERS.change_poll.max(check.await.unwrap_or_default() * PAUSE_PER_COST)).await;
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Aggregates validators' votes into certificates, and tracks the committees that cast them.
+//!
+//! Anybody can aggregate, because a certificate proves itself. Relayers, the gateway and the
+//! commands all read votes through this crate.
+//!
+//! These state machines have no socket, clock or thread, so the simulation runs them too:
+//! - [`VoteAggregator`] turns one committee's votes into certificates, and detects conflicts.
+//! - [`SourceAggregator`] routes each vote on a source to the aggregator of its committee.
+//! - [`CommitteeChain`] is the network's verified sequence of committees.
+//! - [`CommitteeHistory`] is how far one source has handed over along that chain.
+//!
+//! These do the I/O:
+//! - [`subscribe`] reads every validator's vote stream, and yields certificates and evidence.
+//! - [`request_aggregate`] asks for BLS votes, and makes one aggregate certificate.
+//! - [`SharedChain`] keeps a chain up to date from the sources and the validators.
+
+mod bls_certificate;
+mod committee_chain;
+mod committee_history;
+mod committee_sync;
+mod frame_limits;
+pub mod rotation_client;
+pub mod rotation_file;
+mod rotation_messages;
+mod service;
+mod source_aggregator;
+mod timing;
+mod vote_aggregator;
+mod vote_buffer;
+
+pub use bls_certificate::request_aggregate;
+pub use committee_chain::{CommitteeChain, TrustAnchor};
+pub use committee_history::CommitteeHistory;
+pub use committee_sync::{SharedChain, read_committees};
+pub use frame_limits::{MAX_VOTES_PER_FRAME, largest_checkpoint};
+pub use rotation_client::{ask_for_change, largest_proposal};
+pub use rotation_messages::{
+    MAX_PROPOSALS, Offer, PhaseVote, Prepared, ProposalStatus, Reply, Report, Request,
+};
+pub use service::{AggregatorEvent, Subscription, subscribe};
+pub use source_aggregator::SourceAggregator;
+pub use timing::{TIMERS, Timers};
+pub use vote_aggregator::{AggregationOutcome, VoteAggregator};

@@ -1,0 +1,171 @@
+//! Aggregates the votes on one source, with a [`VoteAggregator`] for each committee that still serves it
+//! and is on the holder's own chain.
+//!
+//! A vote counts only for the seat whose identity sent it, and only in the source's newest known era.
+//! It has no I/O and no clock. The aggregation service and the simulation both run it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tidewater_protocol::{
+    Epoch, Genesis, Handover, Height, LedgerId, MAX_MEMBERS, VerifiedCertificate, VerifyingKey,
+    Vote,
+};
+
+use crate::{AggregationOutcome, CommitteeHistory, VoteAggregator};
+
+/// The state of aggregation for one source.
+#[derive(Debug)]
+pub struct SourceAggregator {
+    genesis: Arc<Genesis>,
+    committees: CommitteeHistory,
+    aggregators: BTreeMap<Epoch, VoteAggregator>,
+    /// Each sender's highest vote for a committee that is not known yet. Not its latest, since
+    /// anybody can have a validator sign an old checkpoint again.
+    early: BTreeMap<VerifyingKey, Vote>,
+    /// Certificates of handovers that the source may lack.
+    handovers: BTreeMap<Epoch, VerifiedCertificate>,
+    /// Which sitting members have voted as if the newest known epoch were over.
+    hints: BTreeSet<VerifyingKey>,
+}
+
+impl SourceAggregator {
+    /// Knows only the founding committee.
+    pub fn new(genesis: &Arc<Genesis>, source: LedgerId) -> Self {
+        let committees = CommitteeHistory::new(genesis.clone(), source);
+        let (aggregators, early, handovers, hints) = Default::default();
+        let genesis = genesis.clone();
+        let mut new =
+            Self { genesis, committees: committees.clone(), aggregators, early, handovers, hints };
+        new.on_committees(committees);
+        new
+    }
+
+    /// What it knows of the source's committees.
+    pub fn committees(&self) -> &CommitteeHistory {
+        &self.committees
+    }
+
+    /// Takes a vote from the authenticated identity `from`, with no cryptography.
+    pub fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
+        let checkpoint = &vote.checkpoint;
+        let has_valid_size = checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok();
+        if !has_valid_size || checkpoint.era < self.committees.era() {
+            return;
+        }
+        let (epoch, is_early) = (checkpoint.epoch, !self.committees.knows(checkpoint));
+        let hints = is_early || epoch == self.committees.epoch() && checkpoint.next.is_some();
+        // A sender may be dialled only for another source, which is in another epoch.
+        let is_member = || self.committees.current().members().iter().any(|it| it.identity == from);
+        if hints && is_member() {
+            self.hints.insert(from);
+        }
+        if is_early {
+            let is_kept = match self.early.get(&from) {
+                Some(held) => held.checkpoint.position() <= checkpoint.position(),
+                None => self.early.len() < MAX_MEMBERS || is_member(),
+            };
+            if is_kept {
+                self.early.insert(from, vote);
+            }
+        } else if let Some(aggregator) = self.aggregators.get_mut(&epoch) {
+            // An invalid vote is held against its seat, so only that seat's member may cast one.
+            let member = self.committees.committee(epoch).and_then(|it| it.member(vote.signer));
+            if member.is_some_and(|member| member.identity == from) {
+                aggregator.on_vote(vote.signer, vote);
+            }
+        }
+    }
+
+    /// Takes a newer reading of the source's committees.
+    pub fn on_committees(&mut self, committees: CommitteeHistory) {
+        let known = std::mem::replace(&mut self.committees, committees);
+        let is_needed = |epoch: &Epoch| {
+            let mut active_committees = self.committees.active_committees();
+            self.committees.era() == known.era()
+                && active_committees.any(|(of, it)| of == *epoch && known.committee(of) == Some(it))
+        };
+        self.aggregators.retain(|epoch, _| is_needed(epoch));
+        self.handovers.retain(|epoch, _| is_needed(epoch));
+        for (epoch, committee) in self.committees.active_committees() {
+            let new =
+                || VoteAggregator::new(&self.genesis, known.source(), epoch, committee.clone());
+            self.aggregators.entry(epoch).or_insert_with(new);
+        }
+        let term = |it: &CommitteeHistory| (it.era(), it.epoch(), it.is_on_chain());
+        if term(&self.committees) != term(&known) {
+            self.hints.clear();
+            for (from, vote) in std::mem::take(&mut self.early) {
+                self.on_vote(from, vote);
+            }
+        }
+    }
+
+    /// Does the cryptography that the votes so far call for.
+    pub fn poll(&mut self, now: Duration) -> Vec<AggregationOutcome> {
+        let outcomes = Vec::from_iter(self.aggregators.values_mut().flat_map(|it| it.poll(now)));
+        for outcome in &outcomes {
+            if let AggregationOutcome::Certified(certified) = outcome
+                && certified.checkpoint().next.is_some()
+            {
+                self.handovers.insert(certified.checkpoint().epoch, certified.clone());
+            }
+        }
+        outcomes
+    }
+
+    /// When to poll again even if no vote arrives.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.aggregators.values().filter_map(VoteAggregator::deadline).min()
+    }
+
+    /// Whether more validators than may be faulty have voted as if the newest known epoch were over.
+    pub fn expects_handover(&self) -> bool {
+        self.committees.is_on_chain() && self.hints.len() > self.committees.current().faults()
+    }
+
+    /// The heights of the handovers that the source awaits and that have no certificate yet.
+    pub fn uncertified_handovers(&self) -> impl Iterator<Item = Height> {
+        let headers = self.committees.awaited().map(|awaited| awaited.finality.header());
+        headers.filter(|it| !self.handovers.contains_key(&it.epoch)).map(|header| header.height)
+    }
+
+    /// The handovers that the source awaits and that are certified for the committee that it names.
+    pub fn certified_handovers(&self) -> Vec<Handover> {
+        let complete = self.committees.awaited().filter_map(|awaited| {
+            let certified = self.handovers.get(&awaited.finality.header().epoch)?;
+            let (certificate, next) = (certified.certificate().clone(), awaited.next.clone());
+            (certificate.checkpoint.next == Some(next.digest()))
+                .then_some(Handover { certificate, next })
+        });
+        complete.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::testing::{Testnet, vote};
+    use tidewater_protocol::{Checkpoint, Digest};
+
+    use super::*;
+
+    #[test]
+    fn members_that_another_ledgers_governors_invented_cannot_fill_it_or_hint_at_a_handover() {
+        let net = Testnet::new(4, 2);
+        let checkpoint = net.source(LedgerId(0)).cut().checkpoint();
+        let early = vote(&Checkpoint { epoch: Epoch(1), ..checkpoint }, &net.genesis.committee, 0);
+        let mut aggregator = SourceAggregator::new(&Arc::new(net.genesis.clone()), LedgerId(0));
+        for number in 0..4096u32 {
+            aggregator.on_vote(VerifyingKey(Digest::of(&number.to_be_bytes()).0), early.clone());
+        }
+        assert_eq!((aggregator.early.len(), aggregator.expects_handover()), (1024, false));
+
+        for member in net.genesis.committee.members() {
+            aggregator.on_vote(member.identity, early.clone());
+        }
+        assert_eq!((aggregator.early.len(), aggregator.expects_handover()), (1028, true));
+    }
+}

@@ -1,0 +1,247 @@
+//! Turns one committee's votes on one source into certificates.
+//!
+//! Promises a certificate for the highest checkpoint that a quorum has validly signed, usually for one
+//! signature check, in bounded memory, whatever the other seats send.
+//! Assumes that the caller knows which seat each vote came from, since a bad vote is held against it.
+//! Certifies nothing that a higher certificate already covers, unless that shows a fork.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use crate::timing::TIMERS;
+use crate::vote_buffer::{CheckpointId, VOTES_PER_VALIDATOR, VoteBuffer};
+use tidewater_protocol::{
+    Certificate, CheckpointSignature, Committee, Epoch, Genesis, Height, LedgerId, NetworkId,
+    ValidatorIndex, VerifiedCertificate, Vote,
+};
+
+/// What a collector found. Every signature in it was verified.
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "outcomes are few, and are not stored")]
+pub enum AggregationOutcome {
+    /// A certificate higher than any before.
+    Certified(VerifiedCertificate),
+    /// Two certificates for one height.
+    Fork(VerifiedCertificate, VerifiedCertificate),
+    /// One validator's two votes for one height. Each seat is accused once at most.
+    Equivocation(Vote, Vote),
+    /// Honest validators have voted, but not on one height: ask them all to sign the source's tip.
+    Stalled,
+}
+
+/// What a collector has learned about one seat.
+#[derive(Clone, Debug, Default)]
+struct ValidatorState {
+    highest: Option<Height>,
+    /// Its votes are set aside, and looked at only when nothing moves without them.
+    suspect: bool,
+    /// It was a suspect once, so it is the first to be checked when an aggregate fails.
+    was_suspect: bool,
+    /// A height at which it seems to contradict itself.
+    disputed: Option<Height>,
+    accused: bool,
+}
+
+/// Collects the votes of one epoch of one source.
+#[derive(Debug)]
+pub struct VoteAggregator {
+    network: NetworkId,
+    ledgers: usize,
+    source: LedgerId,
+    epoch: Epoch,
+    committee: Committee,
+    validators: BTreeMap<ValidatorIndex, ValidatorState>,
+    buffer: VoteBuffer,
+    /// Ballots that hold a quorum of votes and have changed since the last poll.
+    with_quorum: BTreeSet<CheckpointId>,
+    certified: BTreeMap<Height, (CheckpointId, VerifiedCertificate)>,
+    forked: bool,
+    waiting_since: Option<Duration>,
+}
+
+impl VoteAggregator {
+    /// A collector for the votes that `committee` casts on `source` during `epoch`.
+    pub fn new(genesis: &Genesis, source: LedgerId, epoch: Epoch, committee: Committee) -> Self {
+        Self {
+            network: genesis.network,
+            ledgers: genesis.ledgers.len(),
+            source,
+            epoch,
+            validators: committee
+                .indices()
+                .map(|signer| (signer, ValidatorState::default()))
+                .collect(),
+            committee,
+            buffer: VoteBuffer::default(),
+            with_quorum: BTreeSet::new(),
+            certified: BTreeMap::new(),
+            forked: false,
+            waiting_since: None,
+        }
+    }
+
+    /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
+    pub fn on_vote(&mut self, from: ValidatorIndex, vote: Vote) {
+        let checkpoint = &vote.checkpoint;
+        let belongs = vote.signer == from
+            && (checkpoint.network, checkpoint.source) == (self.network, self.source)
+            && (checkpoint.epoch, checkpoint.committee) == (self.epoch, self.committee.digest())
+            && checkpoint.adopted.len() == checkpoint.applied.len()
+            && checkpoint.check_lane_count(self.ledgers).is_ok();
+        let certified = self.height();
+        let Some(state) = self.validators.get_mut(&from).filter(|_| belongs) else { return };
+        let Some(id @ (height, _)) = self.buffer.insert(vote, certified) else { return };
+        state.highest = state.highest.max(Some(height));
+        if self.buffer.votes_by(from, height).count() > 1 {
+            state.disputed = Some(height);
+        }
+        if self.buffer.size(id) >= self.committee.quorum() {
+            self.with_quorum.insert(id);
+        }
+    }
+
+    /// Does the cryptography that the votes so far call for. Polling seldom skips heights, and is cheaper.
+    pub fn poll(&mut self, now: Duration) -> Vec<AggregationOutcome> {
+        let mut outcomes = Vec::new();
+        let overdue = self.deadline().is_some_and(|deadline| deadline <= now);
+        if overdue {
+            self.recheck_suspects();
+        }
+        let before = self.height();
+        while let Some(id) = self.with_quorum.pop_last() {
+            if Some(id.0) > self.height() {
+                outcomes.extend(self.advance(id).map(AggregationOutcome::Certified));
+            }
+            outcomes.extend(self.fork_at(id.0));
+        }
+        outcomes.extend(self.check_one_equivocation());
+
+        let advanced = self.height() > before;
+        if overdue && !advanced {
+            outcomes.push(AggregationOutcome::Stalled);
+        }
+        let ahead = self.validators.values().filter(|state| state.highest > self.height()).count();
+        let since = self.waiting_since.filter(|_| !advanced && !overdue).unwrap_or(now);
+        self.waiting_since = (ahead > self.committee.faults()).then_some(since);
+        outcomes
+    }
+
+    /// When to poll again even if no vote arrives.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.waiting_since.map(|since| since + TIMERS.certificate_timeout)
+    }
+
+    /// The height of the newest certificate.
+    pub fn height(&self) -> Option<Height> {
+        self.certified.keys().next_back().copied()
+    }
+
+    /// The seats whose votes are set aside because one was invalid.
+    pub fn suspects(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.validators.iter().filter(|(_, state)| state.suspect).map(|(signer, _)| *signer)
+    }
+
+    /// How many votes it holds.
+    pub fn held(&self) -> usize {
+        self.buffer.len()
+    }
+
+    fn advance(&mut self, id: CheckpointId) -> Option<VerifiedCertificate> {
+        let certified = self.certify(id)?;
+        self.certified.insert(id.0, (id, certified.clone()));
+        if self.certified.len() > VOTES_PER_VALIDATOR {
+            self.certified.pop_first();
+        }
+        Some(certified)
+    }
+
+    /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
+    fn certify(&mut self, id: CheckpointId) -> Option<VerifiedCertificate> {
+        loop {
+            let trusted = |vote: &&Vote| !self.validators[&vote.signer].suspect;
+            let votes = choose(self.buffer.votes(id).filter(trusted), self.committee.quorum())?;
+            let checkpoint = votes.first()?.checkpoint.clone();
+            let signatures = votes.iter().map(|vote| (vote.signer, &vote.signature));
+            let certificate = Certificate::from_votes(checkpoint, &self.committee, signatures);
+            if let Ok(certified) = certificate.and_then(|made| made.verify(&self.committee)) {
+                return Some(certified);
+            }
+            let (offenders, others): (Vec<_>, Vec<_>) = votes
+                .iter()
+                .map(|vote| vote.signer)
+                .partition(|signer| self.validators[signer].was_suspect);
+            if self.all_valid(id, offenders) && self.all_valid(id, others) {
+                return None;
+            }
+        }
+    }
+
+    /// Checks each of these seats' votes alone, and trusts or suspects each seat accordingly.
+    fn all_valid(&mut self, id: CheckpointId, signers: Vec<ValidatorIndex>) -> bool {
+        let mut all_valid = true;
+        for signer in signers {
+            let Some(vote) = self.buffer.vote(id, signer) else { continue };
+            let valid = vote.verify(&self.committee).is_ok();
+            let state = self.validators.entry(signer).or_default();
+            state.suspect = !valid;
+            if !valid {
+                state.was_suspect = true;
+                self.buffer.remove(id, signer);
+                all_valid = false;
+            }
+        }
+        all_valid
+    }
+
+    /// A suspect may have been repaired since, and be needed now.
+    fn recheck_suspects(&mut self) {
+        let id = self.buffer.highest_with(self.committee.quorum());
+        if let Some(id) = id.filter(|id| Some(id.0) > self.height()) {
+            self.all_valid(id, self.suspects().collect());
+            self.with_quorum.insert(id);
+        }
+    }
+
+    fn fork_at(&mut self, height: Height) -> Option<AggregationOutcome> {
+        let full = |id: &CheckpointId| self.buffer.size(*id) >= self.committee.quorum();
+        let conflicting: Vec<_> = self.buffer.at(height).filter(full).collect();
+        let (false, &[one, other, ..]) = (self.forked, conflicting.as_slice()) else { return None };
+        let fork = AggregationOutcome::Fork(self.certify(one)?, self.certify(other)?);
+        self.forked = true;
+        Some(fork)
+    }
+
+    /// One for each poll, so that accusations never hold up certificates for long.
+    fn check_one_equivocation(&mut self) -> Option<AggregationOutcome> {
+        let mut open = self.validators.iter_mut().filter(|(_, it)| !it.accused && !it.suspect);
+        let (signer, height) =
+            open.find_map(|(signer, it)| Some((*signer, it.disputed.take()?)))?;
+        let buffer: Vec<_> = self.buffer.at(height).collect();
+        if !buffer.into_iter().all(|id| self.all_valid(id, vec![signer])) {
+            return None;
+        }
+        let mut votes = self.buffer.votes_by(signer, height).cloned();
+        let outcome = AggregationOutcome::Equivocation(votes.next()?, votes.next()?);
+        self.validators.entry(signer).or_default().accused = true;
+        Some(outcome)
+    }
+}
+
+/// The votes for a certificate, if a quorum are of one kind. Every verifier pays for each batch
+/// vote, so it takes no more of them than a quorum, and prefers those that share a batch.
+fn choose<'a>(votes: impl Iterator<Item = &'a Vote>, quorum: usize) -> Option<Vec<&'a Vote>> {
+    let (mut bls, mut by_path) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for vote in votes {
+        match &vote.signature {
+            CheckpointSignature::Bls(_) => bls.push(vote),
+            CheckpointSignature::Batch(path, _) => by_path.entry(path).or_default().push(vote),
+        }
+    }
+    let mut groups = Vec::from_iter(by_path.into_values());
+    groups.sort_by_key(|group| Reverse(group.len()));
+    let batched = Vec::from_iter(groups.into_iter().flatten().take(quorum));
+    [bls, batched].into_iter().find(|votes| votes.len() >= quorum)
+}

@@ -1,0 +1,108 @@
+//! The votes that a collector holds, none of them verified.
+//!
+//! Each seat has a shelf of its own, so whatever a seat sends can push out only that seat's votes.
+//! A full shelf first loses the votes that a certificate covers. The others are thinned out by age
+//! and digest, so that all seats keep their votes for the same few old checkpoints. A needed validator
+//! that stays far behind then still completes a quorum, on fewer checkpoints the further behind it is.
+//! Assumes that a vote came from the seat that it names.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_protocol::{Digest, Height, ValidatorIndex, Vote};
+
+/// How many votes are held for each seat: some seconds' worth.
+pub(crate) const VOTES_PER_VALIDATOR: usize = 128;
+
+/// Names a ballot: a checkpoint's height and digest.
+pub(crate) type CheckpointId = (Height, Digest);
+
+#[derive(Debug, Default)]
+pub(crate) struct VoteBuffer {
+    /// Boxed, since a map takes room for eleven, and a flooder's ballots hold one each.
+    votes: BTreeMap<CheckpointId, BTreeMap<ValidatorIndex, Box<Vote>>>,
+    /// The ballots that each seat voted in, oldest first, each with its number in order of arrival.
+    queues: BTreeMap<ValidatorIndex, VecDeque<(u64, CheckpointId)>>,
+}
+
+impl VoteBuffer {
+    /// Files a vote, unless it repeats one or its seat already has two at that height.
+    /// `certified` is the height of the newest certificate.
+    pub fn insert(&mut self, vote: Vote, certified: Option<Height>) -> Option<CheckpointId> {
+        let (height, signer) = (vote.checkpoint.height, vote.signer);
+        // Only the first vote for a checkpoint hashes it.
+        let is_for_it = |id: &CheckpointId| {
+            self.votes(*id).next().is_some_and(|held| held.checkpoint == vote.checkpoint)
+        };
+        let id = self.at(height).find(is_for_it);
+        let id = id.unwrap_or_else(|| (height, vote.checkpoint.digest()));
+        if self.vote(id, signer).is_some() || self.votes_by(signer, height).count() >= 2 {
+            return None;
+        }
+        self.votes.entry(id).or_default().insert(signer, Box::new(vote));
+        let queue = self.queues.entry(signer).or_default();
+        let newest = queue.back().map_or(0, |(number, _)| number + 1);
+        queue.push_back((newest, id));
+        if queue.len() > VOTES_PER_VALIDATOR {
+            let covered = queue.iter().find(|(_, (height, _))| Some(*height) <= certified);
+            let weighted_age = |(number, (_, digest)): &&(u64, CheckpointId)| {
+                (newest - number) >> leading_zero_bits(digest)
+            };
+            let evicted = covered.or_else(|| queue.iter().rev().max_by_key(weighted_age));
+            if let Some(&(_, evicted)) = evicted {
+                self.remove(evicted, signer);
+            }
+        }
+        Some(id)
+    }
+
+    pub fn remove(&mut self, id: CheckpointId, signer: ValidatorIndex) {
+        if let Some(queue) = self.queues.get_mut(&signer)
+            && let Some(index) = queue.iter().position(|(_, held)| *held == id)
+        {
+            queue.remove(index);
+        }
+        if let Some(votes) = self.votes.get_mut(&id) {
+            votes.remove(&signer);
+            if votes.is_empty() {
+                self.votes.remove(&id);
+            }
+        }
+    }
+
+    pub fn vote(&self, id: CheckpointId, signer: ValidatorIndex) -> Option<&Vote> {
+        self.votes.get(&id)?.get(&signer).map(Box::as_ref)
+    }
+
+    pub fn votes(&self, id: CheckpointId) -> impl Iterator<Item = &Vote> {
+        self.votes.get(&id).into_iter().flat_map(BTreeMap::values).map(Box::as_ref)
+    }
+
+    pub fn size(&self, id: CheckpointId) -> usize {
+        self.votes.get(&id).map_or(0, BTreeMap::len)
+    }
+
+    /// The ballots at one height.
+    pub fn at(&self, height: Height) -> impl Iterator<Item = CheckpointId> {
+        let all = (height, Digest([0; 32]))..=(height, Digest([u8::MAX; 32]));
+        self.votes.range(all).map(|(id, _)| *id)
+    }
+
+    /// One seat's votes at one height.
+    pub fn votes_by(&self, signer: ValidatorIndex, height: Height) -> impl Iterator<Item = &Vote> {
+        self.at(height).filter_map(move |id| self.vote(id, signer))
+    }
+
+    /// The highest ballot with at least so many votes.
+    pub fn highest_with(&self, votes: usize) -> Option<CheckpointId> {
+        self.votes.iter().rev().find(|(_, held)| held.len() >= votes).map(|(id, _)| *id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
+    }
+}
+
+/// Half of all digests have one or more, a quarter have two or more, and so on, up to 32.
+fn leading_zero_bits(Digest([a, b, c, d, ..]): &Digest) -> u32 {
+    u32::from_be_bytes([*a, *b, *c, *d]).leading_zeros()
+}

@@ -1,0 +1,6 @@
+//! Tests of vote aggregation.
+#![allow(clippy::unwrap_used)]
+
+#[allow(unused, reason = "the validator's tests use the rest")]
+mod fixtures;
+mod vote_aggregator;

@@ -1,0 +1,119 @@
+//! Every short sequence of offers from a small set of forked checkpoints, against the rule itself.
+
+use alloc::vec;
+
+use crate::testing::Testnet;
+use crate::{Digest, MemoryTree, leaf_hash};
+
+use super::*;
+
+/// A checkpoint, and the messages in its one lane.
+type Offer = (Checkpoint, &'static [u8]);
+
+fn tree(messages: &[u8]) -> MemoryTree {
+    messages.iter().map(|message| leaf_hash(&[*message])).collect()
+}
+
+fn offer(height: u64, epoch: u64, is_handover: bool, messages: &'static [u8]) -> Offer {
+    static MODEL: std::sync::LazyLock<Checkpoint> =
+        std::sync::LazyLock::new(|| Testnet::new(1, 1).source(LedgerId(0)).cut().checkpoint());
+    let (height, epoch, next) = (Height(height), Epoch(epoch), is_handover.then(Digest::default));
+    let outbound = vec![tree(messages).head()];
+    (Checkpoint { height, epoch, next, outbound, ..MODEL.clone() }, messages)
+}
+
+/// Whether one history can hold both. Only within an epoch must the lane continue provably.
+fn are_compatible(one: &Offer, other: &Offer) -> bool {
+    let ((low, before), (high, after)) =
+        if one.0.height < other.0.height { (one, other) } else { (other, one) };
+    if low.height == high.height {
+        low == high
+    } else if low.epoch == high.epoch {
+        low.next.is_none() && after.starts_with(before)
+    } else {
+        low.epoch < high.epoch
+    }
+}
+
+fn explore(
+    history: &SigningHistory,
+    signed: &mut Vec<Offer>,
+    all: &[Offer],
+    proofs: &LaneProofs,
+) -> usize {
+    let mut permitted = 0;
+    for offer in all {
+        if signed.contains(offer) || history.check(&offer.0, proofs).is_err() {
+            continue;
+        }
+        assert!(signed.iter().all(|it| are_compatible(it, offer)), "{offer:?} after {signed:?}");
+        permitted += 1;
+        if signed.len() < 2 {
+            let mut history = history.clone();
+            history.insert(offer.0.clone());
+            signed.push(offer.clone());
+            permitted += explore(&history, signed, all, proofs);
+            signed.pop();
+        }
+    }
+    permitted
+}
+
+#[test]
+fn no_three_offers_in_any_order_get_two_conflicting_votes() {
+    let mut all = Vec::new();
+    for (height, epoch) in (1..=3).flat_map(|height| [(height, 0), (height, 1)]) {
+        for messages in [&b"a"[..], b"b", b"aa", b"ba"] {
+            all.extend([false, true].map(|it| offer(height, epoch, it, messages)));
+        }
+    }
+    let proof = |messages| (LedgerId(0), ConsistencyProof::build(&tree(messages), 1, 2).unwrap());
+    let permitted = explore(
+        &SigningHistory::default(),
+        &mut Vec::new(),
+        &all,
+        &[b"aa", b"ba"].map(|it| proof(it)),
+    );
+    assert!(permitted > 10 * all.len(), "{permitted}");
+}
+
+#[test]
+fn a_skipped_height_of_the_current_epoch_is_signed_but_no_handover_below_a_vote_of_its_epoch() {
+    let mut history = SigningHistory::default();
+    [1, 3].into_iter().for_each(|height| history.insert(offer(height, 0, false, b"a").0));
+    assert_eq!(history.check(&offer(2, 0, false, b"a").0, &[]), Ok(()));
+    assert_eq!(history.check(&offer(2, 0, true, b"a").0, &[]), Err(SignError::Conflict(Height(3))));
+}
+
+#[test]
+fn a_late_handover_is_declined_once_its_epochs_last_vote_is_forgotten() {
+    let (mut history, (rival, _)) = (SigningHistory::default(), offer(2, 0, true, b"ba"));
+    history.insert(offer(1, 0, false, b"a").0);
+    for epoch in 1..=SigningHistory::EPOCHS as u64 {
+        assert!(matches!(history.check(&rival, &[]), Err(SignError::MissingProofs(_))));
+        let heights = 100 * epoch..100 * epoch + SigningHistory::HEIGHTS as u64;
+        heights.for_each(|height| history.insert(offer(height, epoch, false, b"aaa").0));
+    }
+    assert_eq!(history.check(&rival, &[]), Err(SignError::TooOld(Height(2))));
+}
+
+#[test]
+fn exactly_the_window_is_remembered_and_nothing_of_an_earlier_era() {
+    let (mut history, at) = (SigningHistory::default(), |height| offer(height, 0, false, b"a").0);
+    (0..=SigningHistory::HEIGHTS as u64).for_each(|height| history.insert(at(height)));
+    assert_eq!([0, 1].map(|it| history.at(Height(it)).is_some()), [false, true]);
+    let recovered = Checkpoint { era: Era(1), ..at(5) };
+    [recovered.clone(), at(9)].into_iter().for_each(|it| history.insert(it));
+    assert!(history.remembered().all(|it| *it == recovered));
+}
+
+#[test]
+fn a_late_handover_is_declined_if_its_lane_is_longer_than_in_the_next_epoch() {
+    let mut history = SigningHistory::default();
+    history.insert(offer(3, 1, false, b"a").0);
+    assert_eq!(history.check(&offer(2, 0, true, b"a").0, &[]), Ok(()));
+    assert_eq!(
+        history.check(&offer(2, 0, true, b"aa").0, &[]),
+        Err(SignError::Conflict(Height(3)))
+    );
+}

@@ -1,0 +1,196 @@
+//! Where a validator posts its votes, for any number of readers.
+//!
+//! Promises a reader who is new or fell behind the newest item of each source and the recent handovers,
+//! and then every later item. Posting never waits for a reader, and no reader has a queue.
+//! A connection gets one stream, and only the longest-standing streams are served without a pause.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, OnceLock},
+};
+
+use bytes::Bytes;
+use futures::{Stream, stream};
+use parking_lot::Mutex;
+use tidewater_protocol::{Checkpoint, Encode, Era, Height, LedgerId, Vote};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+
+use crate::timing::TIMERS;
+use tidewater_aggregator::MAX_VOTES_PER_FRAME;
+
+const RECENT: usize = 512;
+const HANDOVERS_OF_EACH: usize = 2;
+const LIVE_READERS: usize = 32;
+
+pub(super) struct VoteBroadcast {
+    state: watch::Sender<BroadcastState>,
+    live: Arc<Semaphore>,
+    connections: Arc<Mutex<BTreeSet<u64>>>,
+}
+
+/// A vote that has left the validator.
+pub(super) struct PublishedVote {
+    pub vote: Vote,
+    pub encoded: Bytes,
+    /// The BLS vote on the same checkpoint, encoded, once somebody has asked for it.
+    pub bls: OnceLock<Bytes>,
+}
+
+#[derive(Default)]
+struct BroadcastState {
+    posted: u64,
+    recent: VecDeque<((LedgerId, Era, Height), Arc<PublishedVote>)>,
+    /// The era of each source to which the next two belong.
+    eras: BTreeMap<LedgerId, Era>,
+    newest: BTreeMap<LedgerId, (Height, Arc<PublishedVote>)>,
+    handovers: BTreeMap<LedgerId, BTreeMap<Height, Arc<PublishedVote>>>,
+}
+
+impl BroadcastState {
+    fn era(&self, source: LedgerId) -> Era {
+        self.eras.get(&source).copied().unwrap_or_default()
+    }
+
+    fn since(&self, read: Option<u64>, sources: &BTreeSet<LedgerId>) -> Vec<Bytes> {
+        let unread = read.map(|read| (self.posted - read) as usize);
+        match unread.filter(|&unread| unread <= MAX_VOTES_PER_FRAME) {
+            Some(unread) => {
+                let unread = self.recent.range(self.recent.len() - unread..);
+                let chosen = unread.filter(|((source, ..), _)| sources.contains(source));
+                chosen.map(|(_, it)| it.encoded.clone()).collect()
+            }
+            None => {
+                let handovers = sources.iter().filter_map(|source| self.handovers.get(source));
+                let newest = sources.iter().filter_map(|source| Some(&self.newest.get(source)?.1));
+                handovers
+                    .flat_map(BTreeMap::values)
+                    .chain(newest)
+                    .map(|it| it.encoded.clone())
+                    .collect()
+            }
+        }
+    }
+}
+
+impl VoteBroadcast {
+    pub fn new() -> Self {
+        let live = Arc::new(Semaphore::new(LIVE_READERS));
+        Self { state: watch::Sender::default(), live, connections: Arc::default() }
+    }
+
+    /// Posts votes so that they travel together.
+    pub fn publish(&self, votes: Vec<Vote>) {
+        self.state.send_if_modified(|state| {
+            let before = state.posted;
+            for vote in votes {
+                let Checkpoint { source, era, height, next, .. } = vote.checkpoint;
+                let posted = Arc::new(PublishedVote {
+                    encoded: vote.to_bytes(),
+                    vote,
+                    bls: OnceLock::new(),
+                });
+                if era < state.era(source) {
+                    continue;
+                } else if era > state.era(source) {
+                    state.eras.insert(source, era);
+                    state.newest.remove(&source);
+                    state.handovers.remove(&source);
+                }
+                if state.newest.get(&source).is_none_or(|(newest, _)| *newest < height) {
+                    state.newest.insert(source, (height, posted.clone()));
+                }
+                if next.is_some() {
+                    let handovers = state.handovers.entry(source).or_default();
+                    handovers.insert(height, posted.clone());
+                    if handovers.len() > HANDOVERS_OF_EACH {
+                        handovers.pop_first();
+                    }
+                }
+                if state.recent.len() == RECENT {
+                    state.recent.pop_front();
+                }
+                state.recent.push_back(((source, era, height), posted));
+                state.posted += 1;
+            }
+            state.posted > before
+        });
+    }
+
+    /// The vote on this checkpoint, if it was posted lately or is its source's newest.
+    /// A busy source can push another's items out of the recent ones, but never its newest.
+    pub fn find(&self, source: LedgerId, height: Height) -> Option<Arc<PublishedVote>> {
+        let state = self.state.borrow();
+        let mut recent = state.recent.iter().rev();
+        let recent = recent
+            .find(|(about, _)| *about == (source, state.era(source), height))
+            .map(|(_, it)| it);
+        let newest = state.newest.get(&source).filter(|it| it.0 == height).map(|(_, it)| it);
+        recent.or(newest).cloned()
+    }
+
+    /// The greatest height of `source` that was posted in its newest era.
+    pub fn height(&self, source: LedgerId) -> Option<Height> {
+        self.state.borrow().newest.get(&source).map(|(height, _)| *height)
+    }
+
+    /// Frames of the items about `sources`, unless `connection` is reading already.
+    pub fn read(
+        &self,
+        connection: u64,
+        is_paced: bool,
+        sources: BTreeSet<LedgerId>,
+    ) -> Option<impl Stream<Item = Vec<Bytes>> + use<>> {
+        if !self.connections.lock().insert(connection) {
+            return None;
+        }
+        let reader = Subscriber {
+            state: self.state.subscribe(),
+            sources,
+            read: None,
+            unsent: Vec::new(),
+            queue: (!is_paced).then(|| self.live.clone()),
+            live: None,
+            connection,
+            connections: self.connections.clone(),
+        };
+        Some(stream::unfold(reader, |mut reader| async { Some((reader.frame().await?, reader)) }))
+    }
+}
+
+struct Subscriber {
+    state: watch::Receiver<BroadcastState>,
+    sources: BTreeSet<LedgerId>,
+    read: Option<u64>,
+    unsent: Vec<Bytes>,
+    /// Where it waits for a live place, if it wants one.
+    queue: Option<Arc<Semaphore>>,
+    live: Option<OwnedSemaphorePermit>,
+    connection: u64,
+    connections: Arc<Mutex<BTreeSet<u64>>>,
+}
+
+impl Subscriber {
+    async fn frame(&mut self) -> Option<Vec<Bytes>> {
+        while self.unsent.is_empty() {
+            if self.live.is_none() {
+                self.live = self.queue.clone().and_then(|queue| queue.try_acquire_owned().ok());
+            }
+            if self.read.is_some() {
+                if self.live.is_none() {
+                    tokio::time::sleep(TIMERS.paced_interval).await;
+                }
+                self.state.changed().await.ok()?;
+            }
+            let state = self.state.borrow_and_update();
+            self.unsent = state.since(self.read.replace(state.posted), &self.sources);
+        }
+        let rest = self.unsent.split_off(self.unsent.len().min(MAX_VOTES_PER_FRAME));
+        Some(std::mem::replace(&mut self.unsent, rest))
+    }
+}
+
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        self.connections.lock().remove(&self.connection);
+    }
+}

@@ -1,0 +1,261 @@
+//! A validator's process: it reads the sources, votes, serves its votes, and retires.
+//!
+//! Needs one runtime thread, and one more that waits for the journal's syncs.
+//! Assumes that `sources` holds one entry for each ledger, in order.
+//! Stops at the first failed write, before the vote that depended on it leaves.
+
+mod broadcast;
+mod config;
+mod consistency_prefetch;
+mod key_erasure;
+mod latest_headers;
+mod rotation_task;
+mod service;
+mod vote_timestamps;
+mod voter;
+
+use std::{
+    collections::BTreeSet,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+pub use config::Config;
+use latest_headers::LatestHeaders;
+use parking_lot::Mutex;
+use rotation_task::{RotationHandle, RotationService, RotationTask};
+use service::Service;
+use tidewater_connector::{
+    Source,
+    pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
+};
+use tidewater_net::{
+    Access, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes,
+    keyfile::{self, KeyError},
+    listen, serve_on,
+    tonic::service::Routes,
+};
+use tidewater_protocol::{Epoch, Genesis, Height, LedgerId, VerifyingKey};
+use tokio::{sync::Semaphore, task::JoinSet};
+use voter::Voter;
+
+use crate::{Signer, VoteLog, VoteLogError, VoteLogFile, VotingOutcome};
+
+/// No request is longer than a ledger's number and a height.
+const LARGEST_REQUEST: usize = 1024;
+/// What reading and checking one source's answers may take of the thread. An honest one needs a tenth of it.
+const CORES_PER_SOURCE: f64 = 0.15;
+
+/// Why a validator cannot start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The network's description is unusable.
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    /// A key is unusable.
+    #[error(transparent)]
+    Key(#[from] KeyError),
+    /// A file cannot be read or written.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// The journal is of another version or network.
+    #[error(
+        "cannot use the write-ahead log {}: {}. It is unchanged. Run the program and the network file that wrote it",
+        .0.display(), .1
+    )]
+    VoteLog(PathBuf, VoteLogError),
+    /// An address cannot be served.
+    #[error(transparent)]
+    Listen(io::Error),
+}
+
+impl Error {
+    fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::File(path.into(), error)
+    }
+}
+
+/// What a validator's tasks share.
+struct Node {
+    genesis: Arc<Genesis>,
+    sources: Vec<Arc<dyn Source>>,
+    voter: Voter,
+    rotation: RotationHandle,
+    latest: LatestHeaders,
+    /// For each source, one place for a request to sign.
+    signing: Vec<Arc<Semaphore>>,
+    /// For each source, its share of the thread.
+    cpu: Vec<CpuShare>,
+}
+
+/// Runs a validator until something fails. Dropping the future stops it.
+pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Error> {
+    let network = Network::load(&config.network)?;
+    let genesis = network.genesis().clone();
+    let identity = keyfile::read_signing_key(&config.identity_key)?;
+    let data = &config.data;
+    std::fs::create_dir_all(data).map_err(Error::file(data))?;
+    let latest_path = data.join("latest");
+    let latest =
+        LatestHeaders::open(latest_path.clone(), &genesis).map_err(Error::file(&latest_path))?;
+    let log_path = data.join("journal");
+    let log = open_log(&log_path, &genesis)?;
+    let mut signer = match key_erasure::has_happened(&config)
+        .map_err(Error::file(&config.vote_key))?
+    {
+        true => None,
+        false => {
+            Some(Signer::new(&genesis, keyfile::read_vote_key(&config.vote_key)?, log.histories()))
+        }
+    };
+    let open_rotation = |signer| RotationTask::open(&genesis, &config.vote_key, signer);
+    let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
+    let (rotation, offers) = RotationHandle::new();
+    let node = Arc::new(Node {
+        signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
+        cpu: sources.iter().map(|_| CpuShare::of_cores(CORES_PER_SOURCE)).collect(),
+        voter: Voter::new(signer),
+        rotation,
+        latest,
+        genesis,
+        sources,
+    });
+    let listener = listen(config.listen).map_err(Error::Listen)?;
+    let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
+    let (dialer, metrics) = (config.dialer()?, Metrics::new());
+    metrics
+        .gauge(
+            "validator_damaged_logs",
+            "Damaged write-ahead logs that are kept in the data folder",
+        )
+        .set(VoteLogFile::count_damaged(&log_path) as i64);
+    tracing::info!(listen = %config.listen, "the validator is up");
+
+    let service = ValidatorServer::new(Service(node.clone()));
+    let rotation = RotationServer::new(RotationService(node.clone())).max_decoding_message_size(
+        tidewater_aggregator::rotation_client::largest_message(&node.genesis),
+    );
+    let routes =
+        Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
+    let member = node.clone();
+    let batch_window = voter::batch_window(network.description().parameters.checkpoint_ms.get());
+    let listing =
+        move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.listing(it));
+    let access = Access { listing, public: config.public, limits: limits() };
+    let serving = serve_on(listener, &identity, routes, access, Runtimes::current());
+    let publisher = node.clone();
+    let mut publishing =
+        JoinSet::from_iter([async move { publisher.voter.publish(log, batch_window).await }]);
+    let failure = async {
+        tokio::try_join!(
+            async {
+                let ended = publishing.join_next().await;
+                ended.map_or(Ok(()), |joined| joined?).map_err(Error::file(&log_path))
+            },
+            async { node.latest.keep_saving().await.map_err(Error::file(&latest_path)) },
+            async {
+                let Some(task) = rotation_task else { return Ok(()) };
+                task.run(&node, &dialer, offers).await
+            },
+            async {
+                key_erasure::await_and_erase(&node, &config)
+                    .await
+                    .map_err(Error::file(&config.vote_key))
+            },
+            async {
+                let Some(listener) = metrics_listener else { return Ok(()) };
+                metrics.clone().serve(listener).await.map_err(Error::Listen)
+            },
+        )
+    };
+    let working = node.clone().watch_sources(&metrics);
+    tokio::select! {
+        failure = failure => failure.map(drop),
+        Err(error) = serving => Err(Error::Listen(error)),
+        () = working => Ok(()),
+    }
+}
+
+impl Node {
+    /// Each in a task of its own, so that news of one does not poll the others' streams.
+    async fn watch_sources(self: Arc<Self>, metrics: &Metrics) {
+        let signed = metrics.labelled::<tidewater_net::Gauge>(
+            "validator_height",
+            "The newest checkpoint that the validator has dealt with",
+        );
+        let abstentions = metrics.labelled::<tidewater_net::Gauge>(
+            "validator_abstaining",
+            "Whether it cannot sign for a source that has forked, has pruned the proofs or has a committee that is not on its chain",
+        );
+        let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
+        let watches = self.sources.iter().cloned().map(|source| {
+            let ledger = source.ledger();
+            let labels = vec![("source", ledger.to_string())];
+            let gauge = signed.get_or_create(&labels).clone();
+            let abstaining = abstentions.get_or_create(&labels).clone();
+            let (node, behind, metrics) = (self.clone(), behind.clone(), metrics.clone());
+            let report = move |height: Height, outcome| {
+                report_abstention(ledger, height, outcome, &abstaining);
+                gauge.set(height.0 as i64);
+                let mut behind = behind.lock();
+                behind.remove(&ledger);
+                metrics.set_ready(behind.is_empty());
+            };
+            let cpu = self.cpu[ledger.index()].clone();
+            cpu.run(async move {
+                    node.voter.watch(&node.genesis, &*source, &node.latest, report).await
+                })
+        });
+        JoinSet::from_iter(watches).join_all().await;
+    }
+
+    fn is_member(&self, identity: &VerifyingKey) -> bool {
+        let sits = self.voter.with_signer(|signer| {
+            // The outgoing committee still serves the ledgers that have not handed over.
+            let chain = signer.chain();
+            let outgoing = chain.committee(Epoch(chain.epoch().0.saturating_sub(1)));
+            let mut members =
+                outgoing.into_iter().chain([chain.current()]).flat_map(|it| it.members());
+            Some(members.any(|it| it.identity == *identity))
+        });
+        sits == Some(true)
+    }
+}
+
+/// Logs only when an abstention begins or ends, so that no source can fill the log by repeating itself.
+fn report_abstention(
+    source: LedgerId,
+    height: Height,
+    outcome: VotingOutcome,
+    abstaining: &tidewater_net::Gauge,
+) {
+    let reason = match outcome {
+        VotingOutcome::Forked => "its checkpoint conflicts with one that was signed",
+        VotingOutcome::ProofsPruned => "it has pruned the proofs from the last checkpoint signed",
+        VotingOutcome::OffChain => "its committee is not on this validator's chain",
+        VotingOutcome::Accepted if abstaining.set(0) == 1 => {
+            return tracing::info!(%source, %height, "signing for this source again");
+        }
+        _ => return,
+    };
+    if abstaining.set(1) == 0 {
+        tracing::error!(%source, %height, "abstaining on this source, since {reason}");
+    }
+}
+
+fn open_log(path: &Path, genesis: &Genesis) -> Result<VoteLog<VoteLogFile>, Error> {
+    VoteLog::open_file(path, genesis).map_err(|error| match error {
+        VoteLogError::Io(error) => Error::File(path.into(), error),
+        error => Error::VoteLog(path.into(), error),
+    })
+}
+
+fn limits() -> Limits {
+    Limits {
+        public: Ration { connections: 256, bytes: 32 << 20 },
+        listed: Ration { connections: 64, bytes: 4 << 20 },
+        streams: 32,
+        ..Limits::default()
+    }
+}

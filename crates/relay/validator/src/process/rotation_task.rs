@@ -1,0 +1,282 @@
+//! Runs the [`Rotation`] core: feeds it members' offers and replies, and the operator's proposals and
+//! trust anchor, stores its state, and shares its chain with the signer.
+//!
+//! It dials the other members only while it holds an undecided proposal. Each member may have one offer
+//! checked at a time. Anybody else can only read, so no stranger shares a queue with the agreement.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
+
+use parking_lot::Mutex;
+use tidewater_connector::pb::{RotationMessage, rotation_server};
+use tidewater_net::{
+    Caller, Channel, Dialer, async_trait, keyfile,
+    tonic::{self, Response, Status},
+};
+use tidewater_protocol::{Bytes, Decode, Encode, Genesis, PublicKey, VerifyingKey, VoteKey};
+use tokio::{
+    sync::{mpsc, watch},
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep, timeout},
+};
+
+use super::{Error, Node};
+use crate::timing::TIMERS;
+use crate::{DurableRotation, ProposalInbox, Rotation, Signer};
+use tidewater_aggregator::{
+    Offer, Reply, Request, TrustAnchor, largest_proposal, rotation_client::exchange, rotation_file,
+};
+
+/// How many more peers are dialled in each poll, so that the handshakes do not hold up votes on checkpoints.
+const DIALS_PER_POLL: usize = 8;
+
+/// What the task shares with the rest of the validator.
+pub(super) struct RotationHandle {
+    /// The core's state as it is on disk. None for a validator that retired before this start.
+    pub synced: watch::Sender<Option<Arc<DurableRotation>>>,
+    offers: mpsc::Sender<Offer>,
+    /// The members whose offer is being checked.
+    busy: Mutex<BTreeSet<VerifyingKey>>,
+}
+
+/// The core, with its files.
+pub(super) struct RotationTask {
+    genesis: Arc<Genesis>,
+    core: Rotation,
+    state_path: PathBuf,
+    proposals: ProposalInbox,
+    anchor_path: PathBuf,
+    /// When the anchor's file was written, as last read.
+    anchor_written: Option<SystemTime>,
+    began: Instant,
+}
+
+struct Peer {
+    channel: Channel,
+    last: Option<Reply>,
+    asked: Instant,
+    /// None while a request is under way.
+    due: Option<Instant>,
+}
+
+impl RotationHandle {
+    pub fn new() -> (Self, mpsc::Receiver<Offer>) {
+        let (offers, inbox) = mpsc::channel(64);
+        let (synced, busy) = Default::default();
+        (Self { synced, offers, busy }, inbox)
+    }
+}
+
+impl RotationTask {
+    /// Reads the files beside `vote_key`, and gives `signer` the chain.
+    pub fn open(
+        genesis: &Arc<Genesis>,
+        vote_key: &Path,
+        signer: &mut Signer,
+    ) -> Result<Self, Error> {
+        let state_path = keyfile::rotation_record_path(vote_key);
+        let key = signer.public_key();
+        let core = rotation_file::read_record(&state_path, genesis.network, &key)
+            .and_then(|stored| Rotation::open(genesis, key, stored));
+        let mut task = Self {
+            genesis: genesis.clone(),
+            core: core.map_err(Error::file(&state_path))?,
+            state_path,
+            proposals: ProposalInbox::beside(vote_key, genesis.network),
+            anchor_path: TrustAnchor::path_beside(vote_key),
+            anchor_written: None,
+            began: Instant::now(),
+        };
+        signer.on_chain(task.step(signer.key())?.chain());
+        Ok(task)
+    }
+
+    /// Runs until the validator retires or a file fails.
+    pub async fn run(
+        mut self,
+        node: &Node,
+        dialer: &Dialer,
+        mut inbox: mpsc::Receiver<Offer>,
+    ) -> Result<(), Error> {
+        let (mut peers, mut requests) = (BTreeMap::<PublicKey, Peer>::new(), JoinSet::new());
+        let (mut offers, mut epoch) = (Vec::new(), None);
+        while let Some((key, chain)) =
+            node.voter.with_signer(|it| Some((it.key(), it.chain().clone())))
+        {
+            let own = key.public_key();
+            let replies = Vec::from_iter(std::iter::from_fn(|| requests.try_join_next()?.ok()));
+            let taken: Vec<Offer> = std::mem::take(&mut offers);
+            let work = spawn_blocking(move || {
+                self.core.on_chain(&chain);
+                taken.into_iter().for_each(|offer| _ = self.core.on_offer(offer));
+                let answered =
+                    replies.into_iter().map(|(from, bytes)| (from, self.on_reply(&from, bytes)));
+                (Vec::from_iter(answered), self.step(key), self)
+            });
+            let (answered, synced);
+            (answered, synced, self) = work.await.expect("the core does not panic");
+            let synced = synced?;
+            node.voter.with_signer(|signer| {
+                signer.on_chain(synced.chain());
+                Some(())
+            });
+            node.rotation.synced.send_replace(Some(synced.clone()));
+
+            let chain = synced.chain();
+            if epoch.replace(chain.epoch()).is_some_and(|known| known != chain.epoch()) {
+                tracing::info!(epoch = %chain.epoch(), members = chain.current().len(), "the committee has changed");
+                peers.clear();
+                requests = JoinSet::new();
+            }
+            for (from, last) in answered {
+                if let Some(peer) = peers.get_mut(&from) {
+                    // The slower a peer answers, the less often it is asked, so polling cannot deepen an overload.
+                    let slowness =
+                        2 * peer.asked.elapsed().saturating_sub(2 * TIMERS.rotation_poll);
+                    let pause = if last.is_some() {
+                        slowness
+                    } else {
+                        TIMERS.rotation_backoff.max(slowness)
+                    };
+                    (peer.last, peer.due) = (last, Some(Instant::now() + pause));
+                }
+            }
+            let others =
+                if synced.is_deciding() { chain.validators(chain.epoch()) } else { Vec::new() };
+            // Each member starts after its own seat, so that no one is dialled by all at once.
+            let signer = others.iter().position(|it| it.member.key == own).unwrap_or(0);
+            let dialled = others.len().saturating_sub(1).min(peers.len() + DIALS_PER_POLL);
+            for validator in others.iter().cycle().skip(signer + 1).take(dialled) {
+                let (to, now) = (validator.member.key, Instant::now());
+                let dial = || Peer {
+                    channel: dialer.channel(&validator.contact()),
+                    last: None,
+                    asked: now,
+                    due: Some(now),
+                };
+                let peer = peers.entry(to).or_insert_with(dial);
+                if peer.due.take_if(|due| *due <= now).is_some() {
+                    let (genesis, channel) = (node.genesis.clone(), peer.channel.clone());
+                    peer.asked = now;
+                    let request = synced.request(peer.last.as_ref());
+                    requests
+                        .spawn(async move { (to, exchange(&genesis, channel, &request).await) });
+                }
+            }
+            let pause =
+                if synced.is_deciding() { TIMERS.rotation_poll } else { TIMERS.idle_rotation_poll };
+            timeout(pause, inbox.recv_many(&mut offers, 64)).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Hands a peer's reply to the core, and returns it if it is valid.
+    fn on_reply(&mut self, from: &PublicKey, bytes: Option<Bytes>) -> Option<Reply> {
+        let reply = Reply::with_keys_up_to(largest_proposal(&self.genesis), bytes?).ok()?;
+        self.core.on_reply(from, reply.clone()).ok().map(|()| reply)
+    }
+
+    fn step(&mut self, key: Arc<VoteKey>) -> Result<Arc<DurableRotation>, Error> {
+        let network = self.genesis.network;
+        let written = std::fs::metadata(&self.anchor_path).and_then(|it| it.modified()).ok();
+        if std::mem::replace(&mut self.anchor_written, written) != written {
+            let anchor = TrustAnchor::load(&self.anchor_path, network)
+                .map_err(Error::file(&self.anchor_path))?;
+            anchor.iter().for_each(|anchor| self.core.adopt(anchor));
+        }
+        let taken = self.take_proposals().map_err(Error::file(self.proposals.folder()))?;
+        self.core.advance(self.began.elapsed(), now_ms(), &key);
+        let store = |state: &[u8]| rotation_file::write(&self.state_path, network, state);
+        let synced = self.core.sync(store).map_err(Error::file(&self.state_path))?;
+        // One that cannot be removed is only taken again.
+        taken.into_iter().for_each(|path| _ = std::fs::remove_file(path));
+        Ok(synced)
+    }
+
+    /// Gives the core what the operator has left in the inbox, and returns the files that are done with.
+    /// A proposal for an epoch that this validator has not reached yet stays there.
+    fn take_proposals(&mut self) -> io::Result<Vec<PathBuf>> {
+        let mut taken = Vec::new();
+        for (path, read) in self.proposals.list()? {
+            let offered = match read {
+                Ok(approved) if approved.proposal.epoch > self.core.epoch() => continue,
+                Ok(approved) => {
+                    self.core.on_offer(Offer::Proposal(approved)).map_err(io::Error::other)
+                }
+                Err(error) => Err(error),
+            };
+            match offered {
+                Ok(()) => tracing::info!(file = %path.display(), "took the operator's proposal"),
+                Err(error) => {
+                    tracing::warn!(file = %path.display(), %error, "discarded a proposal")
+                }
+            }
+            taken.push(path);
+        }
+        Ok(taken)
+    }
+}
+
+pub(super) fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// The `Rotation` gRPC service. Anybody may ask, and only members may offer.
+pub(super) struct RotationService(pub Arc<Node>);
+
+#[async_trait]
+impl rotation_server::Rotation for RotationService {
+    async fn exchange(
+        &self,
+        request: tonic::Request<RotationMessage>,
+    ) -> Result<Response<RotationMessage>, Status> {
+        let node = self.0.clone();
+        let identity = Caller::of(&request).and_then(|it| it.identity);
+        let bytes = request.into_inner().message;
+        // Decoding no key at all is cheap, and is enough for a request without an offer.
+        let request = match Request::with_keys_up_to(0, bytes.clone()) {
+            Ok(request @ Request { offer: None, .. }) => request,
+            _ => {
+                let member = identity.filter(|it| node.is_member(it));
+                let member =
+                    member.ok_or_else(|| Status::permission_denied("only members may offer"))?;
+                take_offer(node.clone(), member, bytes).await?
+            }
+        };
+        let synced = node.rotation.synced.borrow().clone();
+        let synced = synced
+            .ok_or_else(|| Status::unavailable("this validator has no committee to report on"))?;
+        Ok(Response::new(RotationMessage {
+            message: synced.reply(request.epoch, request.committee).to_bytes(),
+        }))
+    }
+}
+
+/// Decodes a member's request, and passes its offer to the core.
+async fn take_offer(
+    node: Arc<Node>,
+    member: VerifyingKey,
+    bytes: Bytes,
+) -> Result<Request, Status> {
+    if !node.rotation.busy.lock().insert(member) {
+        return Err(Status::resource_exhausted("an earlier offer is being checked"));
+    }
+    // In a task of its own, so that a caller who hangs up does not free its place early.
+    let checking = tokio::spawn(async move {
+        let keys = largest_proposal(&node.genesis);
+        let mut request =
+            spawn_blocking(move || Request::with_keys_up_to(keys, bytes).ok()).await.ok().flatten();
+        if let Some(offer) = request.as_mut().and_then(|it| it.offer.take()) {
+            node.rotation.offers.send(offer).await.ok();
+        }
+        sleep(TIMERS.offer_pause).await;
+        node.rotation.busy.lock().remove(&member);
+        request
+    });
+    checking.await.ok().flatten().ok_or_else(|| Status::invalid_argument("malformed request"))
+}

@@ -1,0 +1,122 @@
+//! The `Validator` gRPC service. Anybody may call it, and no call makes it trust anything.
+//!
+//! Only `Sign` can cause real work: one look-up at a time for each source, and one BLS signature for each vote.
+
+use std::{sync::Arc, time::SystemTime};
+
+use futures::{StreamExt, stream::BoxStream};
+use tidewater_connector::{
+    chosen_sources,
+    pb::{self, validator_server::Validator},
+};
+use tidewater_net::{
+    Caller, async_trait,
+    tonic::{Request, Response, Status},
+};
+use tidewater_protocol::{Encode, Height, LedgerId};
+
+use super::Node;
+use crate::Voting;
+use crate::timing::TIMERS;
+use tidewater_aggregator::CommitteeHistory;
+
+/// How many such pauses a height may take to come by itself. All fit in a follower's patience.
+const PAUSES_FOR_THE_STREAM: usize = 3;
+
+pub(super) struct Service(pub Arc<Node>);
+
+type Reply<T> = Result<Response<T>, Status>;
+
+fn connection<T>(request: &Request<T>) -> u64 {
+    Caller::of(request).map_or(0, |caller| caller.connection)
+}
+
+fn one_stream() -> Status {
+    Status::resource_exhausted("this connection has that stream open already")
+}
+
+#[async_trait]
+impl Validator for Service {
+    type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
+
+    async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
+        let sources = chosen_sources(&self.0.genesis, &request.get_ref().sources);
+        let frames =
+            self.0.voter.votes.read(connection(&request), request.get_ref().paced, sources);
+        let frames = frames.ok_or_else(one_stream)?;
+        Ok(Response::new(frames.map(|votes| Ok(pb::VoteBatch { votes })).boxed()))
+    }
+
+    async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
+        let pb::SignRequest { source, height, bls } = request.into_inner();
+        let place = self.0.sources.iter().zip(&self.0.signing).nth(source as usize);
+        let (source, place) = place.ok_or_else(|| Status::invalid_argument("no such ledger"))?;
+        let (voter, ledger, height) = (&self.0.voter, source.ledger(), Height(height));
+        let answer = async || {
+            let vote = match voter.votes.find(ledger, height) {
+                Some(posted) if bls => voter.bls_vote(posted).await,
+                posted => posted.map(|it| it.encoded.clone()),
+            };
+            Response::new(pb::VoteBatch { votes: Vec::from_iter(vote) })
+        };
+        // The stream may stop short of that height, or leap over it, and the caller asks only once.
+        let mut pauses = 0..PAUSES_FOR_THE_STREAM;
+        while voter.will_hear_of(ledger, height) && pauses.next().is_some() {
+            tokio::time::sleep(tidewater_aggregator::TIMERS.missing_vote_pause).await;
+        }
+        if voter.votes.find(ledger, height).is_some() {
+            return Ok(answer().await);
+        }
+        let is_coming = voter.will_hear_of(ledger, height);
+        let place = (!is_coming).then(|| place.clone().try_acquire_owned());
+        let is_busy = matches!(place, Some(Err(_)));
+        if let Some(Ok(place)) = place {
+            let (node, source) = (self.0.clone(), source.clone());
+            // In a task of its own, or a caller could free the place by hanging up.
+            tokio::spawn(self.0.cpu[ledger.index()].clone().run(async move {
+                if let Ok(block) = source.header_at(height).await {
+                    node.voter.vote(&*source, Voting::requested(block)).await;
+                }
+                tokio::time::sleep(TIMERS.sign_request_pause).await;
+                drop(place);
+            }));
+        }
+        tokio::time::sleep(tidewater_aggregator::TIMERS.missing_vote_pause).await;
+        if is_busy {
+            Err(Status::resource_exhausted("busy: try later"))
+        } else {
+            Ok(answer().await)
+        }
+    }
+
+    async fn status(
+        &self,
+        request: Request<pb::ValidatorStatusRequest>,
+    ) -> Reply<pb::ValidatorStatus> {
+        let Node { genesis, voter, .. } = &*self.0;
+        let progress = |source: LedgerId| pb::SourceProgress {
+            source: source.0.into(),
+            signed: voter.votes.height(source).unwrap_or_default().0,
+            epoch: voter.with_committees(source, CommitteeHistory::epoch).unwrap_or_default().0,
+        };
+        let retired = voter.with_signer(|_| Some(())).is_none();
+        let sources = genesis.ledger_ids().map(progress).collect();
+        let voted_ms =
+            request.into_inner().block.and_then(|pb::SignRequest { source, height, .. }| {
+                voter.timestamps.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
+            });
+        Ok(Response::new(pb::ValidatorStatus { sources, retired, voted_ms }))
+    }
+
+    async fn latest(&self, request: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
+        let source = self.0.sources.get(request.get_ref().source as usize);
+        let source = source.ok_or_else(|| Status::invalid_argument("no such ledger"))?.ledger();
+        let signed = self.0.voter.with_signer(|it| Some(it.newest(source).map(Encode::to_bytes)));
+        Ok(Response::new(pb::LatestReply {
+            retired: signed.is_none(),
+            signed: signed.flatten(),
+            finality: self.0.latest.of(source).map(|it| it.proof().to_bytes()),
+            clock_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        }))
+    }
+}

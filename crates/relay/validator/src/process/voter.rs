@@ -1,0 +1,243 @@
+//! Runs the signer: brings it each source's checkpoints, and takes its votes through the
+//! write-ahead log to the bulletin. [`Voting`] and [`Signer`] make every decision about what is signed.
+//!
+//! It votes on each source's newest checkpoint for as long as the source can be reached, and on
+//! every handover that awaits a vote. Whatever becomes ready during a sync shares the next.
+//! It never fetches checkpoints that it missed: consistency proofs bridge the distance.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, future::try_join_all};
+use parking_lot::Mutex;
+use tidewater_connector::{CheckpointUpdate, Source};
+use tidewater_protocol::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+use super::{
+    broadcast::{PublishedVote, VoteBroadcast},
+    consistency_prefetch,
+    latest_headers::LatestHeaders,
+    vote_timestamps::VoteTimestamps,
+};
+use crate::timing::TIMERS;
+use crate::{
+    Signer, SourceQuery, SourceReply, VoteLog, VoteLogFile, Voting, VotingOutcome, VotingStep,
+};
+use tidewater_aggregator::{CommitteeHistory, read_committees};
+
+/// How long a vote may wait for those on other sources, to share their sync and their signature.
+/// It is all that a slow or idle source can cost the others.
+pub(super) fn batch_window(checkpoint_ms: u64) -> Duration {
+    Duration::from_millis((checkpoint_ms / 4).clamp(1, 8))
+}
+
+pub(super) struct Voter {
+    /// Gone, and the key with it, once the validator has retired.
+    signer: Mutex<Option<Signer>>,
+    ready: Notify,
+    /// When each source's stream last brought a checkpoint.
+    heard: Mutex<BTreeMap<LedgerId, Instant>>,
+    /// Every checkpoint's vote: a batch vote, or a BLS vote for a handover.
+    pub votes: VoteBroadcast,
+    /// Held by the one thread that makes requested BLS votes.
+    bls_permit: Arc<tokio::sync::Mutex<()>>,
+    pub timestamps: Mutex<VoteTimestamps>,
+}
+
+impl Voter {
+    pub fn new(signer: Option<Signer>) -> Self {
+        Self {
+            signer: Mutex::new(signer),
+            ready: Notify::new(),
+            heard: Mutex::default(),
+            votes: VoteBroadcast::new(),
+            bls_permit: Arc::default(),
+            timestamps: Mutex::default(),
+        }
+    }
+
+    /// Uses the signer, unless the validator has retired.
+    pub fn with_signer<T>(&self, act: impl FnOnce(&mut Signer) -> Option<T>) -> Option<T> {
+        self.signer.lock().as_mut().and_then(act)
+    }
+
+    pub fn with_committees<T>(
+        &self,
+        source: LedgerId,
+        read: impl FnOnce(&CommitteeHistory) -> T,
+    ) -> Option<T> {
+        self.with_signer(|signer| signer.committees(source).map(read))
+    }
+
+    pub fn forget_key(&self) {
+        self.signer.lock().take();
+    }
+
+    /// Journals, signs and posts, until the disk fails. A batch closes when every source has a
+    /// checkpoint in it, or `batch_window` after its first.
+    pub async fn publish(
+        &self,
+        mut log: VoteLog<VoteLogFile>,
+        batch_window: Duration,
+    ) -> io::Result<()> {
+        loop {
+            self.wait_until(Signer::has_batch).await;
+            timeout(batch_window, self.wait_until(Signer::is_batch_full)).await.ok();
+            let Some(batch) = self.with_signer(Signer::take_batch).map(Arc::new) else { continue };
+            let to_record = batch.clone();
+            let syncing = tokio::task::spawn_blocking(move || (log.record(&to_record), log));
+            let unsynced = batch.sign();
+            let durable;
+            (durable, log) = syncing.await?;
+            let votes = unsynced.release(durable?);
+            let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            for checkpoint in votes.iter().map(|vote| &vote.checkpoint) {
+                self.timestamps.lock().note(checkpoint.source, checkpoint.height, now_ms);
+            }
+            self.votes.publish(votes);
+        }
+    }
+
+    /// The BLS vote on the checkpoint of a posted vote, unless the validator has retired.
+    ///
+    /// That checkpoint is in the write-ahead log already, so signing it again breaks no rule. Each
+    /// posted vote is signed again at most once, on another thread, whoever asks and however often.
+    pub async fn bls_vote(&self, posted: Arc<PublishedVote>) -> Option<Bytes> {
+        if let Some(made) = posted.bls.get() {
+            return Some(made.clone());
+        }
+        let permit = self.bls_permit.clone().lock_owned().await;
+        let key = self.with_signer(|signer| Some(signer.key()))?;
+        let signing = tokio::task::spawn_blocking(move || {
+            let (_permit, Vote { checkpoint, signer, .. }) = (permit, &posted.vote);
+            posted
+                .bls
+                .get_or_init(|| Vote::sign(checkpoint.clone(), *signer, &key).to_bytes())
+                .clone()
+        });
+        signing.await.ok()
+    }
+
+    async fn wait_until(&self, condition: fn(&Signer) -> bool) {
+        while self.with_signer(|signer| Some(condition(signer))) != Some(true) {
+            self.ready.notified().await;
+        }
+    }
+
+    /// Whether `height` lies ahead on a source from which checkpoints keep coming by themselves.
+    pub fn will_hear_of(&self, source: LedgerId, height: Height) -> bool {
+        let is_live =
+            self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < TIMERS.live_source);
+        is_live && self.newest(source) < Some(height)
+    }
+
+    /// Follows one source for ever. Calls `report` whenever it has dealt with a checkpoint.
+    pub async fn watch(
+        &self,
+        genesis: &Genesis,
+        source: &dyn Source,
+        latest: &LatestHeaders,
+        mut report: impl FnMut(Height, VotingOutcome),
+    ) {
+        let (reached, mut epochs) = watch::channel(Epoch(0));
+        let voting = async {
+            let mut checkpoints = consistency_prefetch::checkpoints(source)
+                .inspect(|item| latest.see(&item.finality));
+            let mut next = checkpoints.next().await;
+            while let Some(CheckpointUpdate { finality, consistency_proofs: growth, .. }) =
+                next.take()
+            {
+                let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
+                let header = finality.header();
+                self.heard.lock().insert(header.ledger, Instant::now());
+                let outcome = self.vote(source, Voting::streamed(finality.clone(), proofs)).await;
+                let retry = match outcome {
+                    VotingOutcome::NotYet => Some(TIMERS.vote_retry),
+                    VotingOutcome::ProofsPruned => Some(TIMERS.pruned_retry),
+                    VotingOutcome::OffChain => Some(tidewater_aggregator::TIMERS.handover_poll),
+                    _ => None,
+                };
+                if outcome != VotingOutcome::NotYet {
+                    report(header.height, outcome);
+                }
+                if let Some(retry) = retry {
+                    next = Some(CheckpointUpdate {
+                        finality,
+                        consistency_proofs: None,
+                        batches: Vec::new(),
+                    });
+                    let until = Instant::now() + retry;
+                    while let Ok(Some(newer)) = timeout_at(until, checkpoints.next()).await {
+                        next = Some(newer);
+                        // Off the chain the whole pause is kept, however many checkpoints come.
+                        if outcome != VotingOutcome::OffChain || Instant::now() >= until {
+                            break;
+                        }
+                    }
+                    continue;
+                }
+                let epoch = header.next_epoch();
+                reached.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
+                next = checkpoints.next().await;
+            }
+        };
+        let handing_over = async {
+            while epochs.changed().await.is_ok() {
+                let epoch = *epochs.borrow_and_update();
+                let unsettled = |committees: &CommitteeHistory| {
+                    committees.oldest_active_epoch() < epoch.max(committees.epoch())
+                };
+                let mut pause = TIMERS.handover_certificate_poll;
+                while self.with_committees(source.ledger(), unsettled) == Some(true) {
+                    self.vote(source, Voting::handovers(source.ledger())).await;
+                    sleep(pause).await;
+                    pause = (2 * pause).min(10 * TIMERS.handover_certificate_poll);
+                }
+            }
+        };
+        tokio::join!(voting, handing_over);
+    }
+
+    /// Runs `voting` to its end, and asks the source whatever it needs.
+    pub async fn vote(&self, source: &dyn Source, mut voting: Voting) -> VotingOutcome {
+        let is_published = |it: &Header| self.votes.find(it.ledger, it.height).is_some();
+        let mut reply = None;
+        loop {
+            let step = self.with_signer(|signer| Some(voting.step(signer, reply, is_published)));
+            self.ready.notify_one();
+            reply = match step {
+                Some(VotingStep::Ask(query)) => Some(ask(source, query).await),
+                Some(VotingStep::Done(outcome)) => return outcome,
+                None => return VotingOutcome::Skipped,
+            };
+        }
+    }
+
+    fn newest(&self, source: LedgerId) -> Option<Height> {
+        self.with_signer(|signer| Some(signer.newest(source)?.height))
+    }
+}
+
+async fn ask(source: &dyn Source, query: SourceQuery) -> SourceReply {
+    let reply = match query {
+        SourceQuery::Handovers(committees) => read_committees(*committees, source)
+            .await
+            .map(|committees| SourceReply::Handovers(committees.into())),
+        SourceQuery::Proofs(lanes) => {
+            let fetches = lanes.into_iter().map(|(destination, old, new)| async move {
+                Ok((destination, source.consistency(destination, old, new).await?))
+            });
+            try_join_all(fetches).await.map(SourceReply::Proofs)
+        }
+    };
+    reply.unwrap_or_else(SourceReply::Failed)
+}

@@ -1,0 +1,152 @@
+//! A change of members, as a file that goes from operator to operator to gather approvals.
+//!
+//! The file is TOML, so that an operator can read exactly what an approval covers.
+//! Promises that only a member approves, and only a sound committee for this network.
+//! Assumes that the caller knows the sitting committee. Nothing takes effect until the validators
+//! have decided on it.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+use tidewater_net::{ValidatorEntry, versioned_toml};
+use tidewater_protocol::{
+    ApprovedProposal, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
+    QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
+};
+
+/// Why a proposal cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum ProposalError {
+    /// Its file cannot be read, understood or written.
+    #[error("cannot use the proposal {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    /// It was made for another network.
+    #[error("the proposal is for another network, {0}")]
+    OtherNetwork(NetworkId),
+    /// The committee that it would replace no longer sits.
+    #[error("the proposal would end epoch {proposed}, but this is epoch {current}: make a new one")]
+    OtherEpoch {
+        /// The epoch that it would end.
+        proposed: Epoch,
+        /// The newest epoch.
+        current: Epoch,
+    },
+    /// The approver has no say.
+    #[error("that vote key has no seat in the sitting committee")]
+    NotAMember,
+    /// Its committee or its approvals are invalid, or too few.
+    #[error(transparent)]
+    Invalid(#[from] VerifyError),
+}
+
+/// A proposed committee, and the approvals so far.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    /// The network.
+    pub network: NetworkId,
+    /// The epoch that is to end.
+    pub epoch: Epoch,
+    /// When the approvals expire, in Unix milliseconds.
+    pub expires_ms: u64,
+    /// The proposed members, by seat.
+    pub members: Vec<ValidatorEntry>,
+    #[serde(default)]
+    approvals: Vec<Approval>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Approval {
+    seat: ValidatorIndex,
+    signature: CompactSignature,
+}
+
+impl ProposalFile {
+    /// Proposes that `members` succeed the committee of `epoch`, if that is agreed before `expires_ms`.
+    pub fn new(
+        network: NetworkId,
+        epoch: Epoch,
+        expires_ms: u64,
+        members: Vec<ValidatorEntry>,
+    ) -> Self {
+        Self { network, epoch, expires_ms, members, approvals: Vec::new() }
+    }
+
+    /// Reads a proposal's file.
+    pub fn load(path: &Path) -> Result<Self, ProposalError> {
+        versioned_toml::load(path).map_err(|error| ProposalError::File(path.into(), error))
+    }
+
+    /// Writes it, replacing what was there.
+    pub fn save(&self, path: &Path) -> Result<(), ProposalError> {
+        let text = versioned_toml::to_string(self).map_err(io::Error::other);
+        text.and_then(|text| tidewater_net::durable_file::create(path, text.as_bytes()))
+            .map_err(|error| ProposalError::File(path.into(), error))
+    }
+
+    /// Checks that it is meant for this network and for the `current` epoch.
+    pub fn check(&self, network: NetworkId, current: Epoch) -> Result<(), ProposalError> {
+        if self.network != network {
+            return Err(ProposalError::OtherNetwork(self.network));
+        }
+        let other_epoch = ProposalError::OtherEpoch { proposed: self.epoch, current };
+        (self.epoch == current).then_some(()).ok_or(other_epoch)
+    }
+
+    /// Adds the approval of the member of `sitting` who holds `key`, and returns its seat.
+    /// Drops the approvals that are invalid, so that no one member can spoil the others'.
+    pub fn approve(
+        &mut self,
+        genesis: &Genesis,
+        current: &Committee,
+        key: &VoteKey,
+    ) -> Result<ValidatorIndex, ProposalError> {
+        let seat = current.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
+        let digest = self.proposal(genesis, current)?.digest(self.network);
+        let digest = ApprovedProposal::approval_digest(digest, self.expires_ms);
+        self.approvals.retain(|it| {
+            let verified =
+                it.signature.expand().and_then(|by| current.verify(&digest, [it.seat], &by));
+            it.seat != seat && verified.is_ok()
+        });
+        self.approvals.push(Approval { seat, signature: key.sign(&digest).compact() });
+        self.approvals.sort_by_key(|it| it.seat);
+        self.approvals.dedup_by_key(|it| it.seat);
+        Ok(seat)
+    }
+
+    /// The seats that the file says have approved.
+    pub fn approvers(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> {
+        self.approvals.iter().map(|approval| approval.seat)
+    }
+
+    /// What it proposes, if that committee may succeed `sitting`.
+    pub fn proposal(
+        &self,
+        genesis: &Genesis,
+        current: &Committee,
+    ) -> Result<Proposal, VerifyError> {
+        let (next, addresses) = ValidatorEntry::split(&self.members)?;
+        let proposal = Proposal { epoch: self.epoch, current: current.digest(), next, addresses };
+        proposal.check(genesis, current).map(|()| proposal)
+    }
+
+    /// What to hand to the validators, if a quorum of `sitting` has validly approved.
+    pub fn approved(
+        &self,
+        genesis: &Genesis,
+        current: &Committee,
+    ) -> Result<ApprovedProposal, VerifyError> {
+        let signed = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
+        let signed = signed.collect::<Result<Vec<_>, VerifyError>>()?;
+        let approvals =
+            QuorumSignature::aggregate(current, signed.iter().map(|(seat, it)| (*seat, it)))?;
+        let (proposal, expires_ms) = (self.proposal(genesis, current)?, self.expires_ms);
+        let approved = ApprovedProposal { proposal, expires_ms, approvals };
+        approved.verify(genesis, current).map(|()| approved)
+    }
+}

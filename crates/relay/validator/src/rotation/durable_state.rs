@@ -1,0 +1,71 @@
+//! What validators say to each other about the next committee.
+//!
+//! A member that holds an undecided proposal polls its peers, and offers each what that peer's last
+//! reply showed it to lack. While nothing is proposed, nobody asks anything.
+
+use tidewater_aggregator::{CommitteeChain, Offer, Reply, Request};
+use tidewater_protocol::{Digest, Epoch};
+
+use super::agreement::State;
+
+/// A validator's state as it is on disk. Requests and replies are made from nothing else, so no
+/// vote leaves that a crash could make it forget.
+#[derive(Clone, Debug)]
+pub struct DurableRotation {
+    pub(super) chain: CommitteeChain,
+    pub(super) agreement: State,
+    pub(super) is_deciding: bool,
+    pub(super) dropped_at_ms: Option<u64>,
+}
+
+impl DurableRotation {
+    /// The chain of committees.
+    pub fn chain(&self) -> &CommitteeChain {
+        &self.chain
+    }
+
+    /// Whether it holds a proposal that can still get its vote, and so should poll the other sitting members.
+    pub fn is_deciding(&self) -> bool {
+        self.is_deciding
+    }
+
+    /// Whether the chain dropped this validator so long ago that it must erase its key, whatever the sources lack.
+    pub fn is_past_deadline(&self, now_ms: u64) -> bool {
+        let deadline_ms = self.chain.genesis().handover_deadline_ms;
+        self.dropped_at_ms.is_some_and(|since| now_ms.saturating_sub(since) >= deadline_ms)
+    }
+
+    /// What to ask a peer that gave the reply `last`.
+    pub fn request(&self, last: Option<&Reply>) -> Request {
+        let (epoch, committee) = (self.chain.epoch(), self.chain.current().digest());
+        let offer = match last {
+            Some(Reply::Unknown(reached)) => {
+                self.chain.change(*reached).cloned().map(Offer::Change)
+            }
+            Some(Reply::Undecided(_, _, theirs)) => {
+                let mut own = self.agreement.report.proposals.iter().zip(&self.agreement.proposals);
+                own.find_map(|(ours, approved)| {
+                    match theirs.proposals.iter().find(|it| it.digest == ours.digest) {
+                        Some(held) if held.expires_ms >= ours.expires_ms => {
+                            let lacks_certificate =
+                                held.prepared.is_none() && ours.prepared.is_some();
+                            lacks_certificate.then(|| Offer::Prepared(ours.clone()))
+                        }
+                        _ => Some(Offer::Proposal(approved.clone())),
+                    }
+                })
+            }
+            Some(Reply::Decided(_)) | None => None,
+        };
+        Request { epoch, committee, offer }
+    }
+
+    /// The answer to a request about `epoch` and its `committee`.
+    pub fn reply(&self, epoch: Epoch, committee: Digest) -> Reply {
+        match self.chain.change(epoch) {
+            _ if !self.chain.contains(epoch, committee) => Reply::Unknown(self.chain.epoch()),
+            Some(change) => Reply::Decided(change.clone()),
+            None => Reply::Undecided(epoch, committee, self.agreement.report.clone()),
+        }
+    }
+}

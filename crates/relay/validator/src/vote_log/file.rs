@@ -1,0 +1,106 @@
+//! The journal's medium on a real disk.
+//!
+//! The file is written at its full length once, so that no later sync has to touch the file system's metadata.
+//! It is locked, because two processes with one journal would each forget the other's votes.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read, Seek},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use tidewater_protocol::Genesis;
+
+use super::{VoteLog, VoteLogError, new_vote_log};
+use tidewater_net::durable_file;
+use tidewater_wal::WalStorage;
+
+/// A preallocated file, held by this process alone.
+#[derive(Debug)]
+pub struct VoteLogFile(File);
+
+impl VoteLog<VoteLogFile> {
+    /// Opens the journal at `path`, or makes a new one. A damaged one is reported, and kept under another
+    /// name. The validator goes on with the records before the damage if they are complete, and otherwise
+    /// as with an empty disk. Any error leaves the file as it is.
+    pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, VoteLogError> {
+        let open = || VoteLogFile::open(path, genesis.ledgers.len());
+        let file = open()?;
+        // The lock lasts until the damaged file has been replaced.
+        let _lock = file.0.try_clone()?;
+        let kept_as = damaged_path(path, VoteLogFile::count_damaged(path));
+        match Self::open(file, genesis) {
+            Ok(mut log) if log.damaged_sectors() > 0 => {
+                tracing::error!(
+                    sectors = log.damaged_sectors(),
+                    kept_as = %kept_as.display(),
+                    "the write-ahead log is damaged: this validator may have forgotten what it signed last"
+                );
+                durable_file::create(&kept_as, &fs::read(path)?)?;
+                log.wal.mark_damaged_blocks()?;
+                Ok(log)
+            }
+            Err(VoteLogError::Damaged(damage)) => {
+                tracing::error!(
+                    %damage,
+                    kept_as = %kept_as.display(),
+                    "the write-ahead log is damaged: this validator has forgotten what it signed, and rejoins as with an empty disk"
+                );
+                fs::rename(path, kept_as)?;
+                Self::open(open()?, genesis)
+            }
+            opened => opened,
+        }
+    }
+}
+
+fn damaged_path(path: &Path, number: usize) -> PathBuf {
+    path.with_extension(format!("damaged-{number}"))
+}
+
+impl VoteLogFile {
+    /// How many damaged journals are kept beside the one at `path`.
+    pub fn count_damaged(path: &Path) -> usize {
+        (0..usize::MAX).take_while(|&number| damaged_path(path, number).exists()).count()
+    }
+
+    fn open(path: &Path, ledgers: usize) -> io::Result<Self> {
+        if !path.try_exists()? {
+            durable_file::create(path, &new_vote_log(ledgers))?;
+        }
+        let file = File::options().read(true).write(true).open(path)?;
+        file.try_lock().map_err(|_| io::Error::other("another process is using it"))?;
+        Ok(Self(file))
+    }
+}
+
+impl WalStorage for VoteLogFile {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        let mut image = Vec::new();
+        self.0.rewind()?;
+        self.0.read_to_end(&mut image)?;
+        Ok(image)
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset as u64)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// The kernel refuses to sync `/dev/null`, so an error shows that it was asked to.
+    #[test]
+    fn a_sync_reaches_the_kernel_and_its_failure_is_reported() {
+        let mut file = VoteLogFile(File::options().write(true).open("/dev/null").unwrap());
+        file.write(0, b"a vote").unwrap();
+        assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}

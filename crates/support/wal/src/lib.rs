@@ -1,0 +1,11 @@
+//! A write-ahead log of bounded size.
+//!
+//! Validators and the reference ledger's replicas both keep their votes in a [`Wal`]. It does its
+//! I/O through [`WalStorage`], so the simulation can crash it at any write.
+
+mod header;
+mod log;
+mod record;
+
+pub use header::Format;
+pub use log::{Contents, Damage, Durable, Wal, WalError, WalStorage};

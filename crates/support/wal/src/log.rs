@@ -1,0 +1,192 @@
+//! A write-ahead log that alternates between two preallocated segments of one file.
+//!
+//! A segment begins with a snapshot of its owner's whole state, and takes records until it is full.
+//! The next snapshot then goes to the other segment, and the full one stays intact until that
+//! snapshot is synced. An append costs one write and one sync, which touches no file metadata.
+//! The file grows only if a snapshot is larger than a segment.
+//!
+//! A crash is assumed to damage nothing but the write in progress. A flipped bit in the newest
+//! record looks like a crash before that record was written. Other damage is reported as a
+//! [`Damage`] or by [`Wal::damaged_blocks`], and the owner decides whether to go on.
+
+use std::io;
+use std::ops::Range;
+
+use tidewater_protocol::Bytes;
+
+use crate::Format;
+use crate::record::MARKER;
+
+/// The file of a log. It starts as [`Format::new_file`], and a crash may lose unsynced writes.
+pub trait WalStorage {
+    /// Reads the whole file.
+    fn read(&mut self) -> io::Result<Vec<u8>>;
+    /// Overwrites the bytes at `offset`.
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()>;
+    /// Returns once every earlier write would survive a power cut.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// Why a log cannot be opened. The file is unchanged.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum WalError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("its format is version {found}, and this program reads only version {expected}")]
+    UnknownVersion { found: u32, expected: u32 },
+    #[error("it holds a record in a format that this program does not know")]
+    UnknownRecord,
+}
+
+/// Damage that may have lost synced records.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Damage {
+    #[error("its header is damaged")]
+    Header,
+    #[error("it holds {found} bytes, not {expected}")]
+    Length { found: usize, expected: usize },
+    #[error("record {0} is damaged")]
+    Record(u64),
+}
+
+/// What a log held when it was opened.
+#[derive(Debug)]
+pub struct Contents {
+    /// The payloads to replay: the newest intact snapshot, and the unbroken sequence after it.
+    pub payloads: Vec<Bytes>,
+    /// The payloads of all other intact records.
+    pub unused: Vec<Bytes>,
+    /// The length of the file.
+    pub file_len: usize,
+    /// A damaged header or a missing record. If there is one, `payloads` may be out of date.
+    pub damage: Option<Damage>,
+}
+
+/// Proof that a payload has been synced. Only a [`Wal`] makes one.
+#[derive(Debug)]
+pub struct Durable(Bytes);
+
+impl Durable {
+    /// The payload that was appended.
+    pub fn payload(&self) -> &Bytes {
+        &self.0
+    }
+}
+
+/// An open log. After an I/O error it must not be used again.
+#[derive(Debug)]
+pub struct Wal<S> {
+    storage: S,
+    format: Format,
+    next_number: u64,
+    /// The bytes from the newest snapshot to the newest record, which must not be overwritten.
+    /// Like every offset here, they are counted from the end of the header.
+    live: Range<usize>,
+    /// Where the current segment ends.
+    segment_end: usize,
+    has_header: bool,
+    /// The offsets of the blocks that lacked their marker when the log was opened.
+    unmarked: Vec<usize>,
+}
+
+impl<S: WalStorage> Wal<S> {
+    /// Reads the log in `storage`, and changes none of it.
+    pub fn open(mut storage: S, format: Format) -> Result<(Self, Contents), WalError> {
+        let image = Bytes::from(storage.read()?);
+        let version = format.version_of(&image);
+        if let Some(found) = version.filter(|found| *found != format.version) {
+            return Err(WalError::UnknownVersion { found, expected: format.version });
+        }
+        let segments = image.get(format.block_len..).unwrap_or_default();
+        let mut records = format.scan(segments)?;
+        // A killed process leaves writes that can be read but would not survive a power cut.
+        storage.sync()?;
+
+        let next_number = records.keys().next_back().map_or(0, |last| last.saturating_add(1));
+        let snapshot = records.iter().rfind(|(_, it)| it.is_snapshot).map(|(number, _)| *number);
+        let numbers = snapshot.map_or(0..0, |first| first..next_number);
+        let live = Vec::from_iter(numbers.clone().map_while(|number| records.remove(&number)));
+        let first_missing = numbers.start + live.len() as u64;
+        let damage = match version {
+            None => Some(Damage::Header),
+            Some(_) if live.is_empty() || first_missing < next_number => {
+                Some(Damage::Record(first_missing))
+            }
+            Some(_) => None,
+        };
+        let extent =
+            live.first().zip(live.last()).map_or(0..0, |(a, b)| a.extent.start..b.extent.end);
+        let wal = Self {
+            storage,
+            format,
+            next_number,
+            // A record after a missing one would not be replayed, so a snapshot must come next.
+            segment_end: match damage {
+                Some(_) => extent.end,
+                None => extent.end.next_multiple_of(format.segment_len),
+            },
+            live: extent,
+            has_header: version.is_some(),
+            unmarked: format.unmarked(segments),
+        };
+        let payloads = live.into_iter().map(|record| record.payload).collect();
+        let unused = records.into_values().map(|record| record.payload).collect();
+        Ok((wal, Contents { payloads, unused, file_len: image.len(), damage }))
+    }
+
+    /// Appends `payload` and syncs. If the segment is full, it writes `snapshot()` instead, which
+    /// must return the whole state with `payload` applied.
+    pub fn append(
+        &mut self,
+        payload: Bytes,
+        snapshot: impl FnOnce() -> Bytes,
+    ) -> io::Result<Durable> {
+        let frame = self.format.frame(self.next_number, false, &payload);
+        if self.live.end + frame.len() <= self.segment_end {
+            self.write(&frame)?;
+        } else {
+            self.write_snapshot(&snapshot())?;
+        }
+        Ok(Durable(payload))
+    }
+
+    /// Begins a new segment with `snapshot`, and syncs.
+    pub fn write_snapshot(&mut self, snapshot: &[u8]) -> io::Result<()> {
+        if !std::mem::replace(&mut self.has_header, true) {
+            self.storage.write(0, &self.format.header())?;
+        }
+        let frame = self.format.frame(self.next_number, true, snapshot);
+        let len = frame.len().next_multiple_of(self.format.segment_len);
+        // The new segment goes before the live records if it fits there, and otherwise after them.
+        let after = self.live.end.next_multiple_of(self.format.segment_len);
+        let start = if len <= self.live.start { 0 } else { after };
+        (self.live, self.segment_end) = (start..start, start + len);
+        self.write(&frame)
+    }
+
+    fn write(&mut self, frame: &[u8]) -> io::Result<()> {
+        self.storage.write(self.format.block_len + self.live.end, frame)?;
+        self.storage.sync()?;
+        self.live.end += frame.len();
+        self.next_number += 1;
+        Ok(())
+    }
+
+    /// How many blocks were found zeroed or overwritten. They may have held the newest records.
+    pub fn damaged_blocks(&self) -> usize {
+        self.unmarked.len()
+    }
+
+    /// Restores the markers of the damaged blocks, so that they are reported only once.
+    pub fn mark_damaged_blocks(&mut self) -> io::Result<()> {
+        for offset in std::mem::take(&mut self.unmarked) {
+            self.storage.write(self.format.block_len + offset + self.format.data_len(), &MARKER)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests;
