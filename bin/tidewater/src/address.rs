@@ -1,4 +1,4 @@
-//! How people name an account: its ledger and its number there, as in `2/17`.
+//! An account's address: its ledger and its number on that ledger, as in `2/17`.
 
 use std::fmt;
 use std::str::FromStr;

@@ -1,4 +1,5 @@
-//! A change of the committee's members: how it is asked for, and how it is shown to those who sign.
+//! A change of the committee's members: the flags that request it, and the summary shown to those
+//! who sign it.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -13,22 +14,27 @@ use crate::table::Table;
 
 #[derive(clap::Args)]
 pub struct ChangeArgs {
-    /// Who leaves, like validator/7 or validator/0..12; a..b includes both ends
+    /// The validators to remove, like validator/7 or validator/0..12. A range a..b includes both
+    /// ends
     #[arg(long, value_name = "NAMES", num_args = 1..)]
     remove: Vec<Names>,
 
-    /// Who joins: the files that `tidewater committee candidate` wrote
+    /// The validators to add, as files that `tidewater committee candidate` wrote
     #[arg(long, value_name = "FILE", num_args = 1..)]
     add: Vec<PathBuf>,
 }
 
 impl ChangeArgs {
-    /// Newcomers take the leavers' seats first, so that the others keep theirs.
+    /// Returns the members after the change. New members take the removed members' indices first,
+    /// so that the others keep theirs.
     pub fn apply_to(&self, sitting: &[ValidatorEntry]) -> Result<Vec<ValidatorEntry>> {
         let removed = Vec::from_iter(self.remove.iter().flat_map(|it| &it.0));
         for name in &removed {
             let sits = sitting.iter().any(|it| it.name == **name);
-            ensure!(sits, "{name} has no seat: `tidewater committee show` lists those who have");
+            ensure!(
+                sits,
+                "{name} is not in the committee: `tidewater committee show` lists its members"
+            );
         }
         let read = |file: &PathBuf| -> Result<ValidatorEntry> {
             versioned_toml::load(file)
@@ -41,12 +47,14 @@ impl ChangeArgs {
         };
         let mut members = Vec::from_iter(sitting.iter().filter_map(seat));
         members.extend(added);
-        ValidatorEntry::split(&members).context("that would be no committee")?;
+        ValidatorEntry::split(&members)
+            .context("the resulting members are not a valid committee")?;
         Ok(members)
     }
 }
 
-/// All that differs between two committees. A member with another key or address leaves and joins.
+/// The difference between two committees. A member whose key or address changes both leaves and
+/// joins.
 #[derive(Serialize)]
 pub struct CommitteeDiff {
     leave: Vec<ValidatorEntry>,
@@ -81,10 +89,10 @@ impl fmt::Display for CommitteeDiff {
                 table.row([verb, &name.to_string(), address, &key.to_string()]);
             }
         }
-        write!(f, "{table}\nThat makes {members} members, of whom {quorum} must sign")?;
+        write!(f, "{table}\nThe new committee has {members} members, of whom {quorum} must sign")?;
         match before == after {
             true => write!(f, " and {after} may be faulty."),
-            false => write!(f, " and {after} may be faulty, where {before} may be now."),
+            false => write!(f, " and {after} may be faulty (currently {before})."),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What the commands that talk to a running network have in common: a client, and a deadline.
+//! Connects a command to a running network, and retries requests until a timeout.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tidewater_cli::block_on;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";
 
-/// Runs `work` against the network in `place`.
+/// Runs `work` with a client of the network in `--dir`.
 pub fn with_client<T>(
     dir_arg: &NetworkDirArg,
     work: impl AsyncFnOnce(&NetworkDir, &Client) -> Result<T>,
@@ -28,7 +28,7 @@ pub fn with_client<T>(
     })
 }
 
-/// The same, for a command that only looks.
+/// Runs `work` with a read-only observer of the network in `--dir`.
 pub fn with_observer<T>(
     dir_arg: &NetworkDirArg,
     work: impl AsyncFnOnce(&Network, &Observer) -> Result<T>,
@@ -48,13 +48,13 @@ fn add_hint(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-/// Reads a flag's number of seconds.
+/// Parses a number of seconds, which may have a fraction.
 pub fn seconds(text: &str) -> Result<Duration, &'static str> {
     let seconds = text.parse().ok().and_then(|number| Duration::try_from_secs_f64(number).ok());
     seconds.ok_or("expected a number of seconds, like 30 or 0.5")
 }
 
-/// Asks again while `is_transient` says that the failure may pass, for as long as `patience` lasts.
+/// Repeats `ask` while its error `is_transient`, until `timeout` has passed.
 pub async fn retry<T, E>(
     timeout: Duration,
     is_transient: impl Fn(&E) -> bool,

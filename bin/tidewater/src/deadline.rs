@@ -6,14 +6,14 @@ use crate::connection::seconds;
 
 #[derive(Clone, Copy)]
 pub enum Deadline {
-    /// So long from now.
+    /// A duration from now.
     After(Duration),
-    /// In Unix milliseconds.
+    /// A Unix time in milliseconds.
     At(u64),
 }
 
 impl Deadline {
-    /// Reads `SECONDS` or `@UNIX_MS`.
+    /// Parses `SECONDS` or `@UNIX_MS`.
     pub fn parse(text: &str) -> Result<Self, &'static str> {
         let deadline = match text.strip_prefix('@') {
             Some(time_ms) => time_ms.parse().ok().map(Self::At),
@@ -22,8 +22,8 @@ impl Deadline {
         deadline.ok_or("expected a number of seconds, or @ and a time in Unix milliseconds")
     }
 
-    /// In Unix milliseconds, on a ledger whose newest block has the time `tip_ms`.
-    /// That block stands in for this machine's clock if the clock is behind it.
+    /// The deadline in Unix milliseconds, on a ledger whose newest block has the time `tip_ms`. If
+    /// this machine's clock is behind that block, the block's time is used as "now".
     pub fn unix_ms(self, tip_ms: u64) -> u64 {
         match self {
             Self::At(time_ms) => time_ms,

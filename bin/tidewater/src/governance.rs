@@ -1,5 +1,5 @@
-//! The ledgers as those see them who answer for the committee: its history, and the orders
-//! that change it.
+//! The client for governors and validator operators. It reads each ledger's committee history, and
+//! submits governance orders.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,12 +15,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, seconds};
 
-/// How long validators get to say that their committee has been succeeded.
+/// The timeout for asking the validators whether their committee has a successor.
 const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct TimeoutArg {
-    /// How many seconds to wait for a ledger to take the order. Repeating the command is safe
+    /// How long to wait for the ledger to execute the order. Repeating the command is safe
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     pub timeout: Duration,
 }
@@ -46,16 +46,18 @@ impl GovernanceClient {
         }
     }
 
-    /// A ledger's committees, each verified from the one before.
+    /// A ledger's committees, each verified from its predecessor (protocol.md, section 6).
     pub async fn history(&self, ledger: LedgerId) -> Result<CommitteeHistory> {
         self.continued(CommitteeHistory::new(self.genesis.clone(), ledger)).await
     }
 
-    /// By id, the roster of each ledger that answers.
+    /// Each ledger's committee history, by ledger id. It is `None` for a ledger that does not
+    /// answer.
     pub async fn histories(&self) -> Vec<Option<CommitteeHistory>> {
         let histories =
             self.genesis.ledger_ids().map(async |ledger| self.history(ledger).await.ok());
-        // One ledger may have shown the changes that lead to another's committee.
+        // Read an unlinked history again: another ledger may since have supplied the committee
+        // changes that lead to it.
         let again = async |history: Option<CommitteeHistory>| match history? {
             history if history.is_on_chain() => Some(history),
             history => self.continued(history).await.ok(),
@@ -63,8 +65,8 @@ impl GovernanceClient {
         join_all(join_all(histories).await.into_iter().map(again)).await
     }
 
-    /// The chain of committees from this folder's trust anchor, as far as the validators and the
-    /// rosters that were read show it.
+    /// The chain of committees from this directory's trust anchor, as far as the validators and the
+    /// histories read so far prove it.
     pub async fn chain(&self) -> Result<CommitteeChain> {
         self.chain.load_anchor()?;
         let (genesis, mut chain) = (&self.genesis, self.chain.get());
@@ -82,7 +84,7 @@ impl GovernanceClient {
         self.destinations[ledger.index()].submit(submission).await
     }
 
-    /// Hands `order` to a ledger until that has acted on it.
+    /// Submits `order` repeatedly, until the ledger has executed it or the timeout has passed.
     pub async fn submit_until_executed(
         &self,
         ledger: LedgerId,
@@ -94,7 +96,7 @@ impl GovernanceClient {
             match self.submit(ledger, order.clone()).await {
                 SubmitResult::Redundant => return Ok(()),
                 SubmitResult::Invalid(why) => {
-                    Err(anyhow!(why)).context(format!("ledger {ledger} refused"))?
+                    Err(anyhow!(why)).context(format!("ledger {ledger} found the order invalid"))?
                 }
                 verdict => sleep_before_retry(ledger, &verdict, deadline).await?,
             }
@@ -109,9 +111,9 @@ async fn sleep_before_retry(
 ) -> Result<()> {
     let why = match verdict {
         SubmitResult::Invalid(why) => why,
-        _ => "it may yet, and repeating this command is safe",
+        _ => "it still may, and repeating this command is safe",
     };
-    ensure!(Instant::now() < deadline, "ledger {ledger} has not acted on the order: {why}");
+    ensure!(Instant::now() < deadline, "ledger {ledger} has not executed the order: {why}");
     sleep(POLL_INTERVAL).await;
     Ok(())
 }

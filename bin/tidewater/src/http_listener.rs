@@ -1,4 +1,4 @@
-//! Where the explorer and the HTTP API listen.
+//! The `--http` flag: the address of the explorer and the HTTP API.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -16,9 +16,10 @@ pub struct HttpArg {
 }
 
 impl HttpArg {
-    /// The socket, and its URL.
+    /// Binds the socket, and returns it with its URL.
     pub async fn listen(&self) -> Result<(TcpListener, String)> {
-        // This listener's backlog has room for thousands of clients that connect at once.
+        // `tidewater_net::listen` sets a backlog large enough for thousands of simultaneous
+        // connections.
         let listener = match self.http {
             Some(address) => listen(address)?,
             None => listen((Ipv4Addr::LOCALHOST, DEFAULT_PORT).into())

@@ -1,4 +1,5 @@
-//! The lanes in words and tables. What a silent ledger would have said shows as `?`, never a guess.
+//! Formats the lanes' figures as tables and as a summary. A figure from an unreachable ledger is
+//! shown as `?`.
 
 use indicatif::HumanCount;
 use tidewater_gateway::{LaneHealth, Lanes};
@@ -8,12 +9,12 @@ use crate::table::{Table, comma_separated};
 /// With more ledgers than this, a column for each would not fit on a terminal.
 const MAX_MATRIX_LEDGERS: usize = 8;
 
-/// How many ledgers answered.
+/// The number of ledgers that answered.
 pub fn answering(lanes: &Lanes) -> usize {
     lanes.ledgers.iter().filter(|ledger| ledger.height.is_some()).count()
 }
 
-/// A line for each lane.
+/// A table with a row for each lane.
 pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
     let mut table = Table::new([
         "lane",
@@ -21,7 +22,7 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
         "applied",
         "acknowledged",
         "waiting",
-        "a second",
+        "applied/s",
         "oldest",
         "",
     ]);
@@ -42,7 +43,7 @@ fn remarks(lane: &LaneHealth) -> impl Iterator<Item = String> {
     states.into_iter().flatten()
 }
 
-/// A line for each source, and while they fit, a column for each destination.
+/// A table with a row for each source and, if they fit, a column for each destination.
 pub fn matrix(Lanes { ledgers, lanes }: &Lanes) -> Table {
     let columns =
         || ledgers.iter().map(|it| it.ledger).filter(|_| ledgers.len() <= MAX_MATRIX_LEDGERS);
@@ -68,7 +69,7 @@ pub fn matrix(Lanes { ledgers, lanes }: &Lanes) -> Table {
     table
 }
 
-/// The totals, and whatever is wrong.
+/// One line with the totals, the unreachable ledgers and the number of frozen lanes.
 pub fn summary(Lanes { ledgers, lanes }: &Lanes) -> String {
     let all = |figure: fn(&LaneHealth) -> Option<u64>| total(lanes.iter().map(figure));
     let (applied, rate, backlog) =

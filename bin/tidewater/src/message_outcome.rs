@@ -1,4 +1,4 @@
-//! How one message ended on its destination, out of all that its receipt covers.
+//! The outcome of one message on its destination, extracted from a receipt that may cover many.
 
 use std::fmt;
 
@@ -10,14 +10,14 @@ use tidewater_protocol::MessageId;
 pub struct MessageOutcome {
     #[serde(skip)]
     message: MessageId,
-    /// The destination's block.
+    /// The height of the destination's block.
     height: u64,
     time_ms: u64,
-    /// Why it had no effect, if it had none.
+    /// Why the message failed on the destination, if it did.
     refused: Option<String>,
-    /// The message that returns a refused transfer's value.
+    /// The message that refunds a failed transfer.
     refund: Option<MessageId>,
-    /// The message that a contract sent in answer.
+    /// The message that the contract sent in reply.
     reply: Option<MessageId>,
     /// The fuel that a successful call burned.
     fuel_burned: Option<u32>,
@@ -39,14 +39,14 @@ impl MessageOutcome {
         }
     }
 
-    /// Advice for a caller who granted over twice what the call burned. A contract that calls a
-    /// third ledger passes the rest on, so its caller gets none.
+    /// A hint for a caller whose fuel limit was over twice what the call burned. There is none if
+    /// the contract called a third ledger, because that call uses the remaining fuel.
     pub fn fuel_hint(&self, granted: u32) -> Option<String> {
         let is_passed_on = self.reply.is_some_and(|it| it.lane != self.message.lane.reverse());
         let burned = self.fuel_burned.filter(|burned| !is_passed_on && granted / 2 > *burned)?;
         let enough = (burned + burned / 4).next_multiple_of(100);
         Some(format!(
-            "You granted {granted} fuel, and your share of the lane's budget is charged for all of it. `--fuel {enough}` would do for this call."
+            "The fuel limit was {granted}, and your share of the lane's budget is charged for all of it. `--fuel {enough}` is enough for this call."
         ))
     }
 
@@ -62,11 +62,16 @@ impl fmt::Display for MessageOutcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (ledger, height) = (self.message.lane.destination, self.height);
         match &self.refused {
-            Some(reason) => write!(f, "Ledger {ledger} refused it at height {height}: {reason}."),
+            Some(reason) => write!(
+                f,
+                "It failed on the destination, ledger {ledger}, at height {height}: {reason}."
+            ),
             None => write!(f, "Ledger {ledger} applied it at height {height}."),
         }?;
         self.fuel_burned.iter().try_for_each(|fuel| write!(f, " It burned {fuel} fuel."))?;
-        self.refund.iter().try_for_each(|id| write!(f, " Its value returns as message {id}."))?;
-        self.reply.iter().try_for_each(|id| write!(f, " The contract answered with message {id}."))
+        self.refund
+            .iter()
+            .try_for_each(|id| write!(f, " Its value is refunded by message {id}."))?;
+        self.reply.iter().try_for_each(|id| write!(f, " The contract replied with message {id}."))
     }
 }

@@ -1,14 +1,14 @@
-//! What a message says, in words.
+//! Describes a message's content as text.
 //!
-//! Its sender chose the bytes, so none of them reaches a terminal unescaped.
+//! The sender chose the bytes, so they never reach a terminal unescaped.
 
 use tidewater_gateway::{Kind, MessageBody};
 use tidewater_protocol::MessageId;
 
-/// Like `a transfer of 5 of asset 0 from 0/1 to 2/3: "rent"`.
+/// A description such as `a transfer of 5 of asset 0 from 0/1 to 2/3: "rent"`.
 pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&MessageBody>) -> String {
     let Some(MessageBody { kind, from, to, asset, amount, of, data, .. }) = body else {
-        return "bytes that no ledger can read".into();
+        return "a malformed message".into();
     };
     let mut words = String::from(match kind {
         Kind::Transfer => "a transfer",
@@ -25,13 +25,13 @@ pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&Message
     if data.is_empty() { words } else { format!("{words}: {}", quoted(data)) }
 }
 
-/// The bytes, if they are text.
+/// The bytes as a string, if they are UTF-8 with no control characters other than whitespace.
 pub fn text(data: &[u8]) -> Option<&str> {
     let is_text = |text: &&str| !text.contains(|c: char| c.is_control() && !c.is_whitespace());
     str::from_utf8(data).ok().filter(is_text)
 }
 
-/// Text in quotes, or else hex.
+/// The bytes as a quoted and escaped string if they are text, and otherwise in hexadecimal.
 pub fn quoted(data: &[u8]) -> String {
     text(data).map_or_else(|| format!("0x{}", hex::encode(data)), |text| format!("{text:?}"))
 }

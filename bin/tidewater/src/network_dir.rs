@@ -1,4 +1,5 @@
-//! Where a command finds its network.
+//! The `--dir` flag, which locates the network, and checks of ledger and message ids against that
+//! network.
 
 use std::path::{Path, PathBuf};
 
@@ -11,7 +12,7 @@ const DEFAULT_DIR: &str = ".tidewater";
 
 #[derive(clap::Args)]
 pub struct NetworkDirArg {
-    /// The network's folder: the one that holds network.toml
+    /// The network's directory, which holds network.toml
     #[arg(long, env = "TIDEWATER_DIR", default_value = DEFAULT_DIR, global = true, display_order = 99)]
     pub dir: PathBuf,
 }
@@ -21,7 +22,7 @@ impl NetworkDirArg {
         Ok(NetworkDir::open(&self.dir)?)
     }
 
-    /// The description in `file`, or else the one here.
+    /// Loads the network file `file`, or else the one in this directory.
     pub fn network(&self, file: Option<&Path>) -> Result<Network> {
         Ok(match file {
             Some(file) => Network::load(file)?,
@@ -29,7 +30,7 @@ impl NetworkDirArg {
         })
     }
 
-    /// A command that can be pasted as it stands, and finds the same program and network.
+    /// Formats a command line that the user can paste, with the same program and `--dir`.
     pub fn suggest(&self, command: &str) -> String {
         let program =
             PathBuf::from(std::env::args_os().next().unwrap_or_else(|| "tidewater".into()));
@@ -46,7 +47,7 @@ impl NetworkDirArg {
 pub fn check_ledger(network: &Network, ledger: LedgerId) -> Result<()> {
     if network.ledger(ledger).is_none() {
         let last = network.ledgers().len() - 1;
-        bail!("there is no ledger {ledger}: this network's are numbered 0 to {last}");
+        bail!("there is no ledger {ledger}: this network's ledgers are numbered 0 to {last}");
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! What a command is asked about: a message or a transaction.
+//! The argument of `status` and `proof`: a message id or a transaction id.
 
 use tidewater_ledger_client::TransactionId;
 use tidewater_protocol::MessageId;

@@ -1,11 +1,11 @@
 //! Signs a transaction for an account, sends it, and waits until it is final.
 //!
-//! The nonce is the account's next, so that it leaves no gap. It changes only on proof that another
-//! transaction has used it. A nonce works once, so a command that is repeated with the same
-//! `--nonce` never pays twice, and reports what the first run did.
+//! The nonce is the account's next, so that there is no gap. It changes only on proof that another
+//! transaction has used it. A nonce works once, so repeating a command with the same `--nonce`
+//! never pays twice, and reports what the first run did.
 //!
-//! A transaction expires when the command stops waiting for it, so none takes effect long after
-//! its sender gave up. Sending the same bytes after the deadline gets a receipt either way.
+//! A transaction expires when the command stops waiting for it, so none takes effect long after its
+//! sender gave up. Sending the same bytes after the deadline yields a receipt in either case.
 
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
@@ -34,7 +34,7 @@ pub struct Sender {
     #[arg(long, value_name = "ACCOUNT", display_order = 0)]
     pub from: Address,
 
-    /// Its key file [default: its key in the network's faucet]
+    /// The account's key file [default: its key in the network's faucet]
     #[arg(long, value_name = "FILE", display_order = 90)]
     key: Option<PathBuf>,
 
@@ -42,7 +42,8 @@ pub struct Sender {
     #[arg(long, display_order = 91)]
     nonce: Option<u64>,
 
-    /// The ledger rejects the transaction after so many seconds, or after this Unix time in milliseconds [default: the timeout, or none with --nonce]
+    /// The transaction expires after this many seconds, or at this Unix time in milliseconds
+    /// [default: the timeout, or none with --nonce]
     #[arg(long, value_name = "SECONDS|@UNIX_MS", value_parser = Deadline::parse, display_order = 93)]
     deadline: Option<Deadline>,
 
@@ -100,7 +101,9 @@ impl Sender {
             };
             let rival =
                 retry(self.timeout, is_transient, async || client.rival(&transaction).await);
-            let unknown = || format!("nonce {nonce} is used, and what used it cannot be shown");
+            let unknown = || {
+                format!("nonce {nonce} is used, and no replica can prove which transaction used it")
+            };
             let rival = rival.await.with_context(unknown)?.ok_or(used).with_context(unknown)?;
             if self.nonce.is_some() {
                 return self.earlier_run(client, &transaction, rival).await;
@@ -110,7 +113,8 @@ impl Sender {
         }
     }
 
-    /// With `--nonce` there is none unless it is named, so that a repeated command signs the same bytes.
+    /// The transaction's deadline. With `--nonce` there is no default, so that a repeated command
+    /// signs the same bytes.
     async fn deadline_ms(&self, client: &Client) -> Result<Option<u64>> {
         let default = self.nonce.is_none().then_some(Deadline::After(self.timeout));
         let Some(deadline) = self.deadline.or(default) else { return Ok(None) };
@@ -118,8 +122,9 @@ impl Sender {
         Ok(Some(deadline.unix_ms(tip.await.context("nothing was sent")?.header().time_ms)))
     }
 
-    /// Makes commands for one account on this machine take turns. Two that read the same nonce and
-    /// say the same thing would sign one transaction, and both would report it as their own.
+    /// Takes a file lock that serializes this machine's commands for one account. Otherwise two
+    /// identical commands could read the same nonce and sign the same transaction, and both would
+    /// report success.
     async fn lock_account(&self, dir: &NetworkDir) -> Result<File> {
         let (Address { ledger, account }, network) = (self.from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
@@ -132,7 +137,8 @@ impl Sender {
         Ok(file)
     }
 
-    /// What an earlier run of this command did, whose transaction differs only in its expiry or deadline.
+    /// Returns the result of an earlier run of this command, whose transaction differs only in its
+    /// expiry or deadline. Fails if the nonce was used for anything else.
     async fn earlier_run(
         &self,
         client: &Client,
@@ -142,11 +148,11 @@ impl Sender {
         let (header, nonce) = (rival.signed_header.header, ours.nonce());
         let LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) = rival.event
         else {
-            bail!("a stray receipt")
+            bail!("the receipt is for something else")
         };
         let id = TransactionId { ledger: header.ledger, hash: id };
         if let TransactionResult::Failed(why) = &verdict {
-            bail!("nonce {nonce} was used by transaction {id}, which the ledger rejected: {why}");
+            bail!("nonce {nonce} was used by transaction {id}, which failed on the source: {why}");
         }
         if let (TransactionResult::Accepted(spans), [order]) = (&verdict, ours.requests())
             && let ([span], [name]) = (&spans[..], &verdict.messages(ours)[..])

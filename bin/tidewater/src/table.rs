@@ -1,8 +1,9 @@
-//! Columns and lists of text for people.
+//! Formats tables and lists for a terminal.
 
 use std::fmt;
 
-/// Rows under a heading. The first column is aligned to the left, and figures to the right.
+/// Rows under a heading. By default the first column is left-aligned, and the others are
+/// right-aligned.
 pub struct Table {
     rows: Vec<Vec<String>>,
     left_columns: usize,
@@ -15,7 +16,7 @@ impl Table {
         table
     }
 
-    /// For a table of words.
+    /// Left-aligns every column.
     pub fn left_aligned(self) -> Self {
         Self { left_columns: usize::MAX, ..self }
     }
@@ -50,7 +51,7 @@ impl fmt::Display for Table {
     }
 }
 
-/// `0, 2, 5`.
+/// Joins the items with commas, as in `0, 2, 5`.
 pub fn comma_separated(items: impl IntoIterator<Item = impl ToString>) -> String {
     Vec::from_iter(items.into_iter().map(|item| item.to_string())).join(", ")
 }

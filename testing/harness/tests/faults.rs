@@ -48,7 +48,7 @@ impl Run {
 fn eventually(claim: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !claim() {
-        assert!(Instant::now() < deadline, "it never came true");
+        assert!(Instant::now() < deadline, "the condition did not hold before the timeout");
         std::thread::sleep(Duration::from_millis(5));
     }
 }

@@ -1,4 +1,4 @@
-//! `tidewater balance`: what an account holds, as more replicas agree than may lie.
+//! `tidewater balance`: an account's balances, as f + 1 replicas report them.
 
 use std::process::ExitCode;
 

@@ -1,4 +1,4 @@
-//! `tidewater completions`: a completion script for a shell.
+//! `tidewater completions`: prints a shell completion script.
 
 use std::process::ExitCode;
 
@@ -9,7 +9,7 @@ use tidewater_cli::Output;
 #[derive(clap::Args)]
 #[command(after_help = "For example: source <(tidewater completions bash)")]
 pub struct Args {
-    /// The shell
+    /// The shell to write the script for
     shell: clap_complete::Shell,
 }
 

@@ -1,4 +1,4 @@
-//! `tidewater deploy`: puts a WebAssembly contract on the sender's own ledger.
+//! `tidewater deploy`: deploys a WebAssembly contract on the sender's ledger.
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -1,4 +1,5 @@
-//! `tidewater evidence`: what the ledgers have on record against validators and replicas.
+//! `tidewater evidence`: lists, exports and verifies evidence against validators and replicas
+//! (protocol.md, section 8).
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -16,7 +17,7 @@ use crate::network_dir::NetworkDirArg;
 use crate::table::{Table, comma_separated};
 use tidewater_cli::Output;
 
-/// More names than this would not fit on a line of the list.
+/// The list shows a count in place of more names than this.
 const MAX_NAMES_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
@@ -32,20 +33,20 @@ pub struct Args {
 enum Subcommand {
     /// List the evidence that the ledgers have recorded
     List,
-    /// Write one piece to a file
+    /// Write one piece of evidence to a file
     Export {
-        /// Its id, or enough of the start to tell it from the others
+        /// The evidence's id, or a unique prefix of it
         id: String,
         /// The file to write [default: ID.evidence]
         #[arg(long, short, value_name = "FILE")]
         out: Option<PathBuf>,
     },
-    /// Check evidence offline, and name the guilty
+    /// Verify evidence offline, and name the offenders
     Verify {
-        /// What `export` wrote
+        /// Files that `tidewater evidence export` wrote
         #[arg(required = true)]
         files: Vec<PathBuf>,
-        /// The description to trust [default: network.toml in --dir]
+        /// The network file to trust [default: network.toml in --dir]
         #[arg(long, value_name = "FILE")]
         network: Option<PathBuf>,
     },
@@ -72,7 +73,7 @@ async fn list(observer: &Observer, dir_arg: &NetworkDirArg, out: Output) -> Resu
         ledgers.genesis.ledger_ids().map(async |ledger| ledgers.history(ledger).await.ok());
     let (record, histories) = join(observer.evidence(), join_all(histories)).await;
     let record = record?;
-    let heading = ["id", "ledger", "epoch", "height", "offence", "guilty", "effect", "held by"];
+    let heading = ["id", "ledger", "epoch", "height", "offence", "offenders", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
     for summary in &record.summaries {
         let is_overtaken =
@@ -96,21 +97,23 @@ async fn list(observer: &Observer, dir_arg: &NetworkDirArg, out: Output) -> Resu
         rows.push(row);
     }
     let mut text = match record.summaries.first() {
-        None if !record.unchecked.is_empty() => "No evidence on record has been checked.".into(),
+        None if !record.unchecked.is_empty() => {
+            "None of the evidence on record could be verified in time.".into()
+        }
         None => "There is no evidence on record.".to_owned(),
         Some(EvidenceSummary { id, .. }) => {
             let export = dir_arg.suggest(&format!("evidence export {id:.16}"));
-            format!("{table}\nTo have a piece that anyone can check:\n  {export}")
+            format!("{table}\nTo export evidence that anyone can verify:\n  {export}")
         }
     };
     if !record.silent.is_empty() {
-        text += &format!("\nNo full answer from ledger {}.", comma_separated(&record.silent));
+        text += &format!("\nNo complete answer from ledger {}.", comma_separated(&record.silent));
     }
     let unchecked = Vec::from_iter(record.unchecked.keys());
     if !unchecked.is_empty() {
         let ids = comma_separated(unchecked.iter().map(|id| format!("{id:.16}")));
         text += &format!(
-            "\nNot checked in time: {ids}. `evidence export` checks a piece however long that takes."
+            "\nNot verified in time: {ids}. `evidence export` verifies evidence with no time limit."
         );
     }
     out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
@@ -136,7 +139,7 @@ async fn export(
     let id = match Vec::from_iter(ids.filter(|it| it.to_string().starts_with(id)))[..] {
         [&id] => id,
         [] => bail!("no evidence on record begins with {id}: see `tidewater evidence list`"),
-        _ => bail!("several pieces begin with {id}: give more of the id"),
+        _ => bail!("several evidence ids begin with {id}: give a longer prefix"),
     };
     let summary = match record.unchecked.get(&id) {
         Some(&holder) => observer.check_evidence(holder, id).await?,
@@ -148,7 +151,7 @@ async fn export(
     std::fs::write(&path, bytes).with_context(|| format!("cannot write {file}"))?;
     let (verify, bytes) = (dir_arg.suggest(&format!("evidence verify {file}")), bytes.len());
     let text = format!(
-        "Wrote {file}, {bytes} bytes. Anyone who has network.toml can check it offline:\n  {verify}"
+        "Wrote {file}, {bytes} bytes. Anyone who has network.toml can verify it offline:\n  {verify}"
     );
     out.result(&json!({ "id": id, "file": path, "bytes": bytes }), text)
 }
@@ -174,7 +177,7 @@ fn describe(summary: &EvidenceSummary) -> String {
          They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"
     );
     if summary.offence != Offence::Dispute {
-        let mut table = Table::new(["guilty", "key"]).left_aligned();
+        let mut table = Table::new(["offender", "key"]).left_aligned();
         let guilty = summary.validators.iter().chain(&summary.replicas);
         guilty.for_each(|it| table.row([&it.name, &it.key]));
         text += &format!("\n{table}\n");
@@ -182,10 +185,10 @@ fn describe(summary: &EvidenceSummary) -> String {
     let reason = match summary.offence {
         Offence::Equivocation => return text + "It freezes nothing.\n",
         Offence::Dispute => {
-            "Either the ledger or the validators lied, so this dispute names nobody"
+            "Either the ledger or the validators are Byzantine, so this dispute names nobody"
         }
         Offence::Fork => "The ledger has forked",
-        Offence::GuiltyCommittee => "That is more than may be faulty",
+        Offence::GuiltyCommittee => "That is more faulty validators than the committee tolerates",
     };
-    format!("{text}{reason}: it freezes ledger {source}'s lanes, until they are recovered.\n")
+    format!("{text}{reason}. This freezes ledger {source}'s lanes until a governance recovery.\n")
 }

@@ -1,6 +1,6 @@
-//! `tidewater health`: how many more validators the network can lose, and whatever is wrong.
+//! `tidewater health`: reports how many more validators the network can lose, and any problems.
 //!
-//! It fails if some lane cannot move, so that a script can act on it.
+//! The exit code is 1 if some lane is stalled or late, so that a script can act on it.
 
 use std::collections::BTreeMap;
 use std::process::ExitCode;
@@ -13,7 +13,7 @@ use crate::network_dir::NetworkDirArg;
 use crate::table::comma_separated;
 use tidewater_cli::Output;
 
-/// Messages are promised to be applied within this long.
+/// A lane is late if its oldest message has waited longer than the 10 s of promise 4.
 const LATE_MS: u64 = 10_000;
 
 #[derive(clap::Args)]
@@ -33,7 +33,7 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
             (committee(&health), [problems(&health), overloads(&health)].concat());
         let is_healthy = health.margin >= 0 && problems.is_empty();
         let verdict =
-            is_healthy.then(|| "Every ledger makes blocks, and no lane is late.".to_owned());
+            is_healthy.then(|| "Every ledger is producing blocks, and no lane is late.".to_owned());
         let replica_margins = health.ledgers.iter().filter_map(replica_margin);
         let lines = Vec::from_iter(
             notes
@@ -54,7 +54,7 @@ fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> 
     let margin_text = match margin {
         1.. => format!("the network can lose {margin} more"),
         0 => "the network can lose no more".to_owned(),
-        _ => format!("every lane stands still until {} more can", -margin),
+        _ => format!("every lane is stalled until {} more can vote", -margin),
     };
     let silent = validators.iter().filter(|it| it.lag_ms.is_none()).map(|it| &it.name);
     let behind = validators
@@ -102,18 +102,19 @@ fn problems(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
         Some(format!("{}/{} ({waited})", it.source, it.destination))
     });
     let lines = [
-        line("Ledgers that are unreachable or make no blocks", comma_separated(down)),
-        line("Lanes whose destination has yet to adopt a recovery", comma_separated(unadopted)),
+        line("Ledgers that are unreachable or produce no blocks", comma_separated(down)),
+        line("Lanes whose destination has not yet adopted a recovery", comma_separated(unadopted)),
         line("Paused lanes", comma_separated(paused)),
         line("Late lanes", comma_separated(late)),
     ];
     frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()
 }
 
-/// A line for each ledger that cannot keep up, if more replicas say so than it could still lose.
+/// A line for each overloaded ledger. A ledger counts as overloaded if more replicas report it than
+/// the ledger could still lose.
 fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     let line = |LedgerHealth { ledger, margin, not_ready, .. }: &LedgerHealth| {
-        // A replica that is cut off sees no blocks either.
+        // A partitioned replica also sees no blocks, so only ready replicas count.
         let is_ready =
             |name: &str| not_ready.iter().all(|it| name != format!("ledger/{ledger}/{it}"));
         let mut reports = conditions
@@ -122,15 +123,15 @@ fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         let ReplicaCondition { name, leader, failed_views, skipped_leaders, .. } =
             reports.nth(usize::try_from(*margin).unwrap_or(0))?;
         Some(format!(
-            "Ledger {ledger} cannot keep up: its links, disks or processors carry less than its load. \
-             {name} says that replica {leader} leads, that {failed_views} leaders have timed out, \
-             and that it skips {skipped_leaders:?}."
+            "Ledger {ledger} cannot keep up: its load exceeds the capacity of its links, disks or processors. \
+             {name} reports that replica {leader} is the leader, that {failed_views} views have timed out, \
+             and that it is skipping the leaders {skipped_leaders:?}."
         ))
     };
     ledgers.iter().filter_map(line).collect()
 }
 
-/// A line for each cause of a freeze.
+/// A line for each cause of a freeze, with the lanes that it froze.
 fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
     for lane in lanes.iter().filter(|it| it.frozen) {
@@ -141,7 +142,8 @@ fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
     by_cause.into_iter().map(line).collect()
 }
 
-/// These are single replicas' words, so they explain a failure but never cause one.
+/// Conditions that single replicas report. They are unverified, so they may explain a failure but
+/// never set the exit code.
 fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     let names = |holds: fn(&ReplicaCondition) -> bool| {
         comma_separated(conditions.iter().filter(|it| holds(it)).map(|it| &it.name))

@@ -1,4 +1,5 @@
-//! `tidewater init`: from a topology file to a folder for each host. It starts and copies nothing.
+//! `tidewater init`: creates a directory for each host from a topology file. It starts no process
+//! and copies nothing to other machines.
 
 use std::fmt::Write;
 use std::path::PathBuf;
@@ -15,11 +16,11 @@ const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file that says which nodes run on which hosts
+    /// The topology file, which assigns nodes to hosts
     #[arg(required_unless_present = "example")]
     topology: Option<PathBuf>,
 
-    /// Print a topology file to start from, with every key explained
+    /// Print an example topology file, with every key explained
     #[arg(long, conflicts_with = "topology")]
     example: bool,
 
@@ -36,7 +37,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     let network_dir = tidewater_deploy::init(&topology, &args.dir_arg.dir)?;
 
     let (id, dir) = (network_dir.network().id(), args.dir_arg.dir.display());
-    let mut text = format!("Made network {id:.16} in {dir}.\n\n");
+    let mut text = format!("Created network {id:.16} in {dir}.\n\n");
     let mut hosts = Vec::new();
     for plan in &topology.hosts {
         let (name, count, secrets) = (&plan.name, plan.nodes.len(), plan.public_keys.is_none());
@@ -60,14 +61,14 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
     let cap = parameters.limits.cap;
     writeln!(
         text,
-        "\nEach ledger credits at most {} more of an asset from another ledger than it has sent there.",
+        "\nThe cap is {}: for each asset, a ledger credits at most that much more from another ledger than it has sent there.",
         HumanCount(cap)
     )?;
     if cap > parameters.opening_balance {
-        text += "That is more than an account opens with: check `[parameters.limits]` in the topology.\n";
+        text += "That is more than an account's opening balance: check `[parameters.limits]` in the topology.\n";
     }
-    text += "\nCopy each host's folder to that host alone, keeping its modes (`rsync -a`), and run there:\n";
-    text += "  tidewater up --host NAME --dir FOLDER";
+    text += "\nCopy each host's directory to that host only, preserving file modes (`rsync -a`), and run there:\n";
+    text += "  tidewater up --host NAME --dir DIRECTORY";
     out.result(&json!({ "network": id, "dir": network_dir.folder(), "hosts": hosts }), text)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,6 @@
-//! `tidewater keys`: makes secret keys, and shows their public parts.
+//! `tidewater keys`: generates secret keys, and prints public keys.
 //!
-//! A secret goes only into a new file that its owner alone can read. It is never printed.
+//! A secret key is written only to a new file that only its owner can read. It is never printed.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -29,17 +29,17 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Subcommand {
-    /// Make a key for an account or a governor
+    /// Generate a key for an account or a governor
     New {
-        /// The file to make
+        /// The file to create
         file: PathBuf,
     },
-    /// Print the public part of a key
+    /// Print a key file's public key
     Show {
         /// Any of Tidewater's key files
         file: PathBuf,
     },
-    /// Open an empty account for a key, on the ledger of an account that you hold
+    /// Open an empty account for a public key, on the ledger of the --from account
     Open {
         /// The new account's public key
         #[arg(value_name = "PUBLIC_KEY")]
@@ -47,18 +47,18 @@ enum Subcommand {
         #[command(flatten)]
         sender: Sender,
     },
-    /// Write the key of a funded account, from the network's faucet
+    /// Write a genesis account's key to a file, from the network's faucet
     Export {
         /// The account, as LEDGER/NUMBER
         account: Address,
-        /// The file to make
+        /// The file to create
         file: PathBuf,
     },
-    /// Make the keys of your own host's nodes, and the public file to hand in for `tidewater init`
+    /// Generate the keys of your host's nodes, and the file of public keys for `tidewater init`
     Host {
-        /// The folder that will be the host's
+        /// The host's directory
         folder: PathBuf,
-        /// Its nodes, like validator/0..9 or ledger/2/1; a..b includes both ends
+        /// The host's nodes, like validator/0..9 or ledger/2/1. A range a..b includes both ends
         #[arg(required = true)]
         nodes: Vec<Names>,
     },
@@ -114,9 +114,9 @@ fn host(folder: &Path, nodes: Vec<Names>, out: Output) -> Result<()> {
     let public = folder.join("public-keys.toml");
     PublicKeys::make(folder, nodes.into_iter().flat_map(|names| names.0))?.save(&public)?;
     let text = format!(
-        "The secret keys are in {0}/keys, and stay there.\n\
-         Hand in {1}: the topology names it as this host's `public_keys`.\n\
-         Then copy into {0} the files of the host's folder that `tidewater init` made.",
+        "The secret keys are in {0}/keys. Keep them on this host.\n\
+         Give {1} to whoever runs `tidewater init`: the topology names it as this host's `public_keys`.\n\
+         Then copy into {0} the files of the host's directory that `tidewater init` created.",
         folder.display(),
         public.display(),
     );

@@ -1,4 +1,4 @@
-//! `tidewater lanes`: how many messages each lane has carried, and how many wait.
+//! `tidewater lanes`: each lane's message counts and backlog.
 
 use std::process::ExitCode;
 

@@ -1,4 +1,4 @@
-//! The commands, one to a file. Each has its `Args` and a `run`.
+//! The subcommands. Each has its own module, with an `Args` type and a `run` function.
 
 mod balance;
 mod committee;
@@ -35,39 +35,39 @@ pub enum Command {
     Up(up::Args),
     /// Send a transfer, a notice or a call to another ledger
     Send(send::Args),
-    /// Show how far a message has come, and what it waits for
+    /// Show the status of a message or a transaction, and what it is waiting for
     Status(status::Args),
-    /// Show how many more validators the network can lose, and whatever is wrong
+    /// Show how many more validators the network can lose, and any problems
     Health(health::Args),
-    /// Serve the explorer and the HTTP API for any network
+    /// Serve the explorer and the HTTP API
     Explorer(explorer::Args),
-    /// Show what an account holds
+    /// Show an account's balances
     Balance(balance::Args),
     /// List or follow the notices that an account received
     Notices(notices::Args),
-    /// Show how many messages each lane has carried, and how many wait
+    /// Show each lane's message counts and backlog
     Lanes(lanes::Args),
-    /// Show what each ledger has at stake with the others; set caps and budgets, or pause, as its governors
+    /// Show caps and budgets. As governors, change them or pause a lane
     Limits(limits::Args),
-    /// Put a WebAssembly contract on a ledger
+    /// Deploy a WebAssembly contract on a ledger
     Deploy(deploy::Args),
     /// Remove a contract that you deployed, and free its quota
     Undeploy(undeploy::Args),
     /// Write the proof of a message or a transaction to a file
     Proof(proof::Args),
-    /// Check such a proof, offline
+    /// Verify a proof offline
     Verify(verify::Args),
-    /// Make keys, and open accounts for them
+    /// Generate keys, and open accounts for them
     Keys(keys::Args),
     /// List, stop and start the nodes that `up` runs
     Nodes(nodes::Args),
     /// Show the committee, and change its members
     Committee(committee::Args),
-    /// List, export and check the evidence against validators and replicas
+    /// List, export and verify evidence against validators and replicas
     Evidence(evidence::Args),
-    /// Replace a committee that has lied, and thaw its lanes, as a ledger's governors
+    /// As governors, recover from a Byzantine committee or a fork, and unfreeze the lanes
     Recovery(recovery::Args),
-    /// Make a network for several machines from a topology file
+    /// Create a network for several machines from a topology file
     Init(init::Args),
     /// Run one replica of a ledger
     Replica(replica::Args),
@@ -81,7 +81,7 @@ pub enum Command {
     Load(harness::Args),
     /// Check the records of `load` against the ledgers (needs tidewater-harness)
     Audit(harness::Args),
-    /// Print a script that completes these commands in your shell
+    /// Print a shell completion script
     Completions(completions::Args),
 }
 

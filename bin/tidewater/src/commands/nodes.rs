@@ -1,4 +1,5 @@
-//! `tidewater nodes`: the processes that `tidewater up` runs on this machine, and a switch for each.
+//! `tidewater nodes`: lists, stops and starts the processes that `tidewater up` runs on this
+//! machine.
 
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ pub struct Args {
     #[command(subcommand)]
     subcommand: Option<Subcommand>,
 
-    /// Which host, if the folder holds several
+    /// The host's name, if the directory holds several hosts
     #[arg(long, value_name = "NAME", global = true)]
     host: Option<String>,
 
@@ -32,13 +33,14 @@ pub struct Args {
 enum Subcommand {
     /// Kill nodes, as a crash would, and leave them down
     Stop(NodeNames),
-    /// Run stopped nodes again, from their disks
+    /// Restart stopped nodes from their stored data
     Start(NodeNames),
 }
 
 #[derive(clap::Args)]
 struct NodeNames {
-    /// Like validator/0..12, ledger/2/1, ledger/0..5/3 or relayer/0; a..b includes both ends
+    /// The nodes, like validator/0..12, ledger/2/1, ledger/0..5/3 or relayer/0. A range a..b
+    /// includes both ends
     #[arg(required = true)]
     names: Vec<Names>,
 }
@@ -88,7 +90,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
 const NOT_UP: &str = "`tidewater up` is not running this network here: start it first";
 
-/// Returns once `up` has done it.
+/// Asks `up` to stop or start the nodes, and waits until it has.
 fn set_stopped(host: &Host, which: NodeNames, stop: bool) -> Result<Vec<NodeName>> {
     let (names, known): (Vec<_>, _) =
         (which.names.into_iter().flat_map(|it| it.0).collect(), host.nodes());
@@ -103,7 +105,11 @@ fn set_stopped(host: &Host, which: NodeNames, stop: bool) -> Result<Vec<NodeName
         let Some(&late) = names.iter().find(|name| pids.contains_key(name) == stop) else {
             return Ok(names);
         };
-        ensure!(Instant::now() < deadline, "{late} did not obey: see {}", host.log(late).display());
+        ensure!(
+            Instant::now() < deadline,
+            "{late} did not stop or start in time: see {}",
+            host.log(late).display()
+        );
         std::thread::sleep(POLL_INTERVAL);
     }
 }

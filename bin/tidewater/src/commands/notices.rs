@@ -1,4 +1,5 @@
-//! `tidewater notices`: the notices and contracts' replies that an account has received, oldest first.
+//! `tidewater notices`: the notices and contract replies that an account has received, oldest
+//! first.
 
 use std::process::ExitCode;
 
@@ -17,7 +18,7 @@ pub struct Args {
     /// The recipient, as LEDGER/NUMBER
     account: Address,
 
-    /// Go on printing new ones as they arrive; with --json, one object on each line
+    /// Keep printing new notices as they arrive. With --json, print one object on each line
     #[arg(long, short)]
     follow: bool,
 

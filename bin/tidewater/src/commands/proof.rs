@@ -1,5 +1,7 @@
-//! `tidewater proof`: writes one file with a message and its outcome so far, for `tidewater verify`.
-//! For a transaction it writes the receipt, which also proves that one was rejected and had no effect.
+//! `tidewater proof`: writes a proof of a message and its outcome so far, for `tidewater verify`.
+//!
+//! For a transaction it writes the receipt, which can also prove that the transaction failed and
+//! had no effect.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -27,7 +29,7 @@ pub struct Args {
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
 
-    /// Prove only that it was sent, under one BLS aggregate of the committee's signatures
+    /// Prove only that the message was sent, with one aggregate BLS signature of the committee
     #[arg(long)]
     aggregate: bool,
 
@@ -48,11 +50,12 @@ fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode
     with_client(&args.dir_arg, async |_, client| {
         let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
             Error::Unanswered(LedgerError::NotYet) => anyhow!(
-                "transaction {id:.16} is not final yet. Send it again: after its deadline, that has it rejected"
+                "transaction {id:.16} is not final yet. Send it again: after its deadline, that yields a receipt of its failure"
             ),
             error => error.into(),
         })?;
-        let (_, outcome, _) = transaction_outcome(&receipt).context("a stray receipt")?;
+        let (_, outcome, _) =
+            transaction_outcome(&receipt).context("the receipt is for something else")?;
         let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id.to_string() }));
         write(&path, &proof, outcome, result, &args.dir_arg, out)
     })
@@ -83,7 +86,7 @@ fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
     })
 }
 
-/// Writes the file, and reports it along with the fields of `result`.
+/// Writes the proof to `path`, and prints `result` with the outcome, file name and size added.
 fn write(
     path: &Path,
     proof: &[u8],
@@ -98,7 +101,7 @@ fn write(
         result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
     let verify = dir_arg.suggest(&format!("verify {file}{}", about.unwrap_or_default()));
     let text = format!(
-        "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can check it offline:\n  {verify}"
+        "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can verify it offline:\n  {verify}"
     );
     (result["outcome"], result["file"], result["bytes"]) =
         (json!(outcome), json!(path), json!(bytes));

@@ -1,4 +1,4 @@
-//! `tidewater relayer`: a courier. It needs nothing but the network's description, and anyone may run one.
+//! `tidewater relayer`: runs a relayer. It needs only the network file, and anyone may run one.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,19 +8,19 @@ use tidewater_relayer::Config;
 
 use tidewater_cli::block_on_threads;
 
-/// Enough to check six sources' certificates at once while a backlog is carried.
+/// Enough threads to verify six sources' certificates in parallel while clearing a backlog.
 const THREADS: usize = 6;
-/// What the connections to one ledger may take of those threads. A backlog needs about half of it.
+/// The CPU limit for the connections to one ledger. Clearing a backlog needs about half of it.
 const CORES_PER_LEDGER: f64 = 2.0;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Args {
-    /// Its TOML file, as `tidewater init` writes it
+    /// The node's configuration file, as `tidewater init` writes it
     #[arg(long, short, value_name = "FILE")]
     config: Option<PathBuf>,
 
-    /// Only a network's description. Evidence is then kept in ./relayer-data
+    /// Run from a network file alone. Evidence is then stored in ./relayer-data
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
 }

@@ -1,4 +1,4 @@
-//! `tidewater replica`: one of a ledger's processes. It ends only if it must not go on.
+//! `tidewater replica`: runs one replica of a reference ledger. It exits only on a fatal error.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -7,7 +7,7 @@ use tidewater_ledger_node::Config;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Its TOML file, as `tidewater init` writes it
+    /// The node's configuration file, as `tidewater init` writes it
     #[arg(long, short, value_name = "FILE")]
     config: PathBuf,
 }

@@ -1,7 +1,8 @@
-//! `tidewater send`: one message to an account on another ledger.
+//! `tidewater send`: sends one message to an account on another ledger.
 //!
-//! It returns once the message is final on its source, or with `--wait`, once a receipt proves the
-//! outcome of its very bytes. A message that was refused or displaced makes the command fail.
+//! The command returns once the message is final on its source. With `--wait`, it returns once a
+//! receipt proves the outcome of exactly that message, and fails if the message failed or was
+//! displaced.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -31,33 +32,33 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Kind {
-    /// Move value: it is burned on the source and minted on the destination
+    /// Transfer an asset: it is burned on the source and minted on the destination
     Transfer {
-        /// How much
+        /// The amount, in the asset's smallest unit
         #[arg(long, display_order = 2)]
         amount: u64,
-        /// Of which asset
+        /// The asset's number
         #[arg(long, default_value = "0", display_order = 3)]
         asset: Asset,
-        /// Words that travel with it
+        /// A memo to send with the transfer
         #[arg(long, default_value = "", hide_default_value = true, display_order = 4)]
         memo: String,
         #[command(flatten)]
         send: SendArgs,
     },
-    /// Leave a notice, which its recipient reads with `tidewater notices`
+    /// Send a notice, which its recipient reads with `tidewater notices`
     Notice {
         #[command(flatten)]
         data: Data,
         #[command(flatten)]
         send: SendArgs,
     },
-    /// Run a contract
+    /// Call a contract
     #[command(after_help = CALL_HELP)]
     Call {
         #[command(flatten)]
         data: Data,
-        /// The most work that the contract may do. All of it counts against the lane's budget
+        /// The call's fuel limit. All of it counts against the lane's budget
         #[arg(long, default_value_t = 100_000, display_order = 5)]
         fuel: u32,
         #[command(flatten)]
@@ -82,7 +83,7 @@ struct SendArgs {
     #[arg(long, display_order = 10)]
     wait: bool,
 
-    /// Have it refused, and its value returned, unless it is applied within this time
+    /// Fail and refund the message unless it is applied within this time
     #[arg(long, value_name = "SECONDS", value_parser = seconds, display_order = 11)]
     expires_in: Option<Duration>,
 }
@@ -90,13 +91,13 @@ struct SendArgs {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct Data {
-    /// What it says
+    /// The content, as text
     #[arg(long, display_order = 2)]
     text: Option<String>,
-    /// The same, as bytes in hexadecimal
+    /// The content, as hexadecimal bytes
     #[arg(long, display_order = 3)]
     hex: Option<String>,
-    /// The same, from a file
+    /// The content, read from a file
     #[arg(long, display_order = 4)]
     file: Option<PathBuf>,
 }
@@ -117,7 +118,10 @@ impl Data {
 
 fn deliverable(data: Vec<u8>) -> Result<Bytes> {
     let size = data.len();
-    ensure!(size <= MAX_DATA, "{size} bytes are too many: a message carries at most {MAX_DATA}");
+    ensure!(
+        size <= MAX_DATA,
+        "{size} bytes is too large: a message carries at most {MAX_DATA} bytes"
+    );
     Ok(data.into())
 }
 
@@ -156,17 +160,19 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let late = |_| {
                 let (timeout, status) = (sender.timeout, next("status"));
                 anyhow!(
-                    "message {message} is final, but no receipt has come in {timeout:?}. Do not send it again: follow it with `{status}`"
+                    "message {message} is final, but no receipt arrived within {timeout:?}. Do not send it again: follow it with `{status}`"
                 )
             };
             let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
             let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
-            let outcome =
-                outcome.insert(MessageOutcome::of(message, &receipt.context("a stray receipt")?));
+            let outcome = outcome.insert(MessageOutcome::of(
+                message,
+                &receipt.context("the receipt is for something else")?,
+            ));
             let took = began.elapsed().as_millis();
             let advice = outcome.fuel_hint(granted).map(|it| it + "\n").unwrap_or_default();
             text += &format!(
-                "{outcome}\n{advice}The receipt was checked after {took} ms. For a proof: {}",
+                "{outcome}\n{advice}The receipt was verified after {took} ms. For a proof: {}",
                 next("proof")
             );
         } else {

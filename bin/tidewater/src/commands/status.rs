@@ -1,4 +1,5 @@
-//! `tidewater status`: how far a message or a transaction has come, and what it waits for.
+//! `tidewater status`: the stage and timeline of a message or a transaction, and what it is waiting
+//! for.
 
 use std::process::ExitCode;
 
@@ -37,7 +38,7 @@ pub fn run(Args { target, dir_arg }: Args, out: Output) -> Result<ExitCode> {
         QueryTarget::Transaction(id) => {
             let status = observer.transaction_status(id).await;
             let status = status.map_err(not_yet(format!(
-                "transaction {id:.16} is not final yet, and is not seen waiting"
+                "transaction {id:.16} is not final yet, and no replica reports it as pending"
             )))?;
             out.result(&status, of_transaction(&status))
         }
@@ -56,10 +57,10 @@ fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &
     let mut lines = vec![headline(&format!("message {message}"), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
-            "Ledger {} applied another message under its number, so it has had no effect.",
+            "Ledger {} applied another message under its sequence number, so it has had no effect.",
             message.lane.destination
         )),
-        Stage::Pruned => Some("Too old to know: the record of its outcome is gone.".into()),
+        Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),
         _ => None,
     });
     lines.extend(receipt.iter().map(|receipt| MessageOutcome::of(*message, receipt).to_string()));
@@ -82,8 +83,8 @@ fn of_transaction(status: &TransactionStatus) -> String {
             ),
         };
         lines.push(match (&receipt.reason, receipt.created) {
-            (Some(reason), _) => format!("It was rejected: {reason}."),
-            (_, Some(number)) => format!("It made {ledger}/{number}."),
+            (Some(reason), _) => format!("It failed on the source: {reason}."),
+            (_, Some(number)) => format!("It created account {ledger}/{number}."),
             _ => format!("It sent {}.", comma_separated(receipt.spans.iter().map(names))),
         });
     }
@@ -91,9 +92,11 @@ fn of_transaction(status: &TransactionStatus) -> String {
 }
 
 fn headline(target: &str, stage: Stage) -> String {
+    let capitalized = target[..1].to_uppercase() + &target[1..];
     match stage {
         Stage::Unknown => format!("The stage of {target} is unknown."),
-        _ => format!("{}{} is {}.", target[..1].to_uppercase(), &target[1..], word(stage)),
+        Stage::Refused => format!("{capitalized} failed on the destination."),
+        _ => format!("{capitalized} is {}.", word(stage)),
     }
 }
 
@@ -104,9 +107,9 @@ fn page(mut lines: Vec<String>, stage: Stage, why: Option<&Waiting>, timeline: &
     for Step { stage, ledger, height, time_ms, clock } in timeline {
         let height = height.map(|height| height.to_string()).unwrap_or_default();
         let clock = match clock {
-            Clock::Block => "the block's time",
-            Clock::Replica => "by a replica's word",
-            Clock::Votes => "by the validators' word",
+            Clock::Block => "block time",
+            Clock::Replica => "reported by a replica",
+            Clock::Votes => "reported by validators",
             Clock::Bound => "or earlier",
         };
         steps.row([word(*stage), ledger.to_string(), height, time_of_day(*time_ms), clock.into()]);

@@ -1,4 +1,4 @@
-//! `tidewater undeploy`: removes a contract with its storage, and frees the quota that they took.
+//! `tidewater undeploy`: removes a contract and its storage, and frees their quota.
 
 use std::process::ExitCode;
 

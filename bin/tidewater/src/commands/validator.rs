@@ -1,4 +1,4 @@
-//! `tidewater validator`: one member of the committee, on one thread.
+//! `tidewater validator`: runs one validator, on a single thread.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -8,12 +8,12 @@ use tidewater_validator::Config;
 
 use tidewater_cli::block_on;
 
-/// What the connections to one ledger may take of the thread, whatever its replicas send.
+/// The CPU limit for the connections to one ledger, whatever its replicas send.
 const CORES_PER_LEDGER: f64 = 0.1;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Its TOML file, as `tidewater init` writes it
+    /// The node's configuration file, as `tidewater init` writes it
     #[arg(long, short, value_name = "FILE")]
     config: PathBuf,
 }

@@ -1,8 +1,9 @@
-//! `tidewater verify`: checks a proof of a message and its outcome, with nothing but the network file.
+//! `tidewater verify`: verifies a proof of a message and its outcome, using only the network file.
 //!
-//! It succeeds only if the message was delivered, unless other outcomes are asked for.
-//! A transaction's receipt shows no delivery, so it never succeeds by default. Any ledger can sign
-//! an entry about any hash, so it succeeds only for the transaction, and so the ledger, that is named.
+//! By default it succeeds only if the message was delivered; `--accept` selects other outcomes. A
+//! transaction's receipt proves no delivery, so it never succeeds by default. Any ledger can sign a
+//! receipt for any hash, so a receipt is accepted only for the transaction id, and thus the ledger,
+//! that `--transaction` names.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -15,7 +16,7 @@ use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
     TransactionResult, VerifiedOutcome,
 };
-use tidewater_protocol::{Bytes, Decode, Era};
+use tidewater_protocol::{Bytes, Decode, Era, Genesis};
 
 use crate::message_text::describe_message;
 use crate::network_dir::NetworkDirArg;
@@ -34,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "rejected")])]
     transaction: Option<TransactionId>,
 
-    /// The description to trust [default: network.toml in --dir]
+    /// The network file to trust [default: network.toml in --dir]
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
 
@@ -44,17 +45,17 @@ pub struct Args {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Accept {
-    /// It took effect on its destination
+    /// The message took effect on its destination
     Delivered,
-    /// It failed, and its value is back with its sender
+    /// The message failed on its destination, and its value is back with its sender
     Refunded,
-    /// It failed, with or without a refund
+    /// The message failed on its destination, with or without a refund
     Failed,
-    /// It was sent, whatever became of it
+    /// The message was sent, whatever its outcome
     Sent,
-    /// A transaction took effect on its own ledger
+    /// The transaction took effect on its own ledger
     Accepted,
-    /// A transaction had no effect, and never will
+    /// The transaction failed on its own ledger, and will never have an effect
     Rejected,
 }
 
@@ -92,7 +93,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         Attester::Committee(certified) => {
             let (checkpoint, signers) =
                 (certified.checkpoint().clone(), certified.certificate().signers.count());
-            let words = format!("Certified by {signers} validators (epoch {})", checkpoint.epoch);
+            let (size, epoch) = (committee_size(&proof, network.genesis()), checkpoint.epoch);
+            let words = format!("Certified by {signers} of {size} validators (epoch {epoch})");
             (checkpoint, Some(signers), words)
         }
         Attester::Replicas(finality) => {
@@ -112,7 +114,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     );
     if rests_on_governors {
         text += &format!(
-            "\nThis rests on the word of ledger {}'s governors, who named that committee in a recovery (era {}).",
+            "\nThis proof trusts ledger {}'s governors, who installed that committee in a governance recovery (era {}).",
             checkpoint.source, checkpoint.era
         );
     }
@@ -132,7 +134,19 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }
 
-/// If `receipt` is a transaction's: its id, "accepted" or "rejected", and the reason for a rejection.
+/// The size of the committee that a verified proof's chain of handovers leads to.
+fn committee_size(proof: &OutcomeProof, genesis: &Genesis) -> usize {
+    let successor = match proof {
+        OutcomeProof::Certified(certified) | OutcomeProof::Settled { certified, .. } => {
+            certified.chain.committees().last()
+        }
+        OutcomeProof::Sent { .. } => None,
+    };
+    successor.unwrap_or(&genesis.committee).len()
+}
+
+/// The transaction's id, "accepted" or "rejected", and the reason for a failure. `None` if
+/// `receipt` is not a transaction's.
 pub fn transaction_outcome(
     receipt: &Receipt,
 ) -> Option<(TransactionId, &str, Option<&ExecutionError>)> {

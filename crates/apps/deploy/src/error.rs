@@ -1,4 +1,4 @@
-//! What can go wrong in making or starting a network, each with what to do about it.
+//! Errors in creating or starting a network. Each message says what to do about it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use tidewater_net::keyfile::KeyError;
 use tidewater_net::{NetworkError, NodeName};
 
-/// The result of anything in this crate.
+/// This crate's result type.
 pub type Result<T> = std::result::Result<T, Error>;
 
-/// Why a network could not be made, opened or started.
+/// Why a network could not be created, opened or started.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Error {
@@ -26,13 +26,13 @@ pub enum Error {
     #[error(transparent)]
     Key(#[from] KeyError),
 
-    #[error("there is no network in {}: start one with `tidewater up`, or name its folder with --dir", .0.display())]
+    #[error("there is no network in {}: start one with `tidewater up`, or name its directory with --dir", .0.display())]
     NoNetwork(PathBuf),
 
-    #[error("{} holds a network already: choose another folder, or remove this one if its keys and data may be lost", .0.display())]
+    #[error("{} holds a network already: choose another directory, or remove this one if its keys and data may be lost", .0.display())]
     AlreadyExists(PathBuf),
 
-    #[error("{} holds no folder for the host `{name}`: copy hosts/{name} there from where `tidewater init` ran", folder.display())]
+    #[error("{} holds no directory for the host `{name}`: copy hosts/{name} there from where `tidewater init` ran", folder.display())]
     NoHost { folder: PathBuf, name: String },
 
     #[error("the network in {} is running already: stop it first, or give this one another --dir", .0.display())]
@@ -51,7 +51,7 @@ pub enum Error {
     NeverStarted(NodeName),
 }
 
-/// Names the file that an error is about.
+/// Adds a file's path to an error.
 pub trait At<T> {
     fn at(self, path: impl AsRef<Path>) -> Result<T>;
 }

@@ -1,7 +1,9 @@
-//! The keys of a network's genesis accounts and governors, all derived from one secret seed.
+//! The faucet: the keys of a network's genesis accounts and governors, all derived from one secret
+//! seed.
 //!
-//! Whoever holds the seed owns every account, so it belongs with the load and on no node's host.
-//! A network for real money has none: its ledgers' operators hand in public keys instead.
+//! Whoever holds the seed owns every account, so it belongs with the load generator and on no
+//! node's host. A production network does not use it: its ledgers' operators supply public keys
+//! instead.
 
 use std::path::Path;
 
@@ -14,14 +16,14 @@ use crate::files;
 
 const SEED_FILE: &str = "seed.key";
 
-/// The seed. It has no `Debug`, so that it cannot reach a log.
+/// The faucet's secret seed. It has no `Debug`, so that it cannot be logged.
 #[derive(Clone)]
 pub struct Faucet {
     seed: [u8; 32],
 }
 
 impl Faucet {
-    /// How many governors a ledger gets from the faucet.
+    /// The number of governors that the faucet creates for each ledger.
     pub const GOVERNORS: u16 = 3;
 
     pub(crate) fn create(folder: &Path) -> Result<Self> {
@@ -40,7 +42,7 @@ impl Faucet {
         SigningKey::from_seed(self.seed(ledger, account))
     }
 
-    /// The seed of that key.
+    /// The seed of a genesis account's key.
     pub fn seed(&self, ledger: LedgerId, account: u64) -> [u8; 32] {
         self.derive("tidewater/faucet/account", ledger, account)
     }
@@ -50,12 +52,13 @@ impl Faucet {
         SigningKey::from_seed(self.derive("tidewater/faucet/governor", ledger, index.into()))
     }
 
-    /// The identity key with which the faucet's holder calls nodes. `init` lists it as a client's.
+    /// The identity key with which the faucet's holder connects to nodes. `init` lists it as a
+    /// client key.
     pub fn client(&self) -> SigningKey {
         SigningKey::from_seed(self.derive("tidewater/faucet/client", LedgerId(0), 0))
     }
 
-    /// The public keys of a ledger's first `count` accounts, end to end, made on every core.
+    /// The concatenated public keys of a ledger's first `count` accounts, derived in parallel.
     pub(crate) fn public_keys(&self, ledger: LedgerId, count: u64) -> Vec<u8> {
         let public = |account| self.key(ledger, account as u64).verifying_key().0;
         (0..count as usize).into_par_iter().map(public).collect::<Vec<_>>().into_flattened()

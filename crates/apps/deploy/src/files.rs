@@ -1,4 +1,4 @@
-//! Small files that survive a power loss, and errors that name them.
+//! File operations whose errors name the file. Writes are atomic and synced.
 
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::DirBuilderExt;
@@ -17,12 +17,12 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     versioned_toml::load(path).at(path)
 }
 
-/// Makes a folder that only its owner can enter, inside one that exists.
+/// Creates a directory with mode 0700.
 pub fn private_folder(path: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path).at(path)
 }
 
-/// Gives a file that never changes a second name, at no cost where the file system allows.
+/// Hard-links an immutable file, or copies it if the file system cannot link.
 pub fn link_or_copy(original: &Path, copy: &Path) -> Result<()> {
     fs::hard_link(original, copy).or_else(|_| fs::copy(original, copy).map(drop)).at(copy)
 }

@@ -1,8 +1,8 @@
-//! One machine's folder: all that its nodes need, and no other machine's secrets.
+//! One host's directory: everything that its nodes need, and no other machine's secrets.
 //!
 //! ```text
-//! network.toml  accounts-2.keys    public: the description, and the accounts of the ledgers it hosts
-//! network.id    which network that must be
+//! network.toml  accounts-2.keys    public: the network file, and the accounts of the ledgers it hosts
+//! network.id    the id that the network file must have
 //! ledger-2-1.toml  validator-7.toml    one for each node that runs here
 //! keys/  data/  logs/  run/
 //! ```
@@ -23,16 +23,16 @@ use crate::supervisor::Launch;
 use crate::topology::Placement;
 use crate::{files, ports};
 
-/// How long the processes of a supervisor that was just killed may take to let go of their ports.
+/// How long the processes of a killed supervisor may take to release their ports.
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A host's folder.
+/// One host's directory.
 #[derive(Clone, Debug)]
 pub struct Host {
     folder: PathBuf,
 }
 
-/// The right to run a host's nodes, held until it is dropped.
+/// An exclusive lock on running a host's nodes. Dropping it releases the lock.
 pub struct HostLock {
     _lock: File,
 }
@@ -43,7 +43,7 @@ struct Addresses {
     metrics: Option<SocketAddr>,
 }
 
-/// The command that runs a node.
+/// The node's role, which is also the subcommand that runs it.
 pub fn role(name: NodeName) -> &'static str {
     match name {
         NodeName::Replica(..) => "replica",
@@ -69,7 +69,7 @@ impl Host {
         Self { folder }
     }
 
-    /// The folder itself.
+    /// The directory's path.
     pub fn folder(&self) -> &Path {
         &self.folder
     }
@@ -85,43 +85,44 @@ impl Host {
         nodes
     }
 
-    /// A node's configuration.
+    /// The path of a node's configuration file.
     pub fn config(&self, name: NodeName) -> PathBuf {
         self.folder.join(file_stem(name) + ".toml")
     }
 
-    /// All that a node stores.
+    /// The path of a node's data directory.
     pub fn data(&self, name: NodeName) -> PathBuf {
         self.folder.join(data_folder(name))
     }
 
-    /// A node's log, when a supervisor runs it.
+    /// The path of a node's log, when a supervisor runs it.
     pub fn log(&self, name: NodeName) -> PathBuf {
         self.folder.join(format!("logs/{}.log", file_stem(name)))
     }
 
-    /// A replica's record of when its blocks were final and stored, if the topology asked for one.
+    /// The path of a replica's record of when each block was final and stored. It exists only if
+    /// the topology sets `timings`.
     pub fn timings(&self, name: NodeName) -> PathBuf {
         self.folder.join(timings_file(name))
     }
 
-    /// Where a node listens, if it does.
+    /// A node's listening address, if it has one.
     pub fn listen(&self, name: NodeName) -> Option<SocketAddr> {
         files::read_toml::<Addresses>(&self.config(name)).ok()?.listen
     }
 
-    /// Where a node serves its metrics, if it does.
+    /// A node's metrics address, if it has one.
     pub fn metrics(&self, name: NodeName) -> Option<SocketAddr> {
         files::read_toml::<Addresses>(&self.config(name)).ok()?.metrics
     }
 
-    /// How `binary` runs a node.
+    /// The command line that runs a node with `binary`.
     pub fn launch(&self, name: NodeName, binary: &Path) -> Launch {
         let args = vec![role(name).into(), "--config".into(), self.config(name).into()];
         Launch { program: binary.into(), args, log: self.log(name) }
     }
 
-    /// Makes a node reach `others` through a proxy, from its next start on.
+    /// Configures a node to reach `others` through a proxy, from its next start.
     pub fn route(&self, name: NodeName, proxy: SocketAddr, others: &[NodeName]) -> Result<()> {
         let path = self.config(name);
         let proxy = Proxy { address: proxy.to_string(), only: others.to_vec() };
@@ -130,12 +131,13 @@ impl Host {
         files::write(&path, config.to_string())
     }
 
-    /// Makes the keys and configuration of a validator that is not in genesis, on a free local port.
+    /// Creates the keys and configuration of a validator that is not in genesis, on a free local
+    /// port.
     pub fn add_validator(&self, number: u16) -> Result<ValidatorEntry> {
         self.add_validator_at(number, &Placement::free(Ipv4Addr::LOCALHOST.into(), 1)?[0])
     }
 
-    /// Makes the keys and configuration of a validator that is not in genesis.
+    /// Creates the keys and configuration of a validator that is not in genesis.
     pub fn add_validator_at(&self, number: u16, placement: &Placement) -> Result<ValidatorEntry> {
         let name = NodeName::Validator(number);
         let keys = PublicKeys::make(&self.folder, [name])?;
@@ -146,15 +148,15 @@ impl Host {
         keys.member(name, &placement.address)
     }
 
-    /// Whether somebody runs this host now.
+    /// Whether a process holds this host's lock.
     pub fn is_running(&self) -> bool {
         File::open(&self.folder).is_ok_and(|folder| folder.try_lock_shared().is_err())
     }
 
-    /// Makes sure that nobody else runs this host, and that its nodes will find their ports free.
+    /// Locks this host, and waits until its nodes' ports are free.
     pub fn lock(&self) -> Result<HostLock> {
         let lock = File::open(&self.folder).at(&self.folder)?;
-        // Whoever only asks whether the host is occupied holds the lock for an instant too.
+        // `is_running` also holds the lock for an instant, so try a second time.
         if lock.try_lock().is_err() {
             std::thread::sleep(PORT_RELEASE_TIMEOUT / 10);
             lock.try_lock().map_err(|_| Error::Running(self.folder.clone()))?;

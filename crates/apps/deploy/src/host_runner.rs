@@ -1,8 +1,8 @@
-//! Keeps a host's nodes running: all of them but those that the operator has stopped.
+//! Keeps a host's nodes running, except those that the operator has stopped.
 //!
-//! A node that dies is started again after a second, however often it has died: a backoff would
-//! prolong the outage after its cause, such as a full disk, is gone. The keeper and the operator's
-//! other commands meet in the host's `run` folder, and nowhere else.
+//! A node that exits is restarted after one second, however often it has exited: a backoff would
+//! prolong an outage after its cause, such as a full disk, is gone. The runner communicates with
+//! the operator's other commands only through files in the host's `run` directory.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -17,19 +17,19 @@ use crate::supervisor::{Exit, Supervisor};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
-/// A host that is running. Dropping it kills its processes.
+/// Runs and restarts one host's nodes. Dropping it kills them.
 pub struct HostRunner {
     host: Host,
     binary: PathBuf,
     supervisor: Supervisor,
-    /// When each node that has died may be started again.
+    /// The earliest time at which each exited node may be restarted.
     restart_at: BTreeMap<NodeName, Instant>,
     published: BTreeMap<NodeName, u32>,
     _lock: HostLock,
 }
 
 impl HostRunner {
-    /// Starts all the host's nodes, as `binary`'s roles.
+    /// Starts all the host's nodes with `binary`.
     pub fn start(host: Host, binary: &Path) -> Result<Self> {
         let _lock = host.lock()?;
         let run = host.run_folder();
@@ -44,9 +44,11 @@ impl HostRunner {
         Ok(runner)
     }
 
-    /// Starts and stops whatever is due, new nodes included, and says who died since the last call.
+    /// Starts every node that should be running, including new ones, and kills those marked as
+    /// stopped. Returns the unexpected exits since the last call.
     pub fn reconcile(&mut self) -> Result<Vec<Exit>> {
-        // In this order, a node that dies in between is not started again before its delay.
+        // Read the running nodes before the exits, so that a node that exits in between still waits
+        // for its restart delay.
         let running = self.supervisor.pids();
         let exits = self.supervisor.take_unexpected_exits();
         let now = Instant::now();
@@ -60,19 +62,20 @@ impl HostRunner {
             }
         }
         let pids = self.supervisor.pids();
-        // A full disk must not take down the nodes that can still run: this is tried again.
+        // A full disk must not stop the nodes that can still run, so a failed write is only retried
+        // on the next call.
         if pids != self.published && self.publish(&pids).is_ok() {
             self.published = pids;
         }
         Ok(exits)
     }
 
-    /// The host.
+    /// The host's directory.
     pub fn host(&self) -> &Host {
         &self.host
     }
 
-    /// The processes that are alive.
+    /// The process id of each running node.
     pub fn pids(&self) -> BTreeMap<NodeName, u32> {
         self.supervisor.pids()
     }
@@ -84,12 +87,12 @@ impl HostRunner {
 }
 
 impl Host {
-    /// The processes that this host's keeper runs, unless it has none.
+    /// The process id of each running node, or `None` if no [`HostRunner`] runs this host.
     pub fn pids(&self) -> Option<BTreeMap<NodeName, u32>> {
         self.is_running().then(|| crate::files::read_toml(&self.pids_file()).unwrap_or_default())
     }
 
-    /// Asks the keeper to kill a node and leave it down, or to run it again.
+    /// Asks the [`HostRunner`] to kill a node and leave it stopped, or to start it again.
     pub fn set_stopped(&self, name: NodeName, stopped: bool) -> Result<()> {
         let marker = self.stop_marker(name);
         match (self.is_stopped(name), stopped) {

@@ -1,7 +1,7 @@
-//! Makes a network: its keys, its genesis, and a folder for each host.
+//! Creates a network: its keys, its genesis, and a directory for each host.
 //!
-//! `network.toml` appears last and at once, so a folder that has it is whole. What an interrupted
-//! attempt left is cleared by the next. A finished network is never touched.
+//! `network.toml` is written last and atomically, so a directory that has it is complete. The next
+//! attempt removes what an interrupted one left. A complete network is never overwritten.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -23,10 +23,10 @@ use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::topology::{HostPlan, Topology};
 
-/// What `network.toml` is called until the rest is there.
+/// The name of `network.toml` until everything else is written.
 const UNFINISHED_FILE: &str = "network.toml.unfinished";
 
-/// Makes the network that `topology` describes, in `folder`.
+/// Creates the network that `topology` describes, in `folder`.
 pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
     let _lock = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
@@ -67,7 +67,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         validators: validators.into_values().collect(),
     })?;
     let possessed = network.genesis().committee.check_possession();
-    possessed.map_err(|refusal| Error::Invalid(format!("a key is unsound: {refusal}")))?;
+    possessed.map_err(|error| Error::Invalid(format!("a validator's key is invalid: {error}")))?;
 
     for host in &topology.hosts {
         write_host_files(host, topology, &network, folder)?;
@@ -78,7 +78,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
     NetworkDir::open(folder)
 }
 
-/// Takes a network back to an unfinished attempt, in one step, and clears that.
+/// Erases a network. It first marks the network as unfinished, in one atomic step.
 pub fn erase(folder: &Path, network: &Network) -> Result<()> {
     let description = folder.join(NETWORK_FILE);
     fs::rename(&description, folder.join(UNFINISHED_FILE)).at(&description)?;
@@ -87,7 +87,8 @@ pub fn erase(folder: &Path, network: &Network) -> Result<()> {
     keys.try_for_each(|file| fs::remove_file(&file).at(&file))
 }
 
-/// Readies `folder`, and returns the lock that keeps a second `init` out of it.
+/// Removes an unfinished network from `folder`, and returns a lock that excludes a concurrent
+/// `init`.
 fn clear(folder: &Path) -> Result<File> {
     fs::create_dir_all(folder).at(folder)?;
     let lock = File::open(folder).at(folder)?;
@@ -105,7 +106,8 @@ fn clear(folder: &Path) -> Result<File> {
     Ok(lock)
 }
 
-/// Writes a ledger's accounts and governors, from its operator's keys or else from the faucet's.
+/// Writes a ledger's account and governor keys: its operator's if supplied, and otherwise the
+/// faucet's.
 fn create_ledger(
     topology: &Topology,
     id: LedgerId,
@@ -144,7 +146,7 @@ fn create_ledger(
     })
 }
 
-/// Fills a host's folder with all but the secrets.
+/// Writes everything in a host's directory except the secret keys.
 fn write_host_files(
     plan: &HostPlan,
     topology: &Topology,

@@ -1,9 +1,9 @@
-//! Makes a network's keys and files, and supervises its processes.
+//! Creates a network's keys and files, and supervises its processes.
 //!
-//! A [`Topology`] says which nodes run on which hosts. [`init()`] turns it into a [`NetworkDir`]: the public
-//! description, a [`Faucet`], and a [`Host`] folder for each machine with only that machine's secrets.
-//! A [`Supervisor`] runs processes, and a [`HostRunner`] keeps one host's running.
-//! Nothing here reaches another machine.
+//! A [`Topology`] assigns nodes to hosts. [`init()`] turns it into a [`NetworkDir`]: the public
+//! network file, a [`Faucet`], and a [`Host`] directory for each machine with only that machine's
+//! secrets. A [`Supervisor`] starts and signals processes, and a [`HostRunner`] restarts those of
+//! one host. Nothing here connects to another machine.
 
 mod error;
 mod faucet;

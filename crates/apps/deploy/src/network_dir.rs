@@ -1,11 +1,11 @@
-//! A network's folder, as [`init`](crate::init()) leaves it.
+//! A network's directory, as [`init`](crate::init()) creates it.
 //!
 //! ```text
 //! network.toml  accounts-0.keys ..    public
 //! faucet/    the seed of the genesis accounts, and the governors' keys
 //! hosts/NAME/    one for each machine
 //! ```
-//! Only `network.toml` must be there, so a host's folder or a user's is a site too.
+//! Only `network.toml` is required, so a host's or a user's directory is a `NetworkDir` too.
 
 use std::path::{Path, PathBuf};
 
@@ -22,7 +22,7 @@ pub const FAUCET_FOLDER: &str = "faucet";
 const CLIENT_KEY: &str = "client.key";
 pub const HOSTS_FOLDER: &str = "hosts";
 
-/// A folder with a network's description in it.
+/// A directory that holds a network file.
 #[derive(Clone)]
 pub struct NetworkDir {
     folder: PathBuf,
@@ -31,12 +31,12 @@ pub struct NetworkDir {
 }
 
 impl NetworkDir {
-    /// Whether a network was made in `folder`, to the end.
+    /// Whether `folder` holds a complete network.
     pub fn exists(folder: &Path) -> bool {
         folder.join(NETWORK_FILE).exists()
     }
 
-    /// Reads and checks the description in `folder`.
+    /// Reads and validates the network file in `folder`.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
         let folder = folder.as_ref();
         if !Self::exists(folder) {
@@ -51,32 +51,34 @@ impl NetworkDir {
         Ok(Self { folder: std::path::absolute(folder).at(folder)?, network, dialer })
     }
 
-    /// Calls nodes with the folder's `client.key`, or else the faucet's, or else as one of the public.
+    /// A dialer that authenticates with the directory's `client.key`, or else with the faucet's
+    /// client key. With neither, it is unauthenticated.
     pub fn dialer(&self) -> &Dialer {
         &self.dialer
     }
 
-    /// The folder itself.
+    /// The directory's path.
     pub fn folder(&self) -> &Path {
         &self.folder
     }
 
-    /// The public description.
+    /// The contents of the network file.
     pub fn network(&self) -> &Network {
         &self.network
     }
 
-    /// Its file.
+    /// The path of the network file.
     pub fn network_path(&self) -> PathBuf {
         self.folder.join(NETWORK_FILE)
     }
 
-    /// The keys of the genesis accounts.
+    /// Opens the faucet, which holds the keys of the genesis accounts.
     pub fn faucet(&self) -> Result<Faucet> {
         Faucet::open(&self.folder.join(FAUCET_FOLDER))
     }
 
-    /// The folder of the host `name`: one under `hosts`, or this one if it is a copy of that.
+    /// The directory of the host `name`: the one under `hosts`, or this directory if it is a copy
+    /// of that one.
     pub fn host(&self, name: &str) -> Result<Host> {
         let label = |folder: &PathBuf| std::fs::read_to_string(folder.join(HOST_NAME_FILE));
         [self.folder.join(HOSTS_FOLDER).join(name), self.folder.clone()]
@@ -86,13 +88,14 @@ impl NetworkDir {
             .ok_or_else(|| Error::NoHost { folder: self.folder.clone(), name: name.into() })
     }
 
-    /// The host that this folder is a copy of, or else a local network's one.
+    /// This directory as a host, if it is a host's directory. Otherwise, the local network's host.
     pub fn own_host(&self) -> Result<Host> {
         let is_host = self.folder.join(HOST_NAME_FILE).exists();
         if is_host { Ok(Host::at(self.folder.clone())) } else { self.local() }
     }
 
-    /// This folder's own host. One that holds only the description becomes a host, named `local`.
+    /// Like [`Self::own_host`], but a directory with only a network file first becomes a host named
+    /// `local`.
     pub fn own_host_or_new(&self) -> Result<Host> {
         if [HOST_NAME_FILE, HOSTS_FOLDER].iter().all(|name| !self.folder.join(name).exists()) {
             crate::files::write(&self.folder.join(HOST_NAME_FILE), LOCAL)?;
@@ -100,7 +103,7 @@ impl NetworkDir {
         self.own_host()
     }
 
-    /// Removes a local network that is not running: its keys, its data, and nothing else.
+    /// Erases a local network's keys and data, and no other files. Fails if the network is running.
     pub fn erase(self) -> Result<()> {
         if self.local()?.is_running() {
             return Err(Error::Running(self.folder));
@@ -108,13 +111,13 @@ impl NetworkDir {
         crate::init::erase(&self.folder, &self.network)
     }
 
-    /// A local network's one host.
+    /// The single host of a local network.
     pub fn local(&self) -> Result<Host> {
         self.host(LOCAL)
     }
 }
 
-/// The file by which a host's folder knows its name, wherever it is copied.
+/// The file that holds a host's name, so that its directory can be copied anywhere.
 pub const HOST_NAME_FILE: &str = "host";
 
 pub fn governor_key(dir: &Path, ledger: LedgerId, index: u16) -> PathBuf {

@@ -1,4 +1,5 @@
-//! The TOML file that each role runs from. Its paths are relative, so a host's folder can be moved.
+//! Generates each node's TOML configuration. Its paths are relative, so that a host's directory can
+//! be moved.
 
 use tidewater_net::{NodeName, versioned_toml};
 
@@ -7,7 +8,7 @@ use crate::network_dir::NETWORK_FILE;
 use crate::node_keys::{identity_file, vote_file};
 use crate::topology::Placement;
 
-/// What a topology may set for every replica.
+/// The topology's settings that apply to every replica.
 #[derive(Clone, Copy, Default)]
 pub struct ReplicaSettings {
     pub retention_s: Option<u64>,

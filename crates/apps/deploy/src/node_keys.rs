@@ -1,4 +1,5 @@
-//! Nodes' keys: the secret parts stay in their host's folder, and the public parts go into genesis.
+//! Generates the nodes' keys. The secret keys stay in their host's directory, and the public keys
+//! go into genesis.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,7 +14,7 @@ use crate::error::{At, Error, Result};
 use crate::files;
 use crate::host::file_stem;
 
-/// All that an operator hands in for a host's nodes.
+/// The public keys of a host's nodes, which its operator supplies for genesis.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PublicKeys(BTreeMap<NodeName, NodePublicKeys>);
 
@@ -26,18 +27,18 @@ struct NodePublicKeys {
     possession: Option<CompactSignature>,
 }
 
-/// Where a node's identity key is, from its host's folder.
+/// The path of a node's identity key, relative to its host's directory.
 pub fn identity_file(name: NodeName) -> String {
     format!("keys/{}.identity.key", file_stem(name))
 }
 
-/// Where a validator's vote key is, from its host's folder.
+/// The path of a validator's vote key, relative to its host's directory.
 pub fn vote_file(name: NodeName) -> String {
     format!("keys/{}.vote.key", file_stem(name))
 }
 
 impl PublicKeys {
-    /// Makes these nodes' secret keys in a host's folder. No key is overwritten.
+    /// Generates these nodes' secret keys in a host's directory. It never overwrites a key.
     pub fn make(host: &Path, names: impl IntoIterator<Item = NodeName>) -> Result<Self> {
         std::fs::create_dir_all(host).at(host)?;
         files::private_folder(&host.join("keys"))?;
@@ -66,7 +67,7 @@ impl PublicKeys {
         files::write(path, versioned_toml::to_string(self).at(path)?)
     }
 
-    /// A validator as a committee lists it.
+    /// A validator's entry in a committee.
     pub fn member(&self, name: NodeName, address: &str) -> Result<ValidatorEntry> {
         let NodePublicKeys { identity, key, batch_key, possession } = self.of(name)?.clone();
         let ((key, batch_key), possession) =
@@ -93,6 +94,6 @@ impl PublicKeys {
 
 fn missing(name: NodeName) -> Error {
     Error::Invalid(format!(
-        "the public keys handed in for {name}'s host lack its own: its operator makes them with `tidewater keys host`"
+        "the public keys supplied for {name}'s host do not include {name}: its operator generates them with `tidewater keys host`"
     ))
 }

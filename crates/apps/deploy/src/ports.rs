@@ -1,8 +1,8 @@
-//! Ports for a network on one machine, so that any number of networks run side by side.
+//! Reserves ports for a local network, so that several networks can run on one machine.
 //!
-//! They lie below the ephemeral range, so no outgoing connection takes one while its node is down.
-//! A TCP port is reserved among Tidewater's processes by holding the UDP port of the same number,
-//! which the kernel gives back however the holder ends. Other programs do not know of this.
+//! The ports are below the ephemeral range, so no outgoing connection takes one while its node is
+//! down. A process reserves a TCP port by binding the UDP port of the same number, which the kernel
+//! releases however the process ends. Only Tidewater's processes follow this convention.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
@@ -34,7 +34,7 @@ pub fn reserve_any(ip: IpAddr, count: usize) -> Result<Vec<u16>> {
     if ports.len() < count { Err(Error::NoPorts { needed: count }) } else { Ok(ports) }
 }
 
-/// Checks that a port which was chosen earlier is free, and reserves it unless that is done already.
+/// Checks that a previously chosen port is free, and reserves it unless it is already reserved.
 pub fn reclaim(address: SocketAddr) -> io::Result<()> {
     reserve(address).or_else(|_| TcpListener::bind(address).map(drop))
 }

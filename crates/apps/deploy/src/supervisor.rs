@@ -1,8 +1,9 @@
-//! Starts, signals and watches processes on this machine.
+//! Starts, signals and reaps child processes.
 //!
-//! None of them outlives the supervisor, even if its own process is killed and they are paused: they
-//! share a process group with a warden, which kills the group when a pipe from this process closes.
-//! Nothing is started again unasked: what to do about a death is the caller's decision.
+//! No child outlives the supervisor, even if the supervisor is killed while the child is paused.
+//! The children share a process group with a watchdog shell, which kills the group when its pipe
+//! from this process closes. The supervisor never restarts a child by itself: the caller decides
+//! what to do about an exit.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -18,38 +19,39 @@ use tidewater_net::NodeName;
 
 use crate::error::{At, Error, Result};
 
-/// The kernel hangs up on an orphaned group that has a paused member, and the warden must outlast that.
+/// The watchdog ignores SIGHUP, which the kernel sends to an orphaned process group that has a
+/// stopped member.
 const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
 
-/// How much of a dead process's log is searched for its last words.
+/// How much of a process's log is reported when it exits.
 const TAIL_BYTES: u64 = 2048;
 const TAIL_LINES: usize = 6;
 
-/// How to start a process.
+/// A process's command line and log file.
 #[derive(Clone, Debug)]
 pub struct Launch {
     /// The executable.
     pub program: PathBuf,
-    /// Its arguments.
+    /// The arguments.
     pub args: Vec<OsString>,
-    /// The file to which its output is appended.
+    /// The file to which standard output and standard error are appended.
     pub log: PathBuf,
 }
 
-/// A process that ended though nobody asked it to.
+/// An unexpected exit: one that the supervisor did not cause.
 #[derive(Clone, Debug)]
 pub struct Exit {
-    /// Whose process it was.
+    /// The node whose process exited.
     pub name: NodeName,
-    /// How it ended.
+    /// The exit status.
     pub status: ExitStatus,
-    /// The last lines of its log.
+    /// The last lines of the process's log.
     pub log_tail: String,
 }
 
 impl std::fmt::Display for Exit {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} died ({}). Its log ends:\n{}", self.name, self.status, self.log_tail)
+        write!(f, "{} died ({}). Its log ends with:\n{}", self.name, self.status, self.log_tail)
     }
 }
 
@@ -59,7 +61,8 @@ pub struct Supervisor {
     table: Mutex<Table>,
 }
 
-/// A child stays here until it is reaped, so its id cannot have passed to a stranger.
+/// The process table. A child stays in it until it is reaped, so the kernel cannot have reused its
+/// id.
 #[derive(Default)]
 struct Table {
     launches: BTreeMap<NodeName, Launch>,
@@ -68,7 +71,7 @@ struct Table {
 }
 
 impl Supervisor {
-    /// A supervisor of nothing yet.
+    /// Starts the watchdog, with no other children yet.
     pub fn new() -> Result<Self> {
         let watchdog = Command::new("/bin/sh")
             .args(["-c", WATCHDOG_SCRIPT])
@@ -81,7 +84,7 @@ impl Supervisor {
         Ok(Self { watchdog, table: Mutex::default() })
     }
 
-    /// Starts a node's process, in place of the one that it has.
+    /// Starts a node's process, after killing any that it already has.
     pub fn start(&self, name: NodeName, launch: Launch) -> Result<()> {
         self.kill(name);
         if let Some(folder) = launch.log.parent() {
@@ -104,7 +107,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Starts a node again as it was last started.
+    /// Restarts a node with its most recent command line.
     pub fn restart(&self, name: NodeName) -> Result<()> {
         let launch = self.table.lock().launches.get(&name).cloned();
         self.start(name, launch.ok_or(Error::NeverStarted(name))?)
@@ -118,39 +121,39 @@ impl Supervisor {
         }
     }
 
-    /// Freezes a node's process, if it has one.
+    /// Sends SIGSTOP to a node's process, if it has one.
     pub fn pause(&self, name: NodeName) {
         self.signal(name, Signal::STOP);
     }
 
-    /// Lets a paused process go on.
+    /// Sends SIGCONT to a node's process, if it has one.
     pub fn resume(&self, name: NodeName) {
         self.signal(name, Signal::CONT);
     }
 
-    /// Whether every thread of a node's process has come to rest after a pause.
+    /// Whether every thread of a node's process has stopped after [`Self::pause`].
     pub fn is_paused(&self, name: NodeName) -> bool {
         let peek = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let stopped = |child| waitid(WaitId::Pid(Pid::from_child(child)), peek);
         matches!(self.table.lock().running.get(&name).map(stopped), Some(Ok(Some(_))))
     }
 
-    /// The processes that are alive, paused or not.
+    /// The id of each live process, including paused ones.
     pub fn pids(&self) -> BTreeMap<NodeName, u32> {
         self.reaped().running.iter().map(|(name, child)| (*name, child.id())).collect()
     }
 
-    /// Every process that has ended unasked and was not taken, oldest first.
+    /// The unexpected exits that have not been taken, oldest first.
     pub fn unexpected_exits(&self) -> Vec<Exit> {
         self.reaped().exits.clone()
     }
 
-    /// Like [`Self::unexpected_exits`], but reports each death once.
+    /// Like [`Self::unexpected_exits`], but returns each exit only once.
     pub fn take_unexpected_exits(&self) -> Vec<Exit> {
         std::mem::take(&mut self.reaped().exits)
     }
 
-    /// Kills every process. A role has no gentler way to stop, and needs none.
+    /// Kills every process. Nodes are crash-safe, so they have no graceful shutdown.
     pub fn stop(&self) {
         let mut running = std::mem::take(&mut self.reaped().running);
         for child in running.values_mut() {
@@ -161,7 +164,7 @@ impl Supervisor {
 
     fn signal(&self, name: NodeName, signal: Signal) {
         if let Some(child) = self.table.lock().running.get(&name) {
-            // It fails only if the process has just died, which the next reaping reports.
+            // This fails only if the process has just exited, which is reported when it is reaped.
             let _ = kill_process(Pid::from_child(child), signal);
         }
     }
@@ -182,7 +185,7 @@ impl Supervisor {
 impl Drop for Supervisor {
     fn drop(&mut self) {
         self.stop();
-        // Waiting closes the pipe first, which is the warden's cue.
+        // `wait` first closes the watchdog's pipe, which makes it kill the group.
         let _ = self.watchdog.wait();
     }
 }

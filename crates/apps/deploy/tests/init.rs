@@ -1,4 +1,4 @@
-//! From a topology to folders.
+//! Tests of creating a network's directories from a topology.
 
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
@@ -69,7 +69,7 @@ fn a_host_gets_its_own_secrets_and_no_others_and_its_folder_can_be_moved() {
 }
 
 #[test]
-fn an_operator_who_hands_in_public_keys_shares_no_secret() {
+fn an_operator_who_supplies_public_keys_shares_no_secret() {
     let (theirs, ours) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let plan = topology(theirs.path(), TWO_HOSTS).unwrap().hosts.remove(1);
     let keys = PublicKeys::make(theirs.path(), plan.nodes.into_keys()).unwrap();

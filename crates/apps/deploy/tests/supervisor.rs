@@ -1,4 +1,4 @@
-//! The supervisor, against real processes.
+//! Tests of the supervisor, with real processes.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -19,19 +19,19 @@ fn shell(script: &str, folder: &Path) -> Launch {
 fn eventually(claim: impl Fn() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !claim() {
-        assert!(Instant::now() < deadline, "it never came true");
+        assert!(Instant::now() < deadline, "the condition did not hold before the timeout");
         std::thread::sleep(Duration::from_millis(5));
     }
 }
 
-/// An orphan that nobody has reaped yet is dead all the same.
+/// Whether a process is running. A zombie counts as dead.
 fn is_alive(pid: u32) -> bool {
     let ps = Command::new("ps").args(["-o", "stat=", "-p", &pid.to_string()]).output();
     ps.expect("ps runs").stdout.trim_ascii().first().is_some_and(|&state| state != b'Z')
 }
 
 #[test]
-fn a_death_is_reported_with_its_last_words_unless_it_was_asked_for() {
+fn an_unexpected_exit_is_reported_with_the_end_of_its_log() {
     let folder = tempfile::tempdir().unwrap();
     let supervisor = Supervisor::new().unwrap();
     supervisor.start(OTHER, shell("exec sleep 600", folder.path())).unwrap();
@@ -40,13 +40,15 @@ fn a_death_is_reported_with_its_last_words_unless_it_was_asked_for() {
     supervisor.start(NODE, shell("echo disk full >&2; exit 3", folder.path())).unwrap();
     eventually(|| supervisor.pids().is_empty());
 
-    let [exit] = &supervisor.take_unexpected_exits()[..] else { panic!("not exactly one death") };
+    let [exit] = &supervisor.take_unexpected_exits()[..] else {
+        panic!("expected exactly one exit")
+    };
     assert_eq!((exit.name, exit.status.code(), &*exit.log_tail), (NODE, Some(3), "disk full"));
     assert!(supervisor.unexpected_exits().is_empty());
 }
 
 #[test]
-fn a_paused_process_goes_on_when_resumed_and_dies_with_its_supervisor() {
+fn a_paused_process_continues_when_resumed_and_dies_with_its_supervisor() {
     let folder = tempfile::tempdir().unwrap();
     let supervisor = Supervisor::new().unwrap();
     supervisor.start(NODE, shell("exec sleep 600", folder.path())).unwrap();
@@ -60,9 +62,9 @@ fn a_paused_process_goes_on_when_resumed_and_dies_with_its_supervisor() {
     assert!(!is_alive(pid));
 }
 
-/// The test runs itself again as the parent that is to be killed.
+/// The test starts a copy of itself as the parent that it then kills.
 #[test]
-fn no_process_outlives_a_killed_parent_even_if_it_is_paused_and_deaf_to_hangups() {
+fn no_process_outlives_a_killed_parent_even_if_it_is_paused_and_ignores_sighup() {
     const FOLDER: &str = "TIDEWATER_DOOMED_PARENT";
     if let Some(folder) = std::env::var_os(FOLDER) {
         let supervisor = Supervisor::new().unwrap();

@@ -163,7 +163,7 @@ pub fn is_alive(pid: u64) -> bool {
 pub fn eventually(mut claim: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !claim() {
-        assert!(Instant::now() < deadline, "it never came true");
+        assert!(Instant::now() < deadline, "the condition did not hold before the timeout");
         std::thread::sleep(Duration::from_millis(100));
     }
 }

@@ -1,4 +1,5 @@
-//! `tidewater committee candidate`: a validator that is not in genesis, made on its own host.
+//! `tidewater committee candidate`: creates the keys and configuration of a new validator, on its
+//! own host.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -12,10 +13,11 @@ use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A name that no validator has had, like validator/40
+    /// A validator name that has never been used, like validator/40
     name: NodeName,
 
-    /// Where the others reach it; its metrics take the next port [default: a free port on loopback]
+    /// The address at which other nodes reach it. Its metrics use the next port [default: a free
+    /// port on loopback]
     #[arg(long, value_name = "HOST:PORT", value_parser = placement)]
     address: Option<Placement>,
 
@@ -36,7 +38,7 @@ fn placement(address: &str) -> Result<Placement, &'static str> {
 
 pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
     let NodeName::Validator(number) = args.name else {
-        bail!("only a validator can have a seat: name one like validator/40");
+        bail!("only a validator can join the committee: give a name like validator/40");
     };
     let host = dir.own_host_or_new()?;
     let member = match &args.address {
@@ -52,8 +54,8 @@ pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
         false => format!("Start it now: tidewater validator --config {}", config.display()),
     };
     let text = format!(
-        "Made {}. Its secret keys are in {}, and stay there.\n{start} It waits until it has a seat.\n\
-         Hand {file} to whoever proposes the change, for `--add`.",
+        "Created {}. Its secret keys are in {}. Keep them on this host.\n{start} It stays idle until it is a member of the committee.\n\
+         Give {file} to whoever proposes the change, for `--add`.",
         args.name,
         host.folder().join("keys").display(),
     );

@@ -1,7 +1,9 @@
-//! `tidewater committee`: who sits, and changing that by the approvals of a quorum of them.
+//! `tidewater committee`: shows the committee, and changes its members with the approval of a
+//! quorum (protocol.md, section 6).
 //!
-//! A proposal is a file that goes from operator to operator. The approval that makes a quorum also
-//! hands it to that operator's own validator. The validators decide on one proposal for each epoch.
+//! A proposal is a file that operators pass to each other. The operator whose approval completes
+//! the quorum submits it to their own validator. The validators decide on one proposal in each
+//! epoch.
 
 mod candidate;
 mod show;
@@ -20,12 +22,12 @@ use tidewater_validator::{ProposalFile, ProposalInbox};
 use tokio::time::{Instant, sleep};
 
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
-use crate::connection::with_client;
-use crate::governance::{GovernanceClient, TimeoutArg};
+use crate::connection::{seconds, with_client};
+use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 
-/// How often the validators are asked whether they have decided, and how long each time they get to answer.
+/// How often the validators are polled for their decision, and the timeout of each poll.
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -40,32 +42,35 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Subcommand {
-    /// Show the sitting committee and how far each ledger has followed it, or else a proposal
+    /// Show the current committee and each ledger's progress in handing over to it, or show a
+    /// proposal
     Show {
-        /// A proposal, to see what it would change and who has approved
+        /// A proposal file, to show what it would change and who has approved it
         proposal: Option<PathBuf>,
     },
-    /// Make a new validator's keys and configuration, and the public file that proposes it
+    /// Create a new validator's keys and configuration, and the public file for `propose --add`
     Candidate(candidate::Args),
-    /// Write a proposal for a change of members
+    /// Write a proposal to change the committee's members
     Propose {
-        /// The file to make
+        /// The file to create
         proposal: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
-        /// For how many seconds from now its approvals count [default: a week]
+        /// How long the proposal's approvals stay valid [default: a week]
         #[arg(long, value_name = "SECONDS", default_value = "604800", hide_default_value = true)]
         expires_in: u32,
     },
-    /// Approve a proposal as a sitting member. The approval that makes a quorum hands it to your validator
+    /// Approve a proposal as a current member. The approval that completes a quorum submits it to
+    /// your validator
     Approve {
-        /// The proposal, to which the approval is added
+        /// The proposal file, to which the approval is added
         proposal: PathBuf,
-        /// The member's vote key; one for each validator that you run
+        /// The member's vote key. Give one for each validator that you run
         #[arg(long, value_name = "FILE", required = true, num_args = 1..)]
         key: Vec<PathBuf>,
-        #[command(flatten)]
-        wait: TimeoutArg,
+        /// How long to wait for the validators' decision, if this approval completes the quorum. Repeating the command is safe
+        #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+        timeout: Duration,
     },
 }
 
@@ -90,23 +95,23 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let chain = chain.await?;
                 let sitting = chain.validators(chain.epoch());
                 let (next, most) = (change_args.apply_to(&sitting)?, largest_proposal(genesis));
-                ensure!(next != sitting, "that changes nothing: say whom to --remove, or to --add");
                 ensure!(
-                    next.len() <= most,
-                    "validators read no proposal of more than {most} members"
+                    next != sitting,
+                    "the proposal changes nothing: name validators with --remove or --add"
                 );
+                ensure!(next.len() <= most, "a proposal may have at most {most} members");
                 let expires_ms = now_ms() + 1000 * u64::from(expires_in);
                 let proposal = ProposalFile::new(genesis.network, chain.epoch(), expires_ms, next);
                 proposal.proposal(genesis, chain.current())?;
                 proposal.save(&file)?;
                 pending(&proposal, &file, &chain, &dir_arg, out)
             }
-            Subcommand::Approve { proposal: file, key, wait } => {
+            Subcommand::Approve { proposal: file, key, timeout } => {
                 let chain = chain.await?;
                 let proposal = approve(&file, &key, genesis, &chain)?;
                 let is_over = chain.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= chain.current().quorum() {
-                    submit_and_wait(&proposal, &key, genesis, chain, wait, &dir_arg, out).await
+                    submit_and_wait(&proposal, &key, genesis, chain, timeout, &dir_arg, out).await
                 } else {
                     pending(&proposal, &file, &chain, &dir_arg, out)
                 }
@@ -116,7 +121,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-/// Adds the approvals to the file, unless its epoch has ended and they could do nothing.
+/// Adds the approvals to the file, unless the proposal's epoch has already ended.
 fn approve(
     file: &Path,
     keys: &[PathBuf],
@@ -141,7 +146,7 @@ fn now_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// How long the approvals of `proposal` still count, unless they have expired.
+/// The time until `proposal` expires. Fails if it has expired.
 fn time_left(proposal: &ProposalFile) -> Result<Duration> {
     let left = proposal.expires_ms.checked_sub(now_ms()).context(
         "the proposal has expired: make a new one. The validators can still decide on it only if a quorum of them voted for it in time",
@@ -176,7 +181,8 @@ fn pending(
     out.result(&result, text)
 }
 
-/// Leaves `approved` with the validator of each key. A key may be a copy that no validator uses.
+/// Puts `approved` in the inbox of each key's validator. A key file that no validator uses has no
+/// inbox, and is skipped.
 fn hand_to_validators(
     approved: &ApprovedProposal,
     keys: &[PathBuf],
@@ -193,24 +199,25 @@ fn hand_to_validators(
     })
 }
 
-/// Hands an approved proposal to the validators of `keys`, and waits for a decision, for it or for a rival.
+/// Submits an approved proposal to the validators of `keys`, and waits until the committee decides
+/// on it or on a competing one.
 async fn submit_and_wait(
     proposal: &ProposalFile,
     keys: &[PathBuf],
     genesis: &Genesis,
     mut chain: CommitteeChain,
-    wait: TimeoutArg,
+    timeout: Duration,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
         hand_to_validators(&proposal.approved(genesis, chain.current())?, keys, genesis)?;
-        let (dialer, deadline) = (dir_arg.open()?.dialer().clone(), Instant::now() + wait.timeout);
+        let (dialer, deadline) = (dir_arg.open()?.dialer().clone(), Instant::now() + timeout);
         while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(
                 Instant::now() < deadline,
-                "the validators have not decided yet: yours and {} in all must be running. Any member can safely repeat this command",
+                "the validators have not decided yet: {} of them must be running, including yours. Any member can safely repeat this command",
                 chain.current().quorum()
             );
             sleep(POLL_INTERVAL).await;
@@ -218,12 +225,12 @@ async fn submit_and_wait(
     }
     ensure!(
         chain.validators(epoch) == proposal.members,
-        "another proposal ended epoch {ended} first, so this one never can: make a new one"
+        "another proposal ended epoch {ended} first, so this one cannot take effect: make a new one"
     );
     let change = CommitteeDiff::between(&chain.validators(ended), &proposal.members);
     let text = format!(
-        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it by itself.\n\n{change}\n\
-         Those who leave must run until every ledger has handed over, which this shows:\n  {}",
+        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{change}\n\
+         Removed validators must keep running until every ledger has handed over. To check:\n  {}",
         dir_arg.suggest("committee show"),
     );
     out.result(&json!({ "change": change, "epoch": epoch, "in_effect": true }), text)

@@ -1,4 +1,5 @@
-//! `tidewater committee show`: the newest committee, and which ledgers have yet to hand over to it.
+//! `tidewater committee show`: the current committee, and the ledgers that have not yet handed over
+//! to it.
 
 use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
@@ -14,13 +15,13 @@ use crate::governance::GovernanceClient;
 use crate::table::{Table, comma_separated};
 use tidewater_cli::Output;
 
-/// One ledger, as a source.
+/// How far one source ledger has come in handing over to the current committee.
 #[derive(Serialize)]
 struct LedgerProgress {
     ledger: LedgerId,
     epoch: Option<Epoch>,
     committee: Option<Digest>,
-    /// What keeps it from being settled under the sitting committee.
+    /// The steps that remain before the handover is complete.
     outstanding: Vec<String>,
 }
 
@@ -73,7 +74,7 @@ pub async fn sitting(ledgers: &GovernanceClient, client: &Client, out: Output) -
             None => LedgerProgress::silent(ledger),
         }));
 
-    let mut members = Table::new(["seat", "name", "key", "address"]).left_aligned();
+    let mut members = Table::new(["index", "name", "key", "address"]).left_aligned();
     for (seat, it) in committee.indices().zip(chain.validators(epoch)) {
         members.row([
             seat.to_string(),

@@ -1,4 +1,5 @@
-//! `tidewater limits`: what each ledger has at stake with the others, and its governors' orders.
+//! `tidewater limits`: shows each ledger's caps and budgets, and lets its governors change them
+//! (docs/limits.md).
 
 mod order;
 mod show;
@@ -31,39 +32,43 @@ orders about it. Give --key once for each governor who is present. If that is to
 enum Subcommand {
     /// Show positions, caps, suspense accounts and budgets. This is the default
     Show {
-        /// Only those of this destination
+        /// Show only the lanes into this ledger
         ledger: Option<u16>,
     },
     /// As governors, set the cap of one asset
     Set {
         #[command(flatten)]
         target: Target,
-        /// Which asset
+        /// The asset's number
         #[arg(long, default_value_t = 0)]
         asset: u16,
-        /// The highest position: credits from the source, less what was sent to it
+        /// The cap on the position, which is the value credited from the source minus the value
+        /// sent to it
         #[arg(long, value_name = "AMOUNT")]
         cap: u128,
     },
-    /// As governors, set what a ledger takes from a source each second, or with N/N from its own users
+    /// As governors, set the rate that a ledger accepts from a source. The lane N/N sets it for the
+    /// ledger's own users
     Budget {
         #[command(flatten)]
         target: Target,
-        /// Bytes a second, as messages cost them
+        /// Bytes of message cost a second
         #[arg(long, value_name = "BYTES")]
         bytes_per_s: u64,
         /// Fuel a second
         #[arg(long, value_name = "FUEL")]
         fuel_per_s: u64,
     },
-    /// As governors, set both the weight and the quota of a genesis account and all that it opens
+    /// As governors, set the weight and state quota of a sponsor: a genesis account and the
+    /// accounts that it opens
     Share {
         /// The genesis account, as LEDGER/NUMBER
         sponsor: Address,
-        /// How many parts it gets of a budget that is contended. Every sponsor starts with 1
+        /// The sponsor's weight when a budget is contended. Every sponsor starts with 1
         #[arg(long)]
         weight: u16,
-        /// The bytes of state that it is promised: 512 for each account. 0 is the usual quota
+        /// The sponsor's state quota, of which each account uses 512 bytes. 0 selects the default
+        /// quota
         #[arg(long, value_name = "BYTES")]
         quota: u64,
         /// Write the order to this new file, for other governors to approve
@@ -74,25 +79,26 @@ enum Subcommand {
     },
     /// As governors, stop applying a lane's messages
     Pause(Target),
-    /// As governors, end a pause
+    /// As governors, resume a paused lane
     Resume(Target),
-    /// As governors, credit an account from a lane's suspense account, where refunds over the cap go
+    /// As governors, pay an account from a lane's suspense account, which holds refunds that
+    /// exceeded the cap
     PayOut {
         #[command(flatten)]
         target: Target,
-        /// Which asset
+        /// The asset's number
         #[arg(long, default_value_t = 0)]
         asset: u16,
         /// The account's number, on the lane's destination
         #[arg(long, value_name = "NUMBER")]
         to: u64,
-        /// How much
+        /// The amount, in the asset's smallest unit
         #[arg(long)]
         amount: u64,
     },
-    /// As a governor, add your signature to an order that another has begun
+    /// As a governor, add your signature to another governor's order
     Approve {
-        /// The file that `--order` made
+        /// The file that `--order` wrote
         file: std::path::PathBuf,
         #[command(flatten)]
         signing: Signing,

@@ -1,5 +1,6 @@
 //! Signs a limit order, and submits it once a quorum of the destination's governors has signed.
-//! An order with too few signatures goes from governor to governor as a file of its canonical bytes.
+//!
+//! Until then, governors pass the order to each other as a file of its canonical bytes.
 
 use std::path::{Path, PathBuf};
 
@@ -25,7 +26,7 @@ pub struct Signing {
     wait: TimeoutArg,
 }
 
-/// Begins the lane's next order.
+/// Creates and signs the lane's next order.
 pub(super) fn give(
     Target { lane, order: file, signing }: Target,
     change: LimitChange,
@@ -111,7 +112,7 @@ fn describe(change: &LimitChange) -> String {
         LimitChange::SetBudget(budget) => {
             let (bytes, fuel) =
                 (with_separators(budget.bytes_per_s), with_separators(budget.fuel_per_s));
-            format!("take {bytes} bytes and {fuel} fuel a second")
+            format!("accept {bytes} bytes and {fuel} fuel a second")
         }
         LimitChange::SetShares { ref shares } => {
             let each = shares.iter().map(|Share { sponsor, weight, quota }| {

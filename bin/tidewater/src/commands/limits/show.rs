@@ -1,4 +1,4 @@
-//! `tidewater limits show`.
+//! `tidewater limits show`: tables of positions, caps, suspense accounts and budgets.
 
 use anyhow::{Result, ensure};
 use tidewater_gateway::{LaneLimits, Limits};
@@ -63,7 +63,7 @@ fn budgets(limits: &Limits) -> Table {
     table
 }
 
-/// `-1,234,567`, for integers of any width.
+/// Formats an integer of any width with thousands separators, as in `-1,234,567`.
 pub fn with_separators(number: impl ToString) -> String {
     let mut text = number.to_string();
     let sign = usize::from(text.starts_with('-'));

@@ -1,7 +1,8 @@
-//! `tidewater recovery adopt`: one governor's signature on the recoveries of the ledgers that it names.
+//! `tidewater recovery adopt`: signs, as one governor, the adoption of other ledgers' recoveries
+//! (protocol.md, section 6).
 //!
-//! What is signed says where the lane resumes, as this governor found it, so two governors'
-//! signatures count together only if both were shown the same.
+//! The signed bytes include the point at which the lane resumes, as this governor computed it. Two
+//! governors' signatures therefore count together only if both saw the same state.
 
 use std::fmt;
 
@@ -24,7 +25,8 @@ struct Outcome {
     #[serde(flatten)]
     stage: Stage,
     report: Option<Report>,
-    /// How many numbers beyond the source's lane open again without their leaves, which were pruned.
+    /// The count of sequence numbers past the end of the source's lane that reopen without their
+    /// leaves, because those were pruned.
     unlisted: u64,
 }
 
@@ -91,13 +93,14 @@ pub async fn run(
     out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
 }
 
-/// The unsigned adoption that `lane` awaits, or why there is nothing to sign.
+/// Returns the unsigned adoption that `lane` needs, or the reason why there is nothing to sign.
 async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &GovernanceClient) -> Result<Adoption, Stage> {
     let history = ledgers.history(lane.source).await;
     let history = history.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
     let proof = plan.recovery_in(&history).ok_or(Stage::Unrecovered)?;
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
-    // A ledger that has adopted a recovery says so before it looks for signatures.
+    // A ledger that has already adopted the recovery answers `Redundant` before it checks
+    // signatures.
     match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
         SubmitResult::Redundant => Err(Stage::Adopted),
         _ => Ok(adoption),
@@ -111,15 +114,18 @@ impl fmt::Display for Outcome {
         if self.unlisted > 0 {
             writeln!(
                 f,
-                "Ledger {destination} has pruned what it applied under {} numbers that open again. \
-                 If ledger {source} sends one of those very messages, it will be applied a second time.",
+                "Ledger {destination} has pruned what it applied under {} sequence numbers that now reopen. \
+                 If ledger {source} sends one of those same messages again, it will be applied a second time.",
                 self.unlisted
             )?;
         }
         match &self.stage {
             Stage::Unanswered { why } => writeln!(f, "Nothing was signed about {why}"),
             Stage::Unrecovered => {
-                writeln!(f, "Ledger {source} has not begun this plan's era. Come back when it has.")
+                writeln!(
+                    f,
+                    "Ledger {source} has not begun this plan's era. Repeat this command when it has."
+                )
             }
             Stage::Signed { signed, needed } => writeln!(
                 f,

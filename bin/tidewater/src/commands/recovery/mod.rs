@@ -1,9 +1,9 @@
-//! `tidewater recovery`: the governors' way on after a guilty committee, a fork, a restored backup
-//! or a missed handover.
+//! `tidewater recovery`: governance recovery after a Byzantine quorum, a fork, a restored backup or
+//! a missed handover (protocol.md, section 6).
 //!
-//! A ledger's governors order a new era for their own ledger, and each other ledger's governors
-//! adopt it. Each signs alone, and the signature that makes a quorum hands the order in. Nothing
-//! here asks the old committee for anything.
+//! A ledger's governors order a new era for their own ledger, and the governors of every other
+//! ledger adopt it. Each governor signs separately, and the signature that completes a quorum
+//! submits the order. No step needs the old committee.
 
 mod adopt;
 mod order;
@@ -42,43 +42,46 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Subcommand {
-    /// Show which messages a ledger applied that their source never sent, and what they were worth
+    /// Show the messages that a ledger applied but their source never sent, and their value
     Examine {
-        /// The ledger that may have been deceived
+        /// The ledger that may have applied forged messages
         ledger: u16,
-        /// Only the lanes from these ledgers, so that no other has to answer [default: all]
+        /// Examine only the lanes from these ledgers, so that the others need not be reachable
+        /// [default: all]
         #[arg(long, value_name = "LEDGERS", num_args = 1..)]
         from: Vec<u16>,
     },
-    /// Write a plan that names the new era's committee: the sitting one, with any changes
+    /// Write a recovery plan that names the new era's committee: the current one, with any changes
     Propose {
-        /// The file to make
+        /// The file to create
         plan: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
     },
-    /// As a governor, sign that your ledger begins a new era with the plan's committee
+    /// As a governor, sign the order that starts a new era on your ledger with the plan's committee
     Order(Signing),
-    /// As a governor, sign that your ledger accepts other ledgers' recoveries, and thaws their lanes
+    /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
+    /// their lanes
     Adopt {
         #[command(flatten)]
         signing: Signing,
-        /// The ledgers whose recoveries you accept. Any ledger can begin an era with a plan's committee
+        /// The ledgers whose recoveries you adopt. Name them with care: any ledger can start an era
+        /// with a plan's committee
         #[arg(long, value_name = "LEDGERS", num_args = 1.., required = true)]
         from: Vec<u16>,
     },
-    /// As a validator's operator, have it serve the plan's committee in place of the one that it follows
+    /// As a validator's operator, make the plan's committee your nodes' trust anchor
     Trust(trust::Args),
 }
 
 #[derive(clap::Args)]
 struct Signing {
-    /// The plan, to which the signature is added
+    /// The plan file, to which the signature is added
     plan: PathBuf,
-    /// The governor's key, which says which ledger this is about
+    /// The governor's key, which also identifies the ledger
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// Which ledger, if the key governs several
+    /// The ledger, if the key governs several
     #[arg(long)]
     ledger: Option<u16>,
     #[command(flatten)]
@@ -115,7 +118,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-/// The ledgers that `--from` names, in order, or else all.
+/// The ledgers that `--from` names, in order. An empty list selects all ledgers.
 fn sources(dir: &NetworkDir, from: &[u16]) -> Result<Vec<LedgerId>> {
     from.iter().try_for_each(|it| check_ledger(dir.network(), LedgerId(*it)))?;
     Ok(dir.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
@@ -149,7 +152,7 @@ async fn propose(
     let (committee, _) = ValidatorEntry::split(&next)?;
     committee.check_size(ledgers.genesis.min_committee)?;
     let unchecked = check_not_convicted(&next, &dir_arg.open()?).await?;
-    // One epoch has one committee, so another committee takes the next epoch.
+    // An epoch has exactly one committee, so a different committee needs the next epoch.
     let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
     Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
@@ -159,12 +162,12 @@ async fn propose(
     );
     if epoch != chain.epoch() {
         let trust = dir_arg.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
-        text += &format!("\nIts members serve it only once their own operators say so:\n  {trust}");
+        text += &format!("\nEach member's operator must also make it the trust anchor:\n  {trust}");
     }
     if unchecked > 0 {
         let list = dir_arg.suggest("evidence list");
         text += &format!(
-            "\nSome evidence could not be checked in time, and may name these members. Look first:\n  {list}"
+            "\nSome evidence could not be verified in time, and may name these members. Check it first:\n  {list}"
         );
     }
     let result =
@@ -172,7 +175,8 @@ async fn propose(
     out.result(&result, text)
 }
 
-/// Fails if evidence names one of `members`. Returns how many pieces could not be checked.
+/// Fails if evidence names one of `members`. Returns the number of pieces of evidence that could
+/// not be verified in time.
 async fn check_not_convicted(members: &[ValidatorEntry], dir: &NetworkDir) -> Result<usize> {
     let record = Observer::new(dir.network(), dir.dialer()).evidence().await?;
     let offenders = || record.summaries.iter().flat_map(|summary| &summary.validators);

@@ -1,4 +1,5 @@
-//! `tidewater recovery order`: one governor's signature on a new era for its own ledger.
+//! `tidewater recovery order`: signs, as one governor, the order that starts a new era on its
+//! ledger (protocol.md, section 6).
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -26,7 +27,8 @@ pub async fn run(
     let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
     committee.check_size(genesis.min_committee)?;
 
-    // A ledger that has lost blocks shows nothing but the proof of that, which spares it the delay.
+    // A ledger that has lost blocks serves only the signed header that proves the loss. With that
+    // proof, the recovery takes effect without the delay.
     let (current, scheduled, lost, mut text) = match ledgers.history(source).await {
         Ok(history) => {
             let change = CommitteeDiff::between(&history.current_validators(), &plan.members);
@@ -37,7 +39,7 @@ pub async fn run(
                 Observer::new(dir_arg.open()?.network(), &ledgers.dialer).lost_header(source).await;
             let lost = lost.ok_or(error)?.proof().clone();
             let text = format!(
-                "Ledger {source} has lost its blocks up to height {}. This gives them up for good.\n",
+                "Ledger {source} has lost its blocks up to height {}. This recovery abandons them permanently.\n",
                 lost.header.height
             );
             (lost.header.era, None, Some(lost), text)
@@ -70,14 +72,14 @@ pub async fn run(
     let due_ms = retry(signing.wait.timeout, |_| true, outcome).await?;
     text += &match due_ms {
         Some(due_ms) => format!(
-            "The order is pending, and `tidewater health` shows everybody when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {source}. Then"
+            "The order is pending, and `tidewater health` shows when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {source}. Then"
         ),
         None => format!("Ledger {source} has begun era {era}. Now"),
     };
     let adopt = dir_arg
         .suggest(&format!("recovery adopt {} --from {source} --key GOVERNOR_KEY", file.display()));
     text += &format!(
-        " its messages wait until each other ledger's governors have adopted that:\n  {adopt}"
+        " its messages wait until each other ledger's governors have adopted the recovery:\n  {adopt}"
     );
     let in_effect = due_ms.is_none();
     out.result(
@@ -86,7 +88,7 @@ pub async fn run(
     )
 }
 
-/// When an order that the source has taken is due, or `None` if its era has begun.
+/// The time at which an accepted recovery takes effect, or `None` if it already has.
 async fn due_ms(recovery: &Recovery, client: &Client) -> Result<Option<u64>> {
     let Recovery { source, era, .. } = *recovery;
     let is_ours =
@@ -97,7 +99,7 @@ async fn due_ms(recovery: &Recovery, client: &Client) -> Result<Option<u64>> {
     let current = client.tip(source).await?.header().era;
     ensure!(
         current == era,
-        "ledger {source} is in era {current}: another order has taken this one's place"
+        "ledger {source} is in era {current}: another order has replaced this one"
     );
     Ok(None)
 }

@@ -1,7 +1,8 @@
-//! A recovery as a file that goes from governor to governor: a committee, and the signatures so far.
+//! A recovery plan: a file with a committee and the signatures so far, which governors pass to each
+//! other.
 //!
-//! The file is not trusted to say what was signed. Each governor works the order out afresh from
-//! the ledgers, and counts only the signatures that are valid for that very order.
+//! The file is not trusted to say what was signed. Each governor rebuilds the order from the
+//! ledgers' state, and counts only the signatures that are valid for that order.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -39,7 +40,7 @@ struct Signed {
 /// One of a ledger's governors, with the secret key.
 pub struct Governor {
     pub ledger: LedgerId,
-    /// How many of them must sign.
+    /// The number of this ledger's governors who must sign.
     pub quorum: usize,
     index: u16,
     key: SigningKey,
@@ -47,7 +48,7 @@ pub struct Governor {
 }
 
 impl Governor {
-    /// `ledger` is needed only for a key that governs several.
+    /// Reads a governor's key. `ledger` is needed only if the key governs several ledgers.
     pub fn load(file: &Path, ledger: Option<LedgerId>, genesis: &Genesis) -> Result<Self> {
         let key = keyfile::read_signing_key(file)?;
         let wanted = genesis.ledger_ids().filter(|id| ledger.is_none_or(|ledger| ledger == *id));
@@ -85,18 +86,18 @@ impl Plan {
     }
 
     pub fn committee(&self) -> Result<(Committee, Addresses)> {
-        ValidatorEntry::split(&self.members).context("the plan's members are no committee")
+        ValidatorEntry::split(&self.members).context("the plan's members are not a valid committee")
     }
 
-    /// The era that this plan begins on `ledger`. The first of its governors to sign sets it to
-    /// `next`, so that a plan works once.
+    /// The era that this plan starts on `ledger`. The first governor to sign fixes it at `next`, so
+    /// that a plan can be used only once.
     pub fn era(&mut self, ledger: LedgerId, next: Era) -> Era {
         let known = self.eras.iter().find(|(of, _)| *of == ledger).map(|(_, era)| *era);
         self.eras.extend(known.is_none().then_some((ledger, next)));
         known.unwrap_or(next)
     }
 
-    /// A ledger's last recovery, if it seated this plan's committee.
+    /// A ledger's latest recovery, if it installed this plan's committee.
     pub fn recovery_in<'a>(&self, history: &'a CommitteeHistory) -> Option<&'a RecoveryProof> {
         history.recovery().filter(|RecoveryProof { recovery, .. }| {
             let members = self.members.iter().map(|it| &it.member);

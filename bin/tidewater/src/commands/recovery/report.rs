@@ -1,4 +1,5 @@
-//! What forgeries did to a lane, message by message and in all, for people and as JSON.
+//! The report of `tidewater recovery examine`: a lane's forged and displaced messages, and their
+//! total value.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,29 +19,29 @@ pub struct Report {
     applied: u64,
     compared: u64,
     differences: Vec<Row>,
-    /// By asset.
+    /// The total value of those messages, by asset.
     worth: BTreeMap<u16, Totals>,
 }
 
 #[derive(Serialize)]
 struct Row {
-    /// The destination's block that applied the forgery.
+    /// The height at which the destination applied the forged message.
     height: Height,
     forged: Contents,
-    /// Why the destination refused the forgery, if it did.
+    /// Why the forged message failed on the destination, if it did.
     refused: Option<String>,
-    /// The message that sent a refused forgery's value on to the source.
+    /// The refund that sent a failed forged message's value to the source.
     refund: Option<MessageId>,
     displaced: Option<Contents>,
 }
 
-/// A forger's amounts can add up to more than any balance holds, so JSON has them as text.
+/// Totals for one asset. Forged amounts can exceed any balance, so the JSON has them as strings.
 #[derive(Default, Serialize)]
 struct Totals {
-    /// Made from nothing, on the destination or by its refund.
+    /// Value that forged messages minted, on the destination or through their refunds.
     #[serde(serialize_with = "as_text")]
     forged: u128,
-    /// Burned on the source, and not yet made on the destination.
+    /// Value that was burned on the source and has not been minted on the destination.
     #[serde(serialize_with = "as_text")]
     displaced: u128,
 }
@@ -120,13 +121,16 @@ impl fmt::Display for Row {
         writeln!(f, "\n{}, applied at height {height}", forged.message)?;
         writeln!(f, "  forged:    {}", words(forged))?;
         match (refused, refund) {
-            (Some(why), Some(refund)) => writeln!(f, "  refused:   {why}; refunded as {refund}")?,
-            (Some(why), None) => writeln!(f, "  refused:   {why}")?,
+            (Some(why), Some(refund)) => writeln!(f, "  failed:    {why}; refunded as {refund}")?,
+            (Some(why), None) => writeln!(f, "  failed:    {why}")?,
             (None, _) => {}
         }
         match displaced {
             Some(truth) => writeln!(f, "  displaced: {}", words(truth)),
-            None => writeln!(f, "  displaced: nothing yet; the source has not sent this number"),
+            None => writeln!(
+                f,
+                "  displaced: nothing yet; the source has not used this sequence number"
+            ),
         }
     }
 }

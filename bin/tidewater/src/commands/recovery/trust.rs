@@ -1,7 +1,9 @@
-//! `tidewater recovery trust`: an operator makes a recovery's committee the trust anchor of its nodes.
+//! `tidewater recovery trust`: makes a recovery's committee the trust anchor of an operator's
+//! nodes.
 //!
-//! No validator signs for a committee, and no relayer delivers under it, merely because a ledger's
-//! governors name it. So when a recovery replaces the committee, their operators have to say so.
+//! Validators do not sign for a committee, and relayers do not deliver under it, merely because a
+//! ledger's governors name it. When a recovery replaces the committee, each operator must run this
+//! command.
 
 use std::path::PathBuf;
 
@@ -16,9 +18,10 @@ use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The plan
+    /// The plan file
     plan: PathBuf,
-    /// The vote key of each validator that you run. Without one, only this folder's commands, relayers and gateways trust the plan
+    /// The vote key of each validator that you run. Without one, only the commands, relayers and
+    /// gateways that use this directory trust the plan
     #[arg(long, value_name = "FILE", num_args = 1..)]
     key: Vec<PathBuf>,
 }
@@ -30,7 +33,7 @@ pub fn run(Args { plan, key: keys }: &Args, dir: &NetworkDir, out: Output) -> Re
     committee.check_size(genesis.min_committee)?;
     let anchor = TrustAnchor { epoch: plan.epoch, committee, addresses };
     keys.iter().try_for_each(|key| keyfile::read_vote_key(key).map(drop))?;
-    // A local network's relayers read the network file in their host's folder.
+    // A local network's relayers read the network file in their host's directory.
     let host = dir.local().ok().map(|host| NetworkDir::open(host.folder())).transpose()?;
     let folders = host.iter().chain([dir]).filter_map(|it| it.network().anchor_path());
     for path in keys.iter().map(|key| TrustAnchor::path_beside(key)).chain(folders) {
@@ -40,7 +43,7 @@ pub fn run(Args { plan, key: keys }: &Args, dir: &NetworkDir, out: Output) -> Re
     }
     let (epoch, digest, validators) = (anchor.epoch, anchor.committee.digest(), keys.len());
     let text = format!(
-        "This folder's commands, relayers and gateways, and {validators} validators, now trust committee {digest:.16}, of epoch {epoch}, and its successors. No restart is needed."
+        "The commands, relayers and gateways that use this directory, and {validators} validators, now trust committee {digest:.16}, of epoch {epoch}, and its successors. No restart is needed."
     );
     out.result(&json!({ "epoch": epoch, "committee": digest, "validators": validators }), text)
 }

@@ -1,4 +1,5 @@
-//! The flags that shape a local network. They take effect when it is made, and must agree with it later.
+//! The flags that configure a local network. They take effect when it is created, and must match it
+//! on later runs.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::num::NonZeroU64;
@@ -14,35 +15,36 @@ use crate::network_dir::NetworkDirArg;
 
 #[derive(clap::Args)]
 pub struct LocalNetworkArgs {
-    /// How many ledgers [default: 6]
+    /// The number of ledgers [default: 6]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=256))]
     ledgers: Option<u16>,
 
-    /// How many replicas in each ledger [default: 4]
+    /// The number of replicas in each ledger [default: 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
     replicas: Option<u16>,
 
-    /// How many validators [default: 40]
+    /// The number of validators [default: 40]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     validators: Option<u16>,
 
-    /// How many relayers [default: 3]
+    /// The number of relayers [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(0..=256))]
     relayers: Option<u16>,
 
-    /// How many funded accounts, spread over the ledgers [default: 2000000]
+    /// The number of funded accounts, over all ledgers [default: 2000000]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=100_000_000))]
     accounts: Option<u64>,
 
-    /// The time between checkpoints [default: 40, or longer on a machine with fewer than 20 cores]
+    /// The checkpoint interval [default: 40, or longer on a machine with fewer than 20 cores]
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<NonZeroU64>,
 
-    /// How long a recovery is pending on a ledger that no evidence has frozen [default: 86400]
+    /// The delay before a recovery takes effect on a ledger that is not frozen [default: 86400]
     #[arg(long, value_name = "SECONDS")]
     recovery_delay: Option<u32>,
 
-    /// How long a validator that has lost its seat keeps its key for a ledger that is away [default: 604800]
+    /// How long a removed validator keeps its key for a ledger that has not handed over [default:
+    /// 604800]
     #[arg(long, value_name = "SECONDS")]
     handover_deadline: Option<u32>,
 
@@ -51,17 +53,18 @@ pub struct LocalNetworkArgs {
     listen: Option<IpAddr>,
 }
 
-/// About what a checkpoint of every ledger costs a network of the default size, in processor time.
+/// The approximate CPU time of one checkpoint of every ledger, in a network of the default size.
 const ROUND_CPU_MS: u64 = 300;
 
-/// The shortest checkpoint interval at which checkpoints take only three eighths of this machine.
+/// The shortest checkpoint interval at which checkpoints use at most three eighths of this
+/// machine's cores.
 fn shortest_interval_ms() -> NonZeroU64 {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
     NonZeroU64::new(ROUND_CPU_MS * 8 / 3 / cores).unwrap_or(NonZeroU64::MIN)
 }
 
 impl LocalNetworkArgs {
-    /// The local network in `place`, which is made first if there is none.
+    /// Opens the local network in `--dir`, and creates it first if there is none.
     pub fn local_network(
         &self,
         dir_arg: &NetworkDirArg,
@@ -83,7 +86,7 @@ impl LocalNetworkArgs {
             dir.erase()?;
         }
         let shape = self.over(Shape::default());
-        display.progress(format!("Making the keys of {} accounts", HumanCount(shape.accounts)));
+        display.progress(format!("Generating the keys of {} accounts", HumanCount(shape.accounts)));
         let mut topology =
             Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
         let parameters = &mut topology.parameters;
@@ -144,7 +147,7 @@ impl LocalNetworkArgs {
         {
             let Shape { ledgers, replicas, validators, relayers, accounts } = found;
             bail!(
-                "the network in {} was made with other flags ({ledgers} ledgers of {replicas} replicas, \
+                "the network in {} was created with other flags ({ledgers} ledgers of {replicas} replicas, \
                  {validators} validators, {relayers} relayers, {accounts} accounts). Leave them out to \
                  resume it, add --fresh to replace it, or choose another --dir",
                 dir.folder().display(),

@@ -1,7 +1,7 @@
 //! `tidewater up`: runs a local network, or one host of a larger one, until it is interrupted.
 //!
-//! It makes the network if there is none, and otherwise goes on from its disks. However this process
-//! ends, the nodes end with it.
+//! It creates the network if there is none, and otherwise resumes from the stored data. The nodes
+//! end with this process, however it ends.
 
 mod load;
 mod local_network;
@@ -26,7 +26,7 @@ use crate::network_dir::NetworkDirArg;
 use tidewater_cli::Output;
 use tidewater_cli::{block_on_threads, shutdown_signal};
 
-/// Enough to follow the receipts of a full load.
+/// Enough threads to follow the receipts of a full load.
 const THREADS: usize = 2;
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,15 +34,16 @@ const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Add this many messages a second: transfers, notices and calls between the funded accounts
+    /// Generate this many messages a second: transfers, notices and calls between the funded
+    /// accounts
     #[arg(long, value_name = "RATE", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     load: Option<u32>,
 
-    /// Run this host of a network that `tidewater init` made, in place of a local network
+    /// Run this host of a network that `tidewater init` created, instead of a local network
     #[arg(long, value_name = "NAME", conflicts_with_all = ["LocalNetworkArgs", "fresh", "load"])]
     host: Option<String>,
 
-    /// Erase the local network in the folder, keys and all, and make a new one
+    /// Erase the local network in --dir, including its keys, and create a new one
     #[arg(long)]
     fresh: bool,
 
@@ -78,7 +79,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     });
     drop(up.runner);
     ended?;
-    up.display.finish("Stopped. The same command goes on from here.");
+    up.display.finish("Stopped. Run the same command to resume.");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -92,7 +93,8 @@ struct Up {
 }
 
 impl Up {
-    /// Returns only if it fails.
+    /// Serves the gateway, restarts nodes that exit, and updates the display. Returns only on
+    /// failure.
     async fn supervise(&mut self) -> Result<()> {
         let (listener, url) = self.args.gateway.listen().await?;
         let faucet = self.args.host.is_none().then(|| self.dir.faucet()).transpose()?;
@@ -103,7 +105,8 @@ impl Up {
             faucet,
         ));
         let mut lanes = poll_lanes(self.dir.clone());
-        // One host of many cannot wait for the ledgers: the other hosts may start much later.
+        // One host of a larger network must not wait for the ledgers, because the other hosts may
+        // start much later.
         if self.args.host.is_none() {
             self.wait_for_ledgers(&lanes).await?;
         }
@@ -171,7 +174,8 @@ impl Up {
     }
 }
 
-/// The lanes, kept fresh in the background so that a silent one delays nothing else.
+/// Polls the lanes in a background task, so that an unreachable ledger does not delay the
+/// supervision of nodes.
 fn poll_lanes(dir: NetworkDir) -> watch::Receiver<Lanes> {
     let (latest, lanes) = watch::channel(Lanes::default());
     tokio::spawn(async move {

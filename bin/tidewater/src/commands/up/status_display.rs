@@ -1,4 +1,5 @@
-//! What `up` shows while it runs: a live table on a terminal, and an occasional log line elsewhere.
+//! The status display of `tidewater up`: a live table on a terminal, and a periodic log line
+//! otherwise.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -25,7 +26,7 @@ impl StatusDisplay {
         Self { screen, logged: (Instant::now(), String::new()) }
     }
 
-    /// Says what is being waited for.
+    /// Shows what `up` is waiting for.
     pub fn progress(&self, doing: String) {
         if self.screen.message() == doing {
             return;
@@ -38,12 +39,12 @@ impl StatusDisplay {
         self.screen.set_message(doing);
     }
 
-    /// Lets `print` write above the live part.
+    /// Runs `print` with the live display suspended, so that its output appears above it.
     pub fn print_above<T>(&self, print: impl FnOnce() -> T) -> T {
         self.screen.suspend(print)
     }
 
-    /// Takes the live part away, and leaves these words.
+    /// Clears the live display, and prints a final message.
     pub fn finish(&self, words: &str) {
         if self.screen.is_hidden() {
             tracing::info!("{words}");
@@ -54,7 +55,7 @@ impl StatusDisplay {
     }
 
     pub fn report_exit(&self, exit: &Exit) {
-        self.print_above(|| tracing::warn!("{exit}\nIt will be started again."));
+        self.print_above(|| tracing::warn!("{exit}\nIt will be restarted."));
     }
 
     pub fn show(&mut self, lanes: &Lanes, runner: &HostRunner) {
@@ -75,7 +76,7 @@ impl StatusDisplay {
     }
 }
 
-/// How many nodes of each role are running.
+/// A line with the number of running nodes of each role.
 fn running_counts(runner: &HostRunner) -> String {
     let pids = runner.pids();
     let mut roles: BTreeMap<_, (usize, usize)> = BTreeMap::new();

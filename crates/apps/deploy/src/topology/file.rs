@@ -1,4 +1,5 @@
-//! The topology file, as `packaging/topology.toml` explains it. Paths count from the file's folder.
+//! Parses the topology file, which `packaging/topology.toml` documents. Paths in it are relative to
+//! the file.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -76,7 +77,8 @@ impl Topology {
 }
 
 impl HostSection {
-    /// Each node takes two ports, in the order written: its own, and the next for its metrics.
+    /// Assigns two consecutive ports to each node, in the order written: one to listen on, and one
+    /// for metrics.
     fn placement(&self) -> std::result::Result<BTreeMap<NodeName, Placement>, String> {
         let name = &self.name;
         let plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
@@ -119,7 +121,9 @@ fn check_distinct(hosts: &[HostPlan]) -> std::result::Result<(), String> {
         }
         for (node, Placement { address, .. }) in nodes {
             if let Some(other) = homes.insert(node, name) {
-                return Err(format!("{node} is on both {other} and {name}: one key, one process"));
+                return Err(format!(
+                    "{node} is on both {other} and {name}: a node must run on exactly one host"
+                ));
             }
             if !addresses.insert(address) {
                 return Err(format!(

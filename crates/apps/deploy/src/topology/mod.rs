@@ -1,4 +1,4 @@
-//! Which nodes a network has, and where each listens. A local network is the case of one host.
+//! A network's topology: its nodes, their hosts and their addresses. A local network has one host.
 
 mod file;
 mod names;
@@ -19,18 +19,18 @@ use crate::ports;
 /// The name of a local network's one host.
 pub const LOCAL: &str = "local";
 
-/// How many of each thing a network has.
+/// The size of a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Shape {
-    /// Ledgers, numbered from 0.
+    /// The number of ledgers.
     pub ledgers: u16,
-    /// Processes in each ledger.
+    /// The number of replicas in each ledger.
     pub replicas: u16,
-    /// Seats in the committee.
+    /// The number of validators.
     pub validators: u16,
-    /// Relayers.
+    /// The number of relayers.
     pub relayers: u16,
-    /// Funded accounts in all. Each ledger has an equal share, rounded up.
+    /// The total number of funded accounts. Each ledger has an equal share, rounded up.
     pub accounts: u64,
 }
 
@@ -50,60 +50,62 @@ impl Shape {
     }
 }
 
-/// A network that is yet to be made.
+/// The specification of a network that [`init`](crate::init()) creates.
 #[derive(Clone, Debug)]
 pub struct Topology {
-    /// The machines.
+    /// The hosts, one for each machine.
     pub hosts: Vec<HostPlan>,
-    /// The ledgers whose operators brought their own keys. The faucet serves the others.
+    /// The ledgers whose operators supply their own keys. The others get theirs from the faucet.
     pub ledgers: BTreeMap<LedgerId, LedgerPlan>,
-    /// Funded accounts in all. Each ledger has an equal share, rounded up.
+    /// The total number of funded accounts. Each ledger has an equal share, rounded up.
     pub accounts: u64,
-    /// The ledgers' rules.
+    /// The network's protocol parameters.
     pub parameters: Parameters,
-    /// How long replicas keep what is acknowledged, if not for their default.
+    /// How long replicas keep acknowledged messages. `None` selects the replicas' default.
     pub retention_s: Option<u64>,
-    /// How much longer they keep the nodes for consistency proofs, if not for their default.
+    /// How much longer replicas keep the tree nodes for consistency proofs. `None` selects their
+    /// default.
     pub proof_retention_s: Option<u64>,
-    /// Identity keys to list beside the relayers', so that nodes serve their holders apart from the public.
+    /// Identity keys to list with the relayers' keys, so that nodes serve their holders separately
+    /// from unauthenticated clients.
     pub listed: Vec<VerifyingKey>,
     /// Whether replicas record when each block became final and was stored.
     pub timings: bool,
 }
 
-/// One machine.
+/// One host in a topology.
 #[derive(Clone, Debug)]
 pub struct HostPlan {
-    /// What its folder is called.
+    /// The host's name, which is also the name of its directory.
     pub name: String,
-    /// Its nodes.
+    /// The host's nodes and their addresses.
     pub nodes: BTreeMap<NodeName, Placement>,
-    /// Its nodes' public keys, if its operator made the secret ones.
+    /// The nodes' public keys, if the host's operator generated the secret keys.
     pub public_keys: Option<PublicKeys>,
 }
 
-/// Where one node is found.
+/// One node's addresses.
 #[derive(Clone, Debug)]
 pub struct Placement {
-    /// What others dial, as `host:port`.
+    /// The address that other nodes dial, as `host:port`.
     pub address: String,
-    /// What it binds. A relayer binds nothing here.
+    /// The address that the node binds. A relayer does not use it.
     pub listen: SocketAddr,
-    /// Where it serves its metrics.
+    /// The address of the node's metrics endpoint.
     pub metrics: SocketAddr,
 }
 
-/// What a ledger's operator may hand in.
+/// The keys and settings that a ledger's operator may supply.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerPlan {
-    /// Its governors' keys.
+    /// The governors' public keys.
     pub governors: Option<Vec<VerifyingKey>>,
-    /// How many of them must agree: by default, a majority.
+    /// The number of governors who must sign. The default is a majority.
     pub governor_quorum: Option<u16>,
-    /// A file of its genesis accounts' keys, 32 bytes each.
+    /// A file of the genesis accounts' public keys, 32 bytes each.
     pub account_keys: Option<PathBuf>,
-    /// The longest memo, text or input that it takes: by default, 1 MiB.
+    /// The longest memo, notice or call input that the ledger accepts. The default is 1 MiB.
     pub max_payload: Option<u32>,
 }
 
@@ -126,7 +128,7 @@ impl Topology {
         Ok(topology)
     }
 
-    /// Every node with its place, in order.
+    /// Every node with its addresses, in order.
     pub fn nodes(&self) -> BTreeMap<NodeName, &Placement> {
         self.hosts
             .iter()
@@ -151,7 +153,9 @@ impl Topology {
                 _ => continue,
             };
             if !nodes.contains_key(&before) {
-                return Err(format!("there is a {name} but no {before}: give that a host too"));
+                return Err(format!(
+                    "there is a {name} but no {before}: assign that node to a host too"
+                ));
             }
         }
         let ledgers = self.ledger_ids();
@@ -170,7 +174,7 @@ impl Topology {
 }
 
 impl Placement {
-    /// Places for `count` nodes on this machine.
+    /// Reserves free ports for `count` nodes on this machine.
     pub(crate) fn free(ip: IpAddr, count: usize) -> Result<Vec<Self>> {
         let reachable = if ip.is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { ip };
         let placement = |&[port, metrics]: &[u16; 2]| Self {

@@ -1,4 +1,4 @@
-//! Several nodes under one name.
+//! Parses node names with ranges, such as `validator/0..12`.
 
 use std::str::FromStr;
 
@@ -6,7 +6,7 @@ use serde::Deserialize;
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
-/// A name in which any number may be a range that includes both ends, like `ledger/0..5/3`.
+/// The nodes that a name with ranges selects, like `ledger/0..5/3`. A range includes both ends.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Names(pub Vec<NodeName>);
@@ -23,7 +23,8 @@ impl FromStr for Names {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let wrong = || format!("`{text}` is no name like ledger/0..5/3, validator/7 or relayer/0");
+        let wrong =
+            || format!("`{text}` is not a node name like ledger/0..5/3, validator/7 or relayer/0");
         let numbers = |part: &str| {
             let (first, last) = part.split_once("..").unwrap_or((part, part));
             let range = first.parse::<u16>().ok().zip(last.parse().ok()).map(|(a, b)| a..=b);
