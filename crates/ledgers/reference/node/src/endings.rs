@@ -1,15 +1,13 @@
 //! Brings the finality proof of each handover and recovery back into the books, which keep it for ever: the store
 //! prunes, and the proof cannot be part of the block that it proves.
 
-use std::sync::Arc;
-
 use tidewater_protocol::Submission;
 
-use crate::node::Node;
+use crate::replica::Replica;
 
 /// Offers the proofs that the books lack, after each block until they have them all.
-pub async fn keep_finality(node: Arc<Node>) {
-    let (mut tip, mut kept) = (node.tip.subscribe(), Default::default());
+pub async fn keep_finality(node: Replica) {
+    let (mut tip, mut kept) = (node.tip(), Default::default());
     tip.mark_changed();
     while tip.changed().await.is_ok() {
         let ended = tip
@@ -25,18 +23,20 @@ pub async fn keep_finality(node: Arc<Node>) {
 }
 
 /// Returns how many proofs are lacking.
-fn offer(node: &Node) -> usize {
-    let trust = node.books.read().relay_state().clone();
+fn offer(node: &Replica) -> usize {
+    let trust = node.ledger.state.read().relay_state().clone();
     let endings = trust.epoch_changes().iter().map(|it| (&it.header, &it.signed_header));
     let starts = trust.recoveries().iter().map(|it| (&it.header, &it.signed_header));
     let lacking = Vec::from_iter(endings.chain(starts).filter(|(_, finality)| finality.is_none()));
     for (header, _) in &lacking {
-        match node.stored_proof(header.height) {
-            Ok(Some(proof)) => _ = node.pool.lock().hold(Submission::Header(proof.proof().clone())),
+        match node.ledger.stored_proof(header.height) {
+            Ok(Some(proof)) => {
+                _ = node.mempool.lock().hold(Submission::Header(proof.proof().clone()))
+            }
             Ok(None) => {}
-            Err(failure) => node.fail(failure),
+            Err(failure) => node.ledger.fail(failure),
         }
     }
-    node.wake_consensus.notify_one();
+    node.wakeups.work.notify_one();
     lacking.len()
 }

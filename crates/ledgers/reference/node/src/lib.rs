@@ -1,62 +1,56 @@
-//! One replica of a stand-in ledger. It orders first and executes after.
+//! A replica of the reference ledger: a BFT node that orders blocks first and executes them after.
 //!
-//! A transaction (`door`) or a delivery (`relay`) is checked, and waits in the `pool`. A leader puts it in a
-//! block (`order`), and the `engine` makes the block final. Each replica then executes it and puts the
-//! effects on disk (`execute`), and only then signs the header. A quorum of those signatures is the
-//! finality proof (`seal`), with which the `api` shows the block to the world.
+//! A transaction or a delivery is checked and waits in the `mempool`. A leader proposes it in a
+//! block, which `consensus` decides. In `execution` each replica executes the block, syncs the
+//! effects, and only then signs the header. A quorum of those signatures is the finality proof, with
+//! which `rpc` publishes the block. A replica that starts or falls behind catches up in `sync`
+//! before it votes.
 //!
-//! A replica that starts, or falls behind, catches up (`follow`) before it votes (`join`).
-//! A ledger that starts as a whole first asks the `validators` whether it has lost blocks, and for the time.
-//!
-//! All of it but `api` and `process` knows sockets and clocks only through [`Runtime`], [`Links`] and
-//! [`Validators`], so a simulation runs the same code.
+//! Start reading at `wiring`, which creates the tasks and gives each the parts that it needs.
+//! Except for `rpc`, `metrics` and `process`, the code reaches sockets and clocks only through
+//! traits, so the simulation runs it unchanged.
 
 mod certificates;
+mod clock;
 mod consensus;
 mod endings;
 mod error;
 mod execution;
+mod ledger;
 mod ledger_time;
+mod maintenance;
 mod mempool;
 mod metrics;
-mod node;
 mod p2p;
 mod process;
+mod progress;
+mod reason_counter;
 mod relay;
 mod replica;
 mod restore_check;
+mod router;
 mod rpc;
+mod runtime;
 mod sync;
 mod timing;
-mod tokio_runtime;
 mod validators;
+mod view;
+mod wiring;
 mod witness;
-mod workers;
 
-use std::time::UNIX_EPOCH;
-
-use commonware_runtime::{Clock, Metrics, Spawner};
-use rand_core::CryptoRng;
-
-pub use consensus::simplex::{Channel, ConsensusWal, SigningScheme, leader_of};
+pub use consensus::simplex::{ConsensusWal, SigningScheme};
 pub use error::FatalError;
+pub use execution::committer::Timings;
 pub use mempool::admission::AdmissionError;
 pub use mempool::block_limits::fits;
-pub use p2p::message;
+pub use p2p::message::{self, Channel};
 pub use p2p::peers::Links;
 pub use process::{Config, IoHooks, run, run_with};
+pub use progress::{RestartRefusal, Sealed};
 pub use relay::{Standing, SubmitResult};
-pub use replica::{Replica, Sealed, Setup, Timings};
-pub use rpc::diagnostics::RestartRefusal;
+pub use replica::Replica;
 pub use rpc::{Api, service};
+pub use runtime::Runtime;
 pub use validators::Validators;
-
-/// Tasks, time and randomness: the operating system's, or a simulation's.
-pub trait Runtime: Clock + CryptoRng + Metrics + Spawner {}
-
-impl<R: Clock + CryptoRng + Metrics + Spawner> Runtime for R {}
-
-fn unix_us(clock: &impl Clock) -> u64 {
-    let since = clock.current().duration_since(UNIX_EPOCH).unwrap_or_default();
-    u64::try_from(since.as_micros()).unwrap_or(u64::MAX)
-}
+pub use view::leader_of;
+pub use wiring::Setup;

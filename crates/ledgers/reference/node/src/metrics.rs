@@ -1,26 +1,16 @@
 //! What a replica tells its operator, read off its tip a few times a second,
 //! and what it has refused since it started.
 
-use std::fmt::Debug;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewater_ledger_state::{LedgerEvent, TransactionEvent, TransactionResult};
-use tidewater_net::{Counter, Gauge, Labelled, Metrics};
+use tidewater_net::{Gauge, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
+use crate::progress::RestartRefusal;
+use crate::reason_counter::Reasons;
+use crate::replica::Replica;
 use crate::timing::TIMERS;
-use crate::{Replica, RestartRefusal};
-
-/// A count for each variant of an enum, under the variant's name.
-#[derive(Clone, Default)]
-pub struct Reasons(Labelled<Counter>);
-
-impl Reasons {
-    pub fn count(&self, reason: &impl Debug) {
-        let name = format!("{reason:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
-        self.0.get_or_create(&vec![("reason", name)]).inc();
-    }
-}
 
 pub async fn report(replica: Replica, metrics: Metrics) {
     tokio::join!(
@@ -49,7 +39,7 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
         lost.set(matches!(replica.hold(), Some(RestartRefusal::Restored(_))).into());
         clock.set(replica.clock_error_ms());
         repairing.set(replica.store().salvageable().is_some().into());
-        passes.inc_by(replica.node.progress.lock().scrub_passes - passes.get());
+        passes.inc_by(replica.scrub_passes.load(Ordering::Relaxed) - passes.get());
         tokio::time::sleep(TIMERS.metrics_interval).await;
     }
 }
@@ -62,11 +52,11 @@ async fn consensus(replica: &Replica, metrics: &Metrics) {
     let skipped = metrics.labelled::<Gauge>("leader_skipped", "Whether a replica loses its turns");
     let timeout = metrics.gauge("view_timeout_ms", "How long a view may be overdue");
     let limit = metrics.gauge("block_limit_bytes", "The size to which its own blocks have shrunk");
-    let peers = &replica.node.peers;
+    let peers = &replica.peers;
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
         overloaded.set(replica.is_overloaded().into());
-        let pacemaker = replica.node.pacemaker.lock();
+        let pacemaker = replica.pacemaker.lock();
         leader.set(pacemaker.leader().into());
         view.set(pacemaker.view() as i64);
         failed.inc_by(pacemaker.failed_views - failed.get());
@@ -88,8 +78,8 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
         // A block that is executing has the books, and this thread must not wait for it.
-        let lanes = replica.node.books.try_read().map(|books| books.limit_summaries());
-        for lane in lanes.into_iter().flatten().filter(|it| it.source != replica.node.ledger) {
+        let lanes = replica.ledger.state.try_read().map(|books| books.limit_summaries());
+        for lane in lanes.into_iter().flatten().filter(|it| it.source != replica.ledger.id()) {
             let source = ("source", lane.source.to_string());
             paused.get_or_create(&vec![source.clone()]).set(lane.pause.is_some().into());
             for (asset, summary) in lane.assets.iter().enumerate() {

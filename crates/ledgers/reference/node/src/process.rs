@@ -21,7 +21,7 @@ use tidewater_net::{
 use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::tokio_runtime::Host;
+use crate::runtime::tokio::Host;
 use crate::{ConsensusWal, FatalError, Links, Replica, Setup, Timings};
 
 /// A replica's TOML file.

@@ -5,7 +5,6 @@
 //! Whatever needs the source or a longer memory is the relayers' to find.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_protocol::{
@@ -14,8 +13,8 @@ use tidewater_protocol::{
 };
 use tokio::sync::Notify;
 
-use crate::consensus::candidate::Cached;
-use crate::node::Node;
+use crate::execution::candidate::Cached;
+use crate::replica::Replica;
 use crate::timing::TIMERS;
 
 const REMEMBERED: usize = 4096;
@@ -83,10 +82,10 @@ fn term(checkpoint: &Checkpoint) -> EpochState {
 }
 
 /// Turns each conflict into evidence for a coming block.
-pub async fn testify(node: Arc<Node>) {
+pub async fn testify(node: Replica) {
     loop {
-        let Some(([a, b], committee)) = node.certificates.witness.take_conflict() else {
-            node.certificates.witness.alarm.notified().await;
+        let Some(([a, b], committee)) = node.ledger.certificates.witness.take_conflict() else {
+            node.ledger.certificates.witness.alarm.notified().await;
             continue;
         };
         let its_node = node.clone();
@@ -96,23 +95,23 @@ pub async fn testify(node: Arc<Node>) {
         };
         tracing::warn!(id = %evidence.id(), source = %evidence.source(), "evidence: {}", evidence.conflict);
         let submission = Submission::Evidence(evidence);
-        while !node.pool.lock().hold(submission.clone()) {
+        while !node.mempool.lock().hold(submission.clone()) {
             node.workers.sleep(TIMERS.evidence_retry).await;
         }
-        node.wake_consensus.notify_one();
+        node.wakeups.work.notify_one();
     }
 }
 
 /// The evidence, unless the books know as much already.
 fn accuse(
-    node: &Node,
+    node: &Replica,
     a: &VerifiedCertificate,
     b: &VerifiedCertificate,
     committee: &Committee,
 ) -> Option<Evidence> {
-    let trust = node.books.read().relay_state().clone();
-    let (evidence, _) = Evidence::find(node.genesis(), a, b, Some(committee), &[])?;
+    let trust = node.ledger.state.read().relay_state().clone();
+    let (evidence, _) = Evidence::find(node.ledger.genesis(), a, b, Some(committee), &[])?;
     let submission = Submission::Evidence(evidence.clone());
-    (trust.would_apply(&submission, &mut Cached(&node.certificates)) == Ok(true))
+    (trust.would_apply(&submission, &mut Cached(&node.ledger.certificates)) == Ok(true))
         .then_some(evidence)
 }

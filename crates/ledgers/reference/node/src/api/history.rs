@@ -108,7 +108,7 @@ impl RpcState {
         visitor: &Connection,
         request: pb::LookupRequest,
     ) -> Answer<pb::LookupReply> {
-        let signed = self.replica.node.executed.borrow().height;
+        let signed = self.replica.progress.executed().height;
         let subject = self.subject(request.subject.clone())?;
         // A block that is signed and not yet sealed may be sealed elsewhere. Its absence is no answer.
         let is_sealed = self.tip()?.block.height >= signed;
@@ -167,7 +167,7 @@ impl RpcState {
         // Before the search, so that a transaction is seen that leaves the pool meanwhile.
         let arrived_ms = match subject {
             Subject::Transaction(id) if request.with_arrival => {
-                self.replica.node.pool.lock().transactions.arrived_ms(&id)
+                self.replica.mempool.lock().transactions.arrived_ms(&id)
             }
             _ => None,
         };
@@ -282,7 +282,7 @@ impl RpcState {
         let block = self.stored(|store| store.block_at(header.height))?.here();
         let item = block.and_then(|block| block.items.iter().position(|item| item.id() == id));
         let wait_ms =
-            item.and_then(|item| self.replica.node.pool.lock().waits.of(header.height, item));
+            item.and_then(|item| self.replica.mempool.lock().waits.of(header.height, item));
         Ok(wait_ms.and_then(|wait_ms| header.time_ms.checked_sub(wait_ms.into())))
     }
 

@@ -20,7 +20,7 @@ use super::live::{SLACK, live};
 use super::{Frames, RpcState};
 use crate::Sealed;
 use crate::certificates::Certificates;
-use crate::consensus::compact_block::is_large;
+use crate::p2p::compact_block::is_large;
 use crate::timing::TIMERS;
 
 pub struct Inbound {
@@ -157,7 +157,7 @@ pub fn lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
 
 impl RpcState {
     pub(super) fn inbound(&self, request: &pb::InboundRequest) -> Frames<pb::InboundUpdate> {
-        let mut wanted = chosen_sources(self.replica.node.genesis(), &request.sources);
+        let mut wanted = chosen_sources(self.replica.ledger.genesis(), &request.sources);
         wanted.retain(|_| request.with_certificates);
         let later = self.inbound.updates.subscribe();
         let shown = self.inbound.shown.lock();

@@ -18,9 +18,9 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::blocking::stopping;
 use super::connection::{RELAYS, reply_queue};
 use super::{Answer, Connection, Frames, RpcState};
-use crate::consensus::compact_block::is_large;
 use crate::mempool::admission;
 use crate::mempool::block_limits;
+use crate::p2p::compact_block::is_large;
 use crate::{AdmissionError, Replica, Standing, SubmitResult};
 
 /// About what an item takes beside its bytes, as a transaction or as the reason why it is none.

@@ -37,7 +37,7 @@ impl RpcState {
         let mut tips = self.tips().await;
         while let Some(sealed) = tips.next().await {
             self.blocks.publish(&sealed);
-            self.inbound.publish(&sealed, &self.replica.node.certificates);
+            self.inbound.publish(&sealed, &self.replica.ledger.certificates);
         }
     }
 }

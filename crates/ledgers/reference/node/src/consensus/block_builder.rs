@@ -7,13 +7,17 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tidewater_ledger_state::{Block, Item};
+use tidewater_protocol::LedgerId;
 
 use super::block_tree::Branch;
-use crate::consensus::compact_block::is_large;
-use crate::consensus::simplex::View;
-use crate::mempool::block_limits;
-use crate::node::Node;
+use super::pacemaker::Pacemaker;
+use crate::clock::LedgerClock;
+use crate::mempool::{Mempool, block_limits};
+use crate::p2p::compact_block::is_large;
+use crate::timing::Timing;
+use crate::view::View;
 
 /// So many waiting transactions get a block between ticks, which keeps the tick's block small.
 const CROWD: usize = 2048;
@@ -40,52 +44,66 @@ fn is_urgent(item: &Item) -> bool {
     item.delivery().is_none_or(|delivery| is_large(delivery) || delivery.is_complete())
 }
 
-pub fn draft(node: &Node, branch: &Branch, turn: Turn, now_ms: u64) -> Draft {
-    let (parent, greetings, timing) = (branch.end, node.greetings(), &node.timing);
-    let (heartbeat_ms, most_bytes) = {
-        let pacemaker = node.pacemaker.lock();
-        (pacemaker.due_ms(turn.since_ms), pacemaker.block_size().next())
-    };
-    let mut pool = node.pool.lock();
-    let pending = branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
-    let delivered = pending.clone().flat_map(|candidate| candidate.certified_runs());
-    let delivered = Vec::from_iter(delivered.filter(|run| run.lane().destination == node.ledger));
-    let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
+pub struct BlockBuilder<'a> {
+    pub ledger: LedgerId,
+    pub mempool: &'a Mutex<Mempool>,
+    pub pacemaker: &'a Mutex<Pacemaker>,
+    pub clock: &'a LedgerClock,
+    pub timing: &'a Timing,
+}
 
-    // A parent from the future must not make us wait.
-    let parent_ms = parent.time_ms.min(turn.since_ms);
-    let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
-    let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
+impl BlockBuilder<'_> {
+    /// Builds a block on `branch` that carries the peers' recovery nonces, or says when one is due.
+    pub fn build(&self, branch: &Branch, greetings: Vec<u64>, turn: Turn, now_ms: u64) -> Draft {
+        let (parent, timing) = (branch.end, self.timing);
+        let (heartbeat_ms, most_bytes) = {
+            let pacemaker = self.pacemaker.lock();
+            (pacemaker.due_ms(turn.since_ms), pacemaker.block_size().next())
+        };
+        let mut pool = self.mempool.lock();
+        let pending =
+            branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
+        let delivered = pending.clone().flat_map(|candidate| candidate.certified_runs());
+        let delivered =
+            Vec::from_iter(delivered.filter(|run| run.lane().destination == self.ledger));
+        let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
 
-    let mut items = pool.select_submissions(&pending, &delivered, most_bytes);
-    let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
-    let is_heavy = pool.transactions.len() >= proposed + CROWD
-        || items.iter().filter_map(Item::delivery).any(is_large);
-    let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
-    let early_ms = parent_ms + timing.spacing_ms;
-    let due_ms = if is_heavy || is_urgent { early_ms.min(tick_ms) } else { tick_ms };
-    if now_ms < due_ms && !is_heartbeat {
-        return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
+        // A parent from the future must not make us wait.
+        let parent_ms = parent.time_ms.min(turn.since_ms);
+        let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
+        let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
+
+        let mut items = pool.select_submissions(&pending, &delivered, most_bytes);
+        let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
+        let is_heavy = pool.transactions.len() >= proposed + CROWD
+            || items.iter().filter_map(Item::delivery).any(is_large);
+        let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
+        let early_ms = parent_ms + timing.spacing_ms;
+        let due_ms = if is_heavy || is_urgent { early_ms.min(tick_ms) } else { tick_ms };
+        if now_ms < due_ms && !is_heartbeat {
+            return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
+        }
+        pool.select_transactions(&pending, now_ms, most_bytes, &mut items);
+        let is_uncut =
+            pending.last().map_or(pool.is_uncut(), |newest| !newest.checkpoint_requested);
+        if items.is_empty() && greetings.is_empty() && !(cut && is_uncut) && !is_heartbeat {
+            let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
+            return Draft::NotBefore { due_ms, is_idle: cut };
+        }
+        // The clock is read again, so that no block is older than a transaction in it.
+        let (view, time_ms) = (turn.view, self.clock.time_ms().max(parent.time_ms));
+        let height = parent.height.next();
+        let mut block = Block {
+            parent: parent.digest,
+            height,
+            view,
+            time_ms,
+            checkpoint_requested: cut,
+            recovery_nonces: greetings,
+            items,
+        };
+        drop(pool);
+        block_limits::truncate(&mut block);
+        Draft::Ready(block)
     }
-    pool.select_transactions(&pending, now_ms, most_bytes, &mut items);
-    let is_uncut = pending.last().map_or(pool.is_uncut(), |newest| !newest.checkpoint_requested);
-    if items.is_empty() && greetings.is_empty() && !(cut && is_uncut) && !is_heartbeat {
-        let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
-        return Draft::NotBefore { due_ms, is_idle: cut };
-    }
-    // The clock is read again, so that no block is older than a transaction in it.
-    let (view, time_ms) = (turn.view, node.time_ms().max(parent.time_ms));
-    let height = parent.height.next();
-    let mut block = Block {
-        parent: parent.digest,
-        height,
-        view,
-        time_ms,
-        checkpoint_requested: cut,
-        recovery_nonces: greetings,
-        items,
-    };
-    drop(pool);
-    block_limits::truncate(&mut block);
-    Draft::Ready(block)
 }

@@ -6,40 +6,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_ledger_state::Block;
-use tidewater_protocol::{Digest, Header, Height};
+use tidewater_protocol::{Digest, Height};
 
-use crate::consensus::candidate::Candidate;
+use crate::execution::candidate::Candidate;
+use crate::progress::Link;
 
 /// How many blocks from one peer are on trial at most, and their bytes. A replica that misses one
 /// block keeps those that follow it.
 const ON_TRIAL: usize = 16;
 const ON_TRIAL_BYTES: usize = 96 << 20;
-
-/// What a block's child must know of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Link {
-    pub digest: Digest,
-    pub height: Height,
-    pub time_ms: u64,
-}
-
-impl Link {
-    pub fn of_header(header: &Header) -> Self {
-        Self { digest: header.block, height: header.height, time_ms: header.time_ms }
-    }
-
-    pub fn of(candidate: &Candidate) -> Self {
-        let block = &candidate.block;
-        Self { digest: candidate.digest, height: block.height, time_ms: block.time_ms }
-    }
-
-    pub fn is_parent_of(&self, block: &Block) -> bool {
-        block.parent == self.digest
-            && self.height.0.checked_add(1) == Some(block.height.0)
-            && block.time_ms >= self.time_ms
-    }
-}
 
 /// The blocks from the root's child up to some block, oldest first.
 pub struct Branch {
@@ -118,7 +93,7 @@ impl BlockTree {
             digest = leaf.candidate.block.parent;
             blocks.push(leaf.candidate.clone());
         }
-        let end = blocks.first().map_or(self.root, |newest| Link::of(newest));
+        let end = blocks.first().map_or(self.root, |newest| newest.link());
         blocks.reverse();
         Ok(Branch { blocks, end })
     }

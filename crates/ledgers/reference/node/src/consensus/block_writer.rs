@@ -7,33 +7,40 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::consensus::candidate::Candidate;
-use crate::node::Node;
+use crate::execution::candidate::Candidate;
+use crate::ledger::Ledger;
+use crate::progress::Wakeups;
+use crate::runtime::workers::Workers;
 
-#[derive(Default)]
 pub struct Writer {
+    ledger: Arc<Ledger>,
+    wakeups: Arc<Wakeups>,
     /// Held during a write. At most one other thread waits for it.
     writing: Mutex<()>,
     queued: Mutex<Vec<Arc<Candidate>>>,
 }
 
 impl Writer {
+    pub fn new(ledger: Arc<Ledger>, wakeups: Arc<Wakeups>) -> Self {
+        Self { ledger, wakeups, writing: Mutex::default(), queued: Mutex::default() }
+    }
+
     /// Returns at once, and stirs the orderer when the block is durable.
-    pub fn write(self: &Arc<Self>, node: &Arc<Node>, candidate: Arc<Candidate>) {
+    pub fn write(self: &Arc<Self>, workers: &Workers, candidate: Arc<Candidate>) {
         let mut queued = self.queued.lock();
         queued.push(candidate);
         if queued.len() == 1 {
-            let (writer, its_node) = (self.clone(), node.clone());
-            node.workers.start(move || writer.write_queued(&its_node));
+            let writer = self.clone();
+            workers.start(move || writer.write_queued());
         }
     }
 
-    fn write_queued(&self, node: &Node) {
+    fn write_queued(&self) {
         let _writing = self.writing.lock();
         let batch = std::mem::take(&mut *self.queued.lock());
-        match Candidate::keep_all(&batch, node) {
-            Ok(()) => node.wake_consensus.notify_one(),
-            Err(error) => node.fail(error),
+        match Candidate::keep_all(&batch, &self.ledger) {
+            Ok(()) => self.wakeups.work.notify_one(),
+            Err(error) => self.ledger.fail(error),
         }
     }
 }

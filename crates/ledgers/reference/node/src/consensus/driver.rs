@@ -9,25 +9,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidewater_protocol::{Digest, Height, VerifiedHeader};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
-use super::block_builder::{Draft, Turn, draft};
-pub use super::block_tree::Link;
+use super::block_builder::{BlockBuilder, Draft, Turn};
 use super::block_tree::{BlockTree, Branch, Missing};
 use super::block_writer::Writer;
-
-use crate::consensus::candidate::Candidate;
-use crate::consensus::simplex::{Request, View};
-use crate::execution::executor::{Basis, Decided, Job};
-use crate::mempool::block_limits;
-use crate::node::{Node, Progress};
+use super::pacemaker::Pacemaker;
+use super::simplex::{Decision, EngineClock, Request};
+use crate::clock::LedgerClock;
+use crate::execution::candidate::{Candidate, era_after};
+use crate::execution::committer::Decided;
+use crate::execution::executor::{Basis, Job};
+use crate::execution::waste_limit::WasteLimiter;
+use crate::ledger::Ledger;
+use crate::mempool::{Mempool, block_limits};
 use crate::p2p::message::{CompactBlock, Frame};
+use crate::p2p::peers::Peers;
 use crate::p2p::quota::{Lease, Share};
-use crate::{Runtime, unix_us};
+use crate::progress::{Link, MAX_LAG, Progress, Wakeups};
+use crate::runtime::workers::Workers;
+use crate::runtime::{Runtime, unix_us};
+use crate::timing::Timing;
+use crate::view::View;
 
-/// How many final blocks may await execution and signatures before this replica stops voting.
-pub const MAX_LAG: u64 = 8;
 /// Bytes of final blocks that may wait for the executor.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// How far a block's time may be ahead of the ledger's.
@@ -45,9 +51,25 @@ pub enum Arrival {
 /// A block that came with its finality proof.
 pub type Fetched = (Arc<Candidate>, VerifiedHeader);
 
+/// The parts of the replica that the driver uses.
+pub struct Dependencies {
+    pub ledger: Arc<Ledger>,
+    pub mempool: Arc<Mutex<Mempool>>,
+    pub progress: Arc<Progress>,
+    pub pacemaker: Arc<Mutex<Pacemaker>>,
+    pub waste: Arc<Mutex<WasteLimiter>>,
+    pub wakeups: Arc<Wakeups>,
+    pub decisions: watch::Receiver<Option<Decision>>,
+    pub peers: Peers,
+    pub clock: LedgerClock,
+    pub engine_clock: EngineClock,
+    pub workers: Workers,
+    pub timing: Timing,
+}
+
 pub struct ConsensusDriver<R> {
     context: R,
-    node: Arc<Node>,
+    deps: Dependencies,
     jobs: mpsc::Sender<Job>,
     tree: BlockTree,
     writer: Arc<Writer>,
@@ -72,16 +94,21 @@ pub struct ConsensusDriver<R> {
 }
 
 impl<R: Runtime> ConsensusDriver<R> {
-    pub fn new(context: R, node: Arc<Node>, jobs: mpsc::Sender<Job>, kept: Vec<Candidate>) -> Self {
-        let settled = *node.executed.borrow();
+    pub fn new(
+        context: R,
+        deps: Dependencies,
+        jobs: mpsc::Sender<Job>,
+        kept: Vec<Candidate>,
+    ) -> Self {
+        let settled = deps.progress.executed();
         let mut tree = BlockTree::new(settled);
         kept.into_iter().for_each(|candidate| tree.plant(Arc::new(candidate)));
         Self {
             context,
-            node,
+            writer: Arc::new(Writer::new(deps.ledger.clone(), deps.wakeups.clone())),
+            deps,
             jobs,
             tree,
-            writer: Arc::default(),
             settled,
             requests: Vec::new(),
             learned_us: BTreeMap::new(),
@@ -102,8 +129,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         mut arrivals: mpsc::Receiver<Arrival>,
         mut fetched: mpsc::Receiver<Fetched>,
     ) {
-        let node = self.node.clone();
-        let mut decisions = node.decisions.subscribe();
+        let (wakeups, mut decisions) = (self.deps.wakeups.clone(), self.deps.decisions.clone());
         // The store may have held one.
         decisions.mark_changed();
         loop {
@@ -122,9 +148,9 @@ impl<R: Runtime> ConsensusDriver<R> {
                     self.follow_executor();
                     self.settle(&candidate, Basis::Proof(proof));
                 }
-                () = node.wake_consensus.notified() => {}
-                () = node.advanced.notified(), if self.is_held_up => {}
-                () = node.new_transaction.notified(), if self.is_idle => {}
+                () = wakeups.work.notified() => {}
+                () = wakeups.progress.notified(), if self.is_held_up => {}
+                () = wakeups.transaction.notified(), if self.is_idle => {}
                 () = self.context.sleep(pause) => {}
             }
         }
@@ -137,7 +163,8 @@ impl<R: Runtime> ConsensusDriver<R> {
                 if let Some(candidate) = self.tree.get(&digest) {
                     // A large block is slow to encode, and a peer can ask for it again and again.
                     let (peer, block) = (share.peer, Frame::Block(candidate.block.clone()));
-                    share.chores.start(&self.node, move |node| node.peers.send([peer], &block));
+                    let peers = self.deps.peers.clone();
+                    share.chores.start(&self.deps.workers, move || peers.send([peer], &block));
                 }
             }
         }
@@ -145,7 +172,7 @@ impl<R: Runtime> ConsensusDriver<R> {
 
     /// Does all that can be done now, and says in how many milliseconds to look again.
     fn step(&mut self) -> u64 {
-        let now_ms = self.node.time_ms();
+        let now_ms = self.deps.clock.time_ms();
         (self.wake_ms, self.is_idle) = (now_ms + TICK_MS, false);
         // A leader proposes more of a backlog as it executes what it has proposed.
         let has_backlog = self.tree.bytes_through(Height(u64::MAX)) >= block_limits::DELIVERY_BYTES;
@@ -166,13 +193,13 @@ impl<R: Runtime> ConsensusDriver<R> {
 
     /// Whether so many final blocks await execution and signatures that we stop voting.
     fn is_behind(&self) -> bool {
-        self.settled.height.0 > self.node.sealed_height().0 + MAX_LAG
+        self.settled.height.0 > self.deps.progress.sealed_height().0 + MAX_LAG
     }
 
     /// Whether the next blocks are left to [`crate::sync::catch_up`], which brings their finality proofs. The
     /// peers signed them long ago, so after a decision each proof would have to be asked for singly.
     fn is_far_behind(&self) -> bool {
-        let ahead = self.node.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
+        let ahead = self.deps.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
         ahead.0 > self.settled.height.0 + 4 * MAX_LAG
     }
 
@@ -182,26 +209,26 @@ impl<R: Runtime> ConsensusDriver<R> {
     }
 
     fn poll_pacemaker(&mut self, now_ms: u64) {
-        let (node, now) = (&*self.node, self.node.workers.now());
-        let mut pacemaker = node.pacemaker.lock();
+        let now = self.deps.clock.now();
+        let mut pacemaker = self.deps.pacemaker.lock();
         if pacemaker.poll(now) {
-            node.engine_clock.skip(node.timing.engine_timeout());
+            self.deps.engine_clock.skip(self.deps.timing.engine_timeout());
         }
         let wait = pacemaker.deadline().saturating_sub(now).min(Duration::from_millis(TICK_MS));
         self.wake_ms = self.wake_ms.min(now_ms + wait.as_millis() as u64 + 1);
         let block_bytes = pacemaker.block_size().limit();
         drop(pacemaker);
         if std::mem::replace(&mut self.block_bytes, block_bytes) != block_bytes {
-            node.pool.lock().transactions.block_bytes = block_bytes;
+            self.deps.mempool.lock().transactions.block_bytes = block_bytes;
         }
     }
 
     fn is_skipped(&self) -> bool {
-        self.node.pacemaker.lock().skipped().contains(&self.node.peers.me())
+        self.deps.pacemaker.lock().skipped().contains(&self.deps.peers.me())
     }
 
     fn follow_executor(&mut self) {
-        let executed = *self.node.executed.borrow();
+        let executed = self.deps.progress.executed();
         self.tree.advance(executed);
         self.begun.retain(|(height, _)| *height > executed.height);
         if executed.height > self.settled.height {
@@ -213,7 +240,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         if self.learned_us.is_empty() {
             return;
         }
-        let Some(decision) = self.node.decisions.borrow().clone() else { return };
+        let Some(decision) = self.deps.decisions.borrow().clone() else { return };
         self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
         let branch = if self.is_far_behind() { None } else { self.branch(decision.block()) };
         let blocks = branch.map_or_else(Vec::new, |branch| branch.blocks);
@@ -243,9 +270,9 @@ impl<R: Runtime> ConsensusDriver<R> {
         self.begin(candidate, matches!(basis, Basis::Decision(_)));
         if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
         {
-            self.settled = Link::of(candidate);
-            self.node.pacemaker.lock().on_notarized(&candidate.block);
-            self.node.progress.lock().settled = self.settled.height;
+            self.settled = candidate.link();
+            self.deps.pacemaker.lock().on_notarized(&candidate.block);
+            self.deps.progress.on_dispatched(self.settled.height);
         }
     }
 
@@ -256,11 +283,12 @@ impl<R: Runtime> ConsensusDriver<R> {
             return;
         }
         if writes {
-            self.writer.write(&self.node, candidate.clone());
+            self.writer.write(&self.deps.workers, candidate.clone());
         }
         if !candidate.block.items.is_empty() {
-            let (node, checked) = (self.node.clone(), candidate.clone());
-            self.node.workers.start(move || drop(checked.check(&node)));
+            let (ledger, mempool) = (self.deps.ledger.clone(), self.deps.mempool.clone());
+            let candidate = candidate.clone();
+            self.deps.workers.start(move || drop(candidate.check(&ledger, &mempool)));
         }
     }
 
@@ -270,7 +298,8 @@ impl<R: Runtime> ConsensusDriver<R> {
 
     /// Answers the engine, or gives the request back to be tried again.
     fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
-        let Progress { abstains_through, executed_in, .. } = *self.node.progress.lock();
+        let abstains_through = self.deps.progress.voting_limits().abstains_through;
+        let executed_in = self.deps.progress.executed_view();
         match request {
             Request::Propose { ref reply, .. } if reply.is_closed() => None,
             Request::Verify { ref reply, .. } | Request::Keep { ref reply, .. }
@@ -310,23 +339,26 @@ impl<R: Runtime> ConsensusDriver<R> {
             self.turn = Turn { view, since_ms: now_ms };
         }
         let branch = self.branch(parent)?;
-        let mut block = match draft(&self.node, &branch, self.turn, now_ms) {
+        let Dependencies { ledger, mempool, pacemaker, clock, timing, .. } = &self.deps;
+        let builder = BlockBuilder { ledger: ledger.id(), mempool, pacemaker, clock, timing };
+        let nonces = self.deps.progress.pending_nonces(self.deps.peers.others().count());
+        let mut block = match builder.build(&branch, nonces, self.turn, now_ms) {
             Draft::Ready(block) => block,
             Draft::NotBefore { due_ms, is_idle } => {
                 (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
                 return None;
             }
         };
-        self.node.peers.before_proposing(&mut block, branch.end.time_ms);
-        let candidate = Arc::new(Candidate::new(&self.node, block).ok()?);
+        self.deps.peers.before_proposing(&mut block, branch.end.time_ms);
+        let candidate = Arc::new(Candidate::new(&self.deps.mempool, block).ok()?);
         if !self.is_in_a_safe_era(&branch, &candidate) {
             return None;
         }
-        self.node.peers.broadcast_proposal(&match CompactBlock::of(&candidate.block) {
+        self.deps.peers.broadcast_proposal(&match CompactBlock::of(&candidate.block) {
             Some(outline) => Frame::Outline(candidate.digest, outline.into()),
             None => Frame::Block(candidate.block.clone()),
         });
-        self.node.pacemaker.lock().on_proposed(view, candidate.bytes, self.node.workers.now());
+        self.deps.pacemaker.lock().on_proposed(view, candidate.bytes, self.deps.clock.now());
         self.begin(&candidate, true);
         Some(candidate.digest)
     }
@@ -337,8 +369,8 @@ impl<R: Runtime> ConsensusDriver<R> {
         let candidate = self.tree.get(&digest)?.clone();
         let block = &candidate.block;
         let fits = block_limits::fits(block)
-            && block.recovery_nonces.len() <= self.node.peers.others().count();
-        let is_admitted = self.node.waste.lock().admits(view, self.node.workers.now());
+            && block.recovery_nonces.len() <= self.deps.peers.others().count();
+        let is_admitted = self.deps.waste.lock().admits(view, self.deps.clock.now());
         if !(fits && is_admitted && block.view == view) {
             return Some(false);
         }
@@ -358,14 +390,15 @@ impl<R: Runtime> ConsensusDriver<R> {
     /// After a loss of blocks, a header of the old era might conflict with a lost one.
     fn is_in_a_safe_era(&self, branch: &Branch, candidate: &Candidate) -> bool {
         let blocks = branch.blocks.iter().map(|it| &**it).chain([candidate]);
-        let least_era = self.node.progress.lock().least_era;
-        !self.node.awaits_recovery() || self.node.era_after(blocks) >= Some(least_era)
+        let Dependencies { ledger, mempool, progress, .. } = &self.deps;
+        !progress.awaits_recovery()
+            || era_after(ledger, mempool, blocks) >= Some(progress.voting_limits().min_era)
     }
 
     fn is_kept(&mut self, digest: Digest) -> bool {
         let Some(branch) = self.branch(digest) else { return false };
         branch.blocks.iter().for_each(|candidate| self.begin(candidate, true));
-        branch.blocks.last().inspect(|it| self.node.pacemaker.lock().on_notarized(&it.block));
+        branch.blocks.last().inspect(|it| self.deps.pacemaker.lock().on_notarized(&it.block));
         branch.blocks.iter().all(|candidate| candidate.is_kept())
     }
 
@@ -378,11 +411,11 @@ impl<R: Runtime> ConsensusDriver<R> {
             return;
         }
         for digest in missing {
-            let wait_ms = self.node.pacemaker.lock().fetch_delay().as_millis() as u64;
+            let wait_ms = self.deps.pacemaker.lock().fetch_delay().as_millis() as u64;
             let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + wait_ms, 0));
             if now_ms >= *due_ms {
-                let peer = self.node.peers.others().cycle().nth(*asked % 64);
-                self.node.peers.send(peer, &Frame::Wanted(digest));
+                let peer = self.deps.peers.others().cycle().nth(*asked % 64);
+                self.deps.peers.send(peer, &Frame::Wanted(digest));
                 (*due_ms, *asked) = (now_ms + wait_ms * (2 + *asked as u64).min(16), *asked + 1);
             }
             self.wake_ms = self.wake_ms.min(*due_ms);

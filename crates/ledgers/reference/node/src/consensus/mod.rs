@@ -1,11 +1,8 @@
 //! Orders blocks with the Simplex BFT protocol.
 
-pub mod block_builder;
-pub mod block_tree;
-pub mod block_writer;
-pub mod candidate;
-pub mod compact_block;
+mod block_builder;
+mod block_tree;
+mod block_writer;
 pub mod driver;
 pub mod pacemaker;
 pub mod simplex;
-pub mod waste_limit;

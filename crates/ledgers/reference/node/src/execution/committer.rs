@@ -6,17 +6,35 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_ledger_state::{ExecutedBlock, Item, LedgerEvent, RateLimiter};
+use tidewater_protocol::{Height, SigningKey};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::FatalError;
-use crate::consensus::candidate::Candidate;
-use crate::consensus::driver::Link;
-use crate::consensus::waste_limit::wasted_bytes;
-use crate::execution::executor::{Decided, MAX_BATCH};
+use crate::clock::LedgerClock;
+use crate::error::FatalError;
+use crate::execution::candidate::Candidate;
 use crate::execution::finality::{Durable, Input};
-use crate::node::Node;
+use crate::execution::waste_limit::{WasteLimiter, wasted_bytes};
+use crate::ledger::Ledger;
+use crate::mempool::Mempool;
 use crate::p2p::message::Frame;
+use crate::p2p::peers::Peers;
+use crate::progress::Progress;
+
+/// How many final blocks may wait for the executor, and how many for the disk.
+pub const MAX_BATCH: usize = 64;
+
+/// Told of each block: its height, when it was known to be final and when it was on disk (Unix µs).
+pub type Timings = Box<dyn Fn(Height, u64, u64) + Send + Sync>;
+
+/// A decision, and the unexecuted blocks that lead to the one that it names.
+#[derive(Default)]
+pub struct Decided {
+    pub decision: Bytes,
+    pub blocks: Vec<Arc<Candidate>>,
+}
 
 /// A block that has been executed, and is not yet on disk.
 pub struct Uncommitted {
@@ -36,14 +54,25 @@ pub enum Commit {
     Barrier(oneshot::Sender<()>),
 }
 
-#[derive(Clone)]
 pub struct Committer {
-    pub node: Arc<Node>,
+    pub ledger: Arc<Ledger>,
+    pub mempool: Arc<Mutex<Mempool>>,
+    pub progress: Arc<Progress>,
+    pub waste: Arc<Mutex<WasteLimiter>>,
+    pub peers: Peers,
+    pub clock: LedgerClock,
+    pub key: SigningKey,
+    /// See [`crate::timing::Timing::queue_ms`].
+    pub queue_ms: u64,
+    pub timings: Timings,
     pub sealer: mpsc::Sender<Input>,
 }
 
 impl Committer {
-    pub async fn run(self, mut commits: mpsc::Receiver<Commit>) -> Result<(), FatalError> {
+    pub async fn run(
+        self: Arc<Self>,
+        mut commits: mpsc::Receiver<Commit>,
+    ) -> Result<(), FatalError> {
         let mut queued = Vec::new();
         while commits.recv_many(&mut queued, MAX_BATCH).await > 0 {
             let (mut batch, mut barriers) = (Vec::new(), Vec::new());
@@ -61,17 +90,19 @@ impl Committer {
 
     /// Makes executed blocks durable together, and hands them on.
     async fn commit(&self, batch: Vec<Uncommitted>) -> Result<(), FatalError> {
-        let (node, Some(last)) = (&*self.node, batch.last()) else { return Ok(()) };
+        let Some(last) = batch.last() else { return Ok(()) };
         // A decision proves nothing about the batch without the blocks between them.
         let (height, Decided { decision, blocks }) = (last.candidate.block.height, &*last.decided);
         let later = blocks.iter().filter(|it| it.block.height > height);
         let candidates = batch.iter().map(|it| &it.candidate).chain(later);
-        node.store.keep_blocks(candidates.filter(|it| !it.is_kept()).map(|it| &*it.block))?;
-        node.store.commit_all(batch.iter().map(|it| &it.block.executed), decision)?;
+        self.ledger
+            .store
+            .keep_blocks(candidates.filter(|it| !it.is_kept()).map(|it| &*it.block))?;
+        self.ledger.store.commit_all(batch.iter().map(|it| &it.block.executed), decision)?;
         for Uncommitted { block, candidate, rate_limiter, final_us, .. } in batch {
             announce_freezes(&block.executed);
             self.hand_on(block, rate_limiter).await;
-            (node.timings)(candidate.block.height, final_us, node.workers.now().as_micros() as u64);
+            (self.timings)(candidate.block.height, final_us, self.clock.now().as_micros() as u64);
         }
         Ok(())
     }
@@ -79,29 +110,30 @@ impl Committer {
     /// Signs the header of a block that is on disk, takes the block out of the pool, and passes it
     /// to the sealer.
     pub async fn hand_on(&self, mut durable: Durable, rate_limiter: RateLimiter) {
-        let (node, header) = (&self.node, &durable.executed.header);
+        let header = &durable.executed.header;
         if durable.proof.is_none() {
-            let signature = *durable.signature.insert(header.sign(&node.key));
+            let signature = *durable.signature.insert(header.sign(&self.key));
             let height = header.height;
-            node.peers.broadcast(&Frame::Signature { height, signature, again: false });
+            self.peers.broadcast(&Frame::Signature { height, signature, again: false });
         }
-        let queue = Duration::from_millis(node.timing.queue_ms) + 10 * node.peers.round_trip();
-        let budget = rate_limiter.budgets().budget(node.ledger);
+        let queue = Duration::from_millis(self.queue_ms) + 10 * self.peers.round_trip();
+        let budget = rate_limiter.budgets().budget(self.ledger.id());
         let ids = Vec::from_iter(durable.block.items.iter().map(Item::id));
         let _removed = {
-            let mut pool = node.pool.lock();
+            let mut pool = self.mempool.lock();
             pool.follow_rates(rate_limiter, header.time_ms);
-            pool.transactions.on_drained(durable.block.items.len(), queue, node.workers.now());
+            pool.transactions.on_drained(durable.block.items.len(), queue, self.clock.now());
             let removed = pool.on_executed(&durable.block, &ids, header, &durable.inbound);
             pool.transactions.remove_rivals(&durable.executed.events);
             removed
         };
-        node.on_executed(Link::of_header(header), &durable.block);
+        self.progress.on_executed(header, &durable.block);
         // Blocks that are fetched or replayed come faster than they were made.
-        if durable.proof.is_none() && node.is_voting() {
-            let (block, is_valid) = (&durable.block, |it: &_| node.certificates.has_verified(it));
-            let bytes = wasted_bytes(node.ledger, block, &durable.executed.events, is_valid);
-            node.waste.lock().charge(block.view, bytes, budget.bytes_per_s, node.workers.now());
+        if durable.proof.is_none() && self.progress.is_voting() {
+            let (block, is_valid) =
+                (&durable.block, |it: &_| self.ledger.certificates.has_verified(it));
+            let bytes = wasted_bytes(self.ledger.id(), block, &durable.executed.events, is_valid);
+            self.waste.lock().charge(block.view, bytes, budget.bytes_per_s, self.clock.now());
         }
         let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
     }

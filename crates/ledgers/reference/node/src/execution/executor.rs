@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{
     ExecutedBlock, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery,
@@ -14,21 +14,20 @@ use tidewater_ledger_store::{Lookup, Store, state_sync};
 use tidewater_protocol::{Era, Height, LedgerId, LightClient, VerifiedHeader};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::consensus::candidate::Candidate;
-use crate::consensus::driver::Link;
-use crate::consensus::simplex::{Decision, SigningScheme, View};
-use crate::execution::committer::{Commit, Committer, Uncommitted};
+use crate::error::FatalError;
+use crate::execution::candidate::Candidate;
+use crate::execution::committer::{Commit, Committer, Decided, Uncommitted};
 use crate::execution::finality::{Durable, Input};
+use crate::ledger::Ledger;
 use crate::mempool::Mempool;
-use crate::node::Node;
-use crate::sync::catch_up::Asker;
-use crate::workers::spread;
-use crate::{FatalError, Runtime};
+use crate::p2p::peers::{Asker, Peers};
+use crate::progress::{Link, Progress};
+use crate::runtime::Runtime;
+use crate::runtime::workers::spread;
+use crate::view::View;
 
 /// Blocks that are read and checked side by side during a replay.
 const REPLAYED_AT_ONCE: usize = 32;
-/// How many final blocks may wait for the executor, and how many for the disk.
-pub const MAX_BATCH: usize = 64;
 
 pub enum Job {
     /// The next final block.
@@ -45,29 +44,6 @@ pub enum Basis {
     Proof(VerifiedHeader),
 }
 
-/// A decision, and the unexecuted blocks that lead to the one that it names.
-#[derive(Default)]
-pub struct Decided {
-    pub decision: Bytes,
-    pub blocks: Vec<Arc<Candidate>>,
-}
-
-/// The decision that was committed with the newest block, unless the block that it names is not here.
-///
-/// A replica may have signed headers for which it holds no finality proof. Only this shows peers
-/// that have lost their data that those blocks are final, so that they make no others in their place.
-pub fn stored_decision(
-    store: &Store,
-    seats: &SigningScheme,
-    rng: &mut impl Runtime,
-) -> Result<Option<Decision>, FatalError> {
-    let bytes = store.decision(store.committed())?.here();
-    let Some(decision) = bytes.and_then(|bytes| seats.read_decision(rng, bytes)) else {
-        return Ok(None);
-    };
-    Ok(store.block(&decision.block())?.map(|_| decision))
-}
-
 /// The books as of the newest snapshot on disk.
 pub fn open_books(charter: &LedgerConfig, store: &Store) -> Result<LedgerState, FatalError> {
     Ok(match store.latest_snapshot()? {
@@ -82,42 +58,51 @@ pub fn view_at(store: &Store, height: Height) -> Result<View, FatalError> {
     Ok(store.block_at(height)?.here().map_or(height.0, |block| block.view))
 }
 
-pub struct Executor<R> {
-    pub context: R,
-    pub node: Arc<Node>,
+pub struct Executor {
+    pub ledger: Arc<Ledger>,
+    pub mempool: Arc<Mutex<Mempool>>,
+    pub progress: Arc<Progress>,
+    pub peers: Peers,
     /// A replay commits on the executor's own thread.
-    pub committer: Committer,
+    pub committer: Arc<Committer>,
     pub commits: mpsc::Sender<Commit>,
 }
 
-impl<R: Runtime> Executor<R> {
+impl Executor {
     /// Executes again the blocks that were committed after the snapshot.
     pub async fn replay(&self) -> Result<(), FatalError> {
-        let (node, committed) = (&*self.node, self.node.store.committed());
-        let first = node.executed.borrow().height.next();
+        let committed = self.ledger.store.committed();
+        let first = self.progress.executed().height.next();
         for heights in (first.0..=committed.0).collect::<Vec<_>>().chunks(REPLAYED_AT_ONCE) {
             let load = |&height: &u64| {
                 let height = Height(height);
                 let (Lookup::Found(block), Lookup::Found(record)) =
-                    (node.store.block_at(height)?, node.store.record(height)?)
+                    (self.ledger.store.block_at(height)?, self.ledger.store.record(height)?)
                 else {
                     return Err(FatalError::MissingBlock(height));
                 };
-                let candidate = Candidate::new(node, block)?.with_entries(&record.entries);
-                drop(candidate.check(node));
-                Ok((candidate, record.finality.and_then(|it| it.verify(node.genesis()).ok())))
+                let candidate = Candidate::new(&self.mempool, block)?.with_entries(&record.entries);
+                drop(candidate.check(&self.ledger, &self.mempool));
+                Ok((
+                    candidate,
+                    record.finality.and_then(|it| it.verify(self.ledger.genesis()).ok()),
+                ))
             };
             for loaded in spread(heights, 4, |share| share.iter().map(load).collect()) {
                 let (candidate, proof) = loaded?;
                 let (durable, rate_limiter) = self.execute(&candidate, proof)?;
-                node.store.commit(&durable.executed)?;
+                self.ledger.store.commit(&durable.executed)?;
                 self.committer.hand_on(durable, rate_limiter).await;
             }
         }
         Ok(())
     }
 
-    pub async fn run(self, mut jobs: mpsc::Receiver<Job>) -> Result<(), FatalError> {
+    pub async fn run(
+        self,
+        context: impl Runtime,
+        mut jobs: mpsc::Receiver<Job>,
+    ) -> Result<(), FatalError> {
         let mut decided = Arc::<Decided>::default();
         while let Some(job) = jobs.recv().await {
             match job {
@@ -129,7 +114,7 @@ impl<R: Runtime> Executor<R> {
                         }
                         Basis::Proof(proof) => Some(proof),
                     };
-                    let tip = Link::of_header(self.node.books.read().header());
+                    let tip = Link::of_header(self.ledger.state.read().header());
                     if tip.is_parent_of(&candidate.block) {
                         let (block, rate_limiter) = self.execute(&candidate, proof)?;
                         let decided = decided.clone();
@@ -141,7 +126,7 @@ impl<R: Runtime> Executor<R> {
                     let (barrier, passed) = oneshot::channel();
                     self.send(Commit::Barrier(barrier)).await;
                     if passed.await.is_ok() {
-                        self.restore().await?;
+                        self.restore(&context).await?;
                     }
                     let _ = done.send(());
                 }
@@ -161,15 +146,14 @@ impl<R: Runtime> Executor<R> {
         candidate: &Candidate,
         proof: Option<VerifiedHeader>,
     ) -> Result<(Durable, RateLimiter), FatalError> {
-        let node = &*self.node;
-        let mut verifier = candidate.check(node);
-        let mut books = node.books.write();
+        let mut verifier = candidate.check(&self.ledger, &self.mempool);
+        let mut books = self.ledger.state.write();
         // Or the door would stand still, and a backlog's next blocks be short of what waits there.
         let is_heavy = Candidate::is_heavy(&candidate.block);
-        *node.relay_state_snapshot.lock() = is_heavy.then(|| books.relay_state().clone());
+        *self.ledger.relay_state_snapshot.lock() = is_heavy.then(|| books.relay_state().clone());
         let before = (books.relay_state().era(), books.relay_state().scheduled_recovery());
         let executed: ExecutedBlock = books.execute(&candidate.block, &mut verifier);
-        *node.relay_state_snapshot.lock() = None;
+        *self.ledger.relay_state_snapshot.lock() = None;
         let books = parking_lot::RwLockWriteGuard::downgrade(books);
         if proof.as_ref().is_some_and(|proof| *proof.header() != executed.header) {
             return Err(FatalError::Diverged(candidate.block.height));
@@ -191,21 +175,19 @@ impl<R: Runtime> Executor<R> {
         Ok((durable, books.rate_limiter()))
     }
 
-    async fn restore(&self) -> Result<(), FatalError> {
-        let node = &*self.node;
-        let asker = Asker { clock: &self.context, peers: &node.peers };
-        if state_sync::restore(&node.store, &asker, node.genesis(), node.peers.me())
+    async fn restore(&self, clock: &impl Runtime) -> Result<(), FatalError> {
+        let asker = Asker { clock, peers: &self.peers };
+        if state_sync::restore(&self.ledger.store, &asker, self.ledger.genesis(), self.peers.me())
             .await?
             .is_some()
         {
-            let books = open_books(&node.charter, &node.store)?;
+            let books = open_books(&self.ledger.config, &self.ledger.store)?;
             let header = books.header().clone();
             tracing::info!(height = %header.height, "restored from the peers' snapshot");
             let pool = Mempool::new(&books);
-            *node.books.write() = books;
-            *node.pool.lock() = pool;
-            node.progress.lock().executed_in = view_at(&node.store, header.height)?;
-            node.executed.send_replace(Link::of_header(&header));
+            *self.ledger.state.write() = books;
+            *self.mempool.lock() = pool;
+            self.progress.on_snapshot_loaded(&header, view_at(&self.ledger.store, header.height)?);
             let _ = self.committer.sealer.send(Input::Restored(header.height)).await;
         }
         Ok(())

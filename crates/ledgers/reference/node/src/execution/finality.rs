@@ -12,10 +12,15 @@ use tidewater_ledger_state::{Block, ExecutedBlock, LedgerState, ScheduledRecover
 use tidewater_protocol::{Height, Signature, SignedHeader, VerifiedHeader};
 use tokio::sync::mpsc;
 
-use crate::node::Node;
+use crate::clock::LedgerClock;
+use crate::error::FatalError;
+use crate::ledger::Ledger;
 use crate::p2p::message::Frame;
+use crate::p2p::peers::Peers;
+use crate::progress::{Progress, Sealed};
+use crate::runtime::Runtime;
+use crate::runtime::workers::Workers;
 use crate::timing::TIMERS;
-use crate::{FatalError, Runtime, Sealed};
 
 /// How far ahead of our own a peer's signature is still kept.
 const WINDOW: u64 = 1024;
@@ -43,27 +48,41 @@ pub enum Input {
     Proof(Box<SignedHeader>),
 }
 
-pub struct Sealer<R> {
-    context: R,
-    node: Arc<Node>,
+pub struct Sealer {
+    ledger: Arc<Ledger>,
+    progress: Arc<Progress>,
+    peers: Peers,
+    clock: LedgerClock,
+    workers: Workers,
     waiting: VecDeque<Durable>,
     signatures: BTreeMap<Height, BTreeMap<u16, Signature>>,
 }
 
-impl<R: Runtime> Sealer<R> {
-    pub fn new(context: R, node: Arc<Node>) -> Self {
-        Self { context, node, waiting: VecDeque::new(), signatures: BTreeMap::new() }
+impl Sealer {
+    pub fn new(
+        ledger: Arc<Ledger>,
+        progress: Arc<Progress>,
+        peers: Peers,
+        clock: LedgerClock,
+        workers: Workers,
+    ) -> Self {
+        let (waiting, signatures) = Default::default();
+        Self { ledger, progress, peers, clock, workers, waiting, signatures }
     }
 
-    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) -> Result<(), FatalError> {
-        let mut repeat_at = self.context.current() + TIMERS.signature_retry;
+    pub async fn run(
+        mut self,
+        context: impl Runtime,
+        mut inputs: mpsc::Receiver<Input>,
+    ) -> Result<(), FatalError> {
+        let mut repeat_at = context.current() + TIMERS.signature_retry;
         loop {
             tokio::select! {
                 biased;
-                () = self.context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
+                () = context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
                     let asked = self.waiting.iter().take(16).chain(self.waiting.iter().skip(16).last());
                     asked.for_each(|durable| self.repeat(durable));
-                    repeat_at = self.context.current() + TIMERS.signature_retry;
+                    repeat_at = context.current() + TIMERS.signature_retry;
                 }
                 input = inputs.recv() => {
                     let Some(input) = input else { return Ok(()) };
@@ -71,7 +90,7 @@ impl<R: Runtime> Sealer<R> {
                     self.on_input(input);
                     self.seal()?;
                     if self.oldest() != oldest {
-                        repeat_at = self.context.current() + TIMERS.signature_retry;
+                        repeat_at = context.current() + TIMERS.signature_retry;
                     }
                 }
             }
@@ -85,7 +104,7 @@ impl<R: Runtime> Sealer<R> {
     fn repeat(&self, durable: &Durable) {
         if let Some(signature) = durable.signature {
             let height = durable.block.height;
-            self.node.peers.broadcast(&Frame::Signature { height, signature, again: true });
+            self.peers.broadcast(&Frame::Signature { height, signature, again: true });
         }
     }
 
@@ -94,17 +113,17 @@ impl<R: Runtime> Sealer<R> {
             Input::Durable(durable) => {
                 if let Some(signature) = durable.signature {
                     let signatures = self.signatures.entry(durable.block.height).or_default();
-                    signatures.insert(self.node.peers.me(), signature);
+                    signatures.insert(self.peers.me(), signature);
                 }
                 self.waiting.push_back(*durable);
             }
             Input::Restored(height) => {
                 self.waiting.clear();
                 self.signatures.clear();
-                self.node.on_restored(height);
+                self.progress.on_restored(height);
             }
             Input::Signature(peer, height, signature) => {
-                let sealed = self.node.sealed_height();
+                let sealed = self.progress.sealed_height();
                 if height > sealed && height.0 <= sealed.0 + WINDOW {
                     self.signatures.entry(height).or_default().insert(peer, signature);
                 }
@@ -112,7 +131,7 @@ impl<R: Runtime> Sealer<R> {
             Input::Proof(proof) => {
                 let mut waiting = self.waiting.iter_mut().filter(|d| d.proof.is_none());
                 if let Some(durable) = waiting.find(|d| d.executed.header == proof.header) {
-                    durable.proof = proof.verify(self.node.genesis()).ok();
+                    durable.proof = proof.verify(self.ledger.genesis()).ok();
                 }
             }
         }
@@ -131,12 +150,18 @@ impl<R: Runtime> Sealer<R> {
             };
             let Durable { block, executed, inbound, scheduled_recovery, snapshot, .. } = durable;
             self.signatures = self.signatures.split_off(&Height(block.height.0 + 1));
-            self.node.store.seal(finality.proof())?;
+            self.ledger.store.seal(finality.proof())?;
             // A proof becomes durable with the next commit, which on a quiet ledger is far off.
             if is_live && block.items.is_empty() {
-                self.node.store.sync_seals()?;
+                self.ledger.store.sync_seals()?;
             }
-            self.node.on_sealed(Sealed { finality, block, executed, inbound, scheduled_recovery });
+            self.progress.on_sealed(Sealed {
+                finality,
+                block,
+                executed,
+                inbound,
+                scheduled_recovery,
+            });
             if let Some(books) = snapshot {
                 self.save(books);
             }
@@ -147,16 +172,16 @@ impl<R: Runtime> Sealer<R> {
     /// Whether to do without a block's proof, which the peers may have pruned: it is older than the
     /// retention, and a later block's proof shows that it is final.
     fn is_bygone(&self, durable: &Durable) -> bool {
-        let horizon_ms = self.node.store.horizon_ms(self.node.time_ms());
+        let horizon_ms = self.ledger.store.horizon_ms(self.clock.time_ms());
         durable.executed.header.time_ms <= horizon_ms
             && self.waiting.iter().any(|later| later.proof.is_some())
     }
 
     /// Verifies a quorum's signatures at once, and only if that fails looks for the bad ones.
     fn assemble(&mut self, durable: &Durable) -> Option<VerifiedHeader> {
-        let (header, genesis) = (&durable.executed.header, self.node.genesis());
+        let (header, genesis) = (&durable.executed.header, self.ledger.genesis());
         let signatures = self.signatures.get_mut(&header.height)?;
-        let quorum = self.node.peers.quorum();
+        let quorum = self.peers.quorum();
         let verify = |signatures: &BTreeMap<u16, Signature>| {
             let signatures: Vec<_> =
                 signatures.iter().take(quorum).map(|(&by, &s)| (by, s)).collect();
@@ -172,10 +197,11 @@ impl<R: Runtime> Sealer<R> {
     }
 
     fn save(&self, books: LedgerState) {
-        let node = self.node.clone();
-        self.node.workers.start(move || {
-            if let Err(error) = node.store.save_snapshot(books.header().height, books.snapshot()) {
-                node.fail(error);
+        let ledger = self.ledger.clone();
+        self.workers.start(move || {
+            if let Err(error) = ledger.store.save_snapshot(books.header().height, books.snapshot())
+            {
+                ledger.fail(error);
             }
         });
     }

@@ -8,8 +8,7 @@ use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync;
 use tidewater_protocol::{Digest, Height, Signature, SignedHeader, canonical};
 
-pub use crate::consensus::compact_block::CompactBlock;
-use crate::consensus::simplex::Channel;
+pub use crate::p2p::compact_block::CompactBlock;
 
 /// One message on a link.
 #[derive(Debug)]
@@ -37,6 +36,17 @@ pub enum Frame {
     Ask(u64, Question),
     /// The answer to the question of that number.
     Answer(u64, Answer),
+}
+
+/// What one of the engine's messages is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// One replica's vote.
+    Votes,
+    /// A quorum's votes.
+    Certificates,
+    /// Requests for missed certificates, and the answers.
+    Repairs,
 }
 
 /// What one replica may ask another.

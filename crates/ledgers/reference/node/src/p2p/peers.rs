@@ -12,12 +12,15 @@ use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
+use tidewater_ledger_store::state_sync::{self, Request, Response};
 use tidewater_protocol::{Encode, faults, quorum};
 use tokio::sync::oneshot;
 
-use crate::consensus::pacemaker::ViewEnd;
 use crate::ledger_time::median_offset_ms;
 use crate::p2p::message::{Answer, Frame, Question, Status};
+use crate::runtime::unix_us;
+use crate::timing::TIMERS;
+use crate::view::ViewEnd;
 
 /// The most bytes that a vote may have to wait behind.
 const MAX_PASSENGER: usize = 64 << 10;
@@ -178,5 +181,25 @@ impl Peers {
         let ahead = self.memory.lock().heard.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
         let median = median_offset_ms(ahead, self.replicas.into());
         median.filter(|median| median.abs_diff(own_ms) > NOISE_MS).unwrap_or(own_ms)
+    }
+}
+
+/// The peers, as the store's transfers see them.
+pub struct Asker<'a, C> {
+    pub clock: &'a C,
+    pub peers: &'a Peers,
+}
+
+impl<C: Clock> state_sync::Peers for Asker<'_, C> {
+    async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
+        let question = Question::Transfer(request);
+        match self.peers.ask(self.clock, peer, question, TIMERS.transfer_timeout).await? {
+            Answer::Transfer(response) => Some(response),
+            Answer::Status(_) => None,
+        }
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_micros(unix_us(self.clock))
     }
 }

@@ -6,14 +6,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_net::MAX_FRAME;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::consensus::simplex::{Cast, View};
-use crate::node::Node;
 use crate::p2p::rate_limit::RateLimiter;
+use crate::runtime::workers::Workers;
 
 /// Some of a [`Part`], which is given back when this is dropped.
 pub type Lease = OwnedSemaphorePermit;
@@ -31,11 +29,10 @@ impl Part {
     }
 
     /// Does `work` on one of these threads, unless all are busy.
-    pub fn start(&self, node: &Arc<Node>, work: impl FnOnce(&Node) + Send + 'static) {
+    pub fn start(&self, workers: &Workers, work: impl FnOnce() + Send + 'static) {
         if let Some(lease) = self.lease(1) {
-            let its_node = node.clone();
-            node.workers.start(move || {
-                work(&its_node);
+            workers.start(move || {
+                work();
                 drop(lease);
             });
         }
@@ -51,8 +48,6 @@ pub struct Share {
     pub reading: Part,
     /// Bytes of blocks on their way to the orderer.
     pub blocks: Part,
-    /// The vote that shows most of its write-ahead log, which it will ask for if it restarts.
-    vote: Mutex<Option<((View, View), Bytes)>>,
 }
 
 impl Share {
@@ -63,20 +58,6 @@ impl Share {
             chores: Part::of(6),
             reading: Part::of(MAX_FRAME),
             blocks: Part::of(MAX_FRAME),
-            vote: Mutex::default(),
         }
-    }
-
-    pub fn remember_vote(&self, vote: &Bytes) {
-        if let Some(cast) = Cast::claimed_by(vote.clone())
-            && let (rank, mut held) = ((cast.journalled(), cast.view()), self.vote.lock())
-            && held.as_ref().is_none_or(|(newest, _)| *newest < rank)
-        {
-            *held = Some((rank, vote.clone()));
-        }
-    }
-
-    pub fn vote(&self) -> Option<Bytes> {
-        self.vote.lock().as_ref().map(|(_, vote)| vote.clone())
     }
 }

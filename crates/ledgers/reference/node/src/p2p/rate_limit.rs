@@ -8,8 +8,7 @@
 
 use std::time::Duration;
 
-use crate::consensus::simplex::Channel;
-use crate::p2p::message::Frame;
+use crate::p2p::message::{Channel, Frame};
 use crate::timing::TIMERS;
 
 /// Votes, signatures and questions are no larger, and never pay for the frames that are.

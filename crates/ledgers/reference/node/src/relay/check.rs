@@ -3,9 +3,9 @@
 use tidewater_protocol::{Delivery, LedgerId, ProvenDelivery, Submission, VerifyError};
 
 use super::SubmitResult;
-use crate::consensus::candidate::Cached;
+use crate::execution::candidate::Cached;
 use crate::mempool::{Mempool, Room, block_limits};
-use crate::node::Node;
+use crate::replica::Replica;
 
 enum Checked {
     Delivery(ProvenDelivery),
@@ -14,15 +14,15 @@ enum Checked {
 }
 
 /// The verdict, if it can be told without any cryptography.
-pub fn known_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
+pub fn known_verdict(node: &Replica, submission: &Submission) -> Option<SubmitResult> {
     let verdict = pool_verdict(node, submission)?;
-    let witness = &node.certificates.witness;
+    let witness = &node.ledger.certificates.witness;
     let suspects = submission.certificate().and_then(|it| witness.suspects(&it.checkpoint));
     suspects.is_none().then_some(verdict)
 }
 
-fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
-    let mut pool = node.pool.lock();
+fn pool_verdict(node: &Replica, submission: &Submission) -> Option<SubmitResult> {
+    let mut pool = node.mempool.lock();
     let Submission::Delivery(delivery) = submission else {
         return pool.holds_twin_of(submission).then_some(SubmitResult::Accepted);
     };
@@ -30,7 +30,7 @@ fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
         return Some(SubmitResult::Invalid(VerifyError::DeliveryTooLarge));
     }
     let found = delivery.lane();
-    let is_ours = found.destination == node.ledger && found.source != node.ledger;
+    let is_ours = found.destination == node.ledger.id() && found.source != node.ledger.id();
     match pool.lane(found.source).filter(|_| is_ours).map(|lane| lane.room(&delivery.range())) {
         Some(Room::Wanted) => None,
         Some(room) => Some(verdict(room, found.source)),
@@ -40,7 +40,7 @@ fn pool_verdict(node: &Node, submission: &Submission) -> Option<SubmitResult> {
 
 /// Checks submissions, and then adds all that passed to the pool at once, so that they share a block.
 /// The verdicts end with the first that is false. One that is only untimely holds up no other.
-pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
+pub fn admit(node: &Replica, submissions: Vec<Submission>) -> Vec<SubmitResult> {
     let mut passed = Vec::new();
     for submission in submissions {
         let checked = check(node, submission);
@@ -53,28 +53,28 @@ pub fn admit(node: &Node, submissions: Vec<Submission>) -> Vec<SubmitResult> {
         }
     }
     let verdicts = {
-        let mut pool = node.pool.lock();
+        let mut pool = node.mempool.lock();
         Vec::from_iter(passed.into_iter().map(|checked| hold(&mut pool, checked)))
     };
     if verdicts.contains(&SubmitResult::Accepted) {
-        node.wake_consensus.notify_one();
+        node.wakeups.work.notify_one();
     }
     verdicts
 }
 
-fn check(node: &Node, submission: Submission) -> Result<Checked, VerifyError> {
+fn check(node: &Replica, submission: Submission) -> Result<Checked, VerifyError> {
     // However stale or untimely its messages, a certificate that contradicts another is checked.
     if let Some(certificate) = submission.certificate()
-        && let Some(committee) = node.certificates.witness.suspects(&certificate.checkpoint)
+        && let Some(committee) = node.ledger.certificates.witness.suspects(&certificate.checkpoint)
     {
-        node.certificates.verify(certificate, &committee)?;
+        node.ledger.certificates.verify(certificate, &committee)?;
     }
     if let Some(verdict) = pool_verdict(node, &submission) {
         return Ok(Checked::Decided(verdict));
     }
     // The next block's time is the later of the two.
-    let now_ms = node.time_ms().max(node.executed.borrow().time_ms);
-    node.books.read().relay_state().check_time(&submission, now_ms)?;
+    let now_ms = node.clock.time_ms().max(node.progress.executed().time_ms);
+    node.ledger.state.read().relay_state().check_time(&submission, now_ms)?;
     Ok(match submission {
         Submission::Delivery(delivery) => Checked::Delivery(check_delivery(node, delivery)?),
         other if is_wanted(node, &other)? => Checked::Other(other.into()),
@@ -83,27 +83,27 @@ fn check(node: &Node, submission: Submission) -> Result<Checked, VerifyError> {
 }
 
 /// Whether the books would act on a submission other than a delivery.
-fn is_wanted(node: &Node, submission: &Submission) -> Result<bool, VerifyError> {
+fn is_wanted(node: &Replica, submission: &Submission) -> Result<bool, VerifyError> {
     match submission {
         Submission::LimitOrder(order) => {
-            let books = node.books.read().clone();
+            let books = node.ledger.state.read().clone();
             books.check_limit_order(order)
         }
         _ => {
-            let trust = node.books.read().relay_state().clone();
-            trust.would_apply(submission, &mut Cached(&node.certificates))
+            let trust = node.ledger.state.read().relay_state().clone();
+            trust.would_apply(submission, &mut Cached(&node.ledger.certificates))
         }
     }
 }
 
-fn check_delivery(node: &Node, delivery: Delivery) -> Result<ProvenDelivery, VerifyError> {
-    let committee = node.committee_for(&delivery.certificate.checkpoint)?;
+fn check_delivery(node: &Replica, delivery: Delivery) -> Result<ProvenDelivery, VerifyError> {
+    let committee = node.ledger.committee_for(&delivery.certificate.checkpoint)?;
     // First, since a false certificate could demand the hashing of millions of empty messages.
-    let certified = node.certificates.verify(&delivery.certificate, &committee)?;
+    let certified = node.ledger.certificates.verify(&delivery.certificate, &committee)?;
     let proven = delivery.prove()?;
     // Whether it continues what was applied costs no hashing of messages if it begins at the cursor.
     // For any other delivery, execution decides.
-    node.ask_light_client(proven.messages().lane().source, |client| {
+    node.ledger.ask_light_client(proven.messages().lane().source, |client| {
         match client.cursor() == proven.messages().first() {
             true => client.check(&proven, &certified),
             false => Ok(()),

@@ -13,9 +13,9 @@ use tidewater_protocol::{Delivery, LedgerId, Sequence, Submission, VerifyError, 
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore};
 
 use crate::Replica;
-use crate::consensus::compact_block::is_large;
-use crate::consensus::driver::MAX_LAG;
-use crate::node::Node;
+use crate::p2p::compact_block::is_large;
+use crate::progress::MAX_LAG;
+
 use crate::timing::TIMERS;
 use check::{admit, known_verdict};
 
@@ -78,11 +78,11 @@ impl Default for RelayPermits {
 }
 
 impl RelayPermits {
-    fn of(&self, node: &Node, standing: Standing, submissions: &[Submission]) -> Arc<Semaphore> {
+    fn of(&self, node: &Replica, standing: Standing, submissions: &[Submission]) -> Arc<Semaphore> {
         match (standing, submissions) {
             (Standing::Caught, _) => self.caught.clone(),
             (_, [Submission::Evidence(it)])
-                if node.books.read().relay_state().would_freeze_if_valid(it) =>
+                if node.ledger.state.read().relay_state().would_freeze_if_valid(it) =>
             {
                 self.freezing.clone()
             }
@@ -104,7 +104,7 @@ impl Replica {
 
     /// Takes a submission for a coming block. `standing` belongs to the relayer that brought it.
     pub async fn relay(&self, submission: Submission, standing: &mut Standing) -> SubmitResult {
-        if let Some(verdict) = known_verdict(&self.node, &submission) {
+        if let Some(verdict) = known_verdict(self, &submission) {
             return verdict;
         }
         let mut verdicts = self.admit_from(standing, vec![submission], None).await;
@@ -114,7 +114,7 @@ impl Replica {
     /// Takes one round's deliveries for the same block, and returns how many were new.
     pub async fn relay_bundle(&self, bundle: Vec<Delivery>, standing: &mut Standing) -> usize {
         let mut bundle = Vec::from_iter(bundle.into_iter().map(Submission::Delivery));
-        let is_unknown = |it: &Submission| known_verdict(&self.node, it).is_none();
+        let is_unknown = |it: &Submission| known_verdict(self, it).is_none();
         bundle.retain(is_unknown);
         // Honest relayers bring the same messages at the same moment, each under its own certificates.
         // All but the first wait for that one check, and then most often find nothing left to do.
@@ -140,21 +140,21 @@ impl Replica {
         submissions: Vec<Submission>,
         first: Option<OwnedRwLockWriteGuard<()>>,
     ) -> Vec<SubmitResult> {
-        let permits = self.relay_permits.of(&self.node, *standing, &submissions);
+        let permits = self.relay_permits.of(self, *standing, &submissions);
         let permit = Arc::new(permits.acquire_owned().await);
         // Their permit lasts through the penalty, so however many they are, they cost few checks.
         let _lasting = (*standing == Standing::Caught).then(|| permit.clone());
-        let node = self.node.clone();
+        let node = self.clone();
         let work = move || {
             let _held = (permit, first);
             admit(&node, submissions)
         };
-        let verdicts = self.node.workers.run(work).await;
+        let verdicts = self.workers.run(work).await;
         match verdicts.last() {
             Some(SubmitResult::Invalid(refusal)) if !refusal.is_transient() => {
                 self.refused.count(refusal);
                 *standing = Standing::Caught;
-                self.node.workers.sleep(TIMERS.false_submission_penalty).await;
+                self.workers.sleep(TIMERS.false_submission_penalty).await;
             }
             _ if *standing == Standing::Stranger && verdicts.contains(&SubmitResult::Accepted) => {
                 *standing = Standing::Proven;
@@ -167,17 +167,14 @@ impl Replica {
     /// Whether this replica knows where its lanes stand: it has caught up, or waits with its peers
     /// for a ledger that stands still.
     pub fn knows_its_lanes(&self) -> bool {
-        self.node.tip.borrow().is_some() || self.node.progress.lock().is_ledger_still
+        self.tip().borrow().is_some() || self.progress.is_ledger_stalled()
     }
 
     /// Whether the ledger has gone on without this replica, whose grants would then be of messages
     /// that are long applied.
     pub fn is_lagging(&self) -> bool {
-        let executed = self.node.executed.borrow().height;
-        self.node
-            .peers
-            .vouched(|status| status.sealed)
-            .is_some_and(|it| it.0 > executed.0 + MAX_LAG)
+        let executed = self.progress.executed().height;
+        self.peers.vouched(|status| status.sealed).is_some_and(|it| it.0 > executed.0 + MAX_LAG)
     }
 
     /// Which messages a relayer that can prove `size` of them from `source` should bring next.
@@ -188,14 +185,14 @@ impl Replica {
         size: u64,
         relayer: Option<VerifyingKey>,
     ) -> Option<Range<Sequence>> {
-        let (now, mut pool) = (self.node.workers.now(), self.node.pool.lock());
+        let (now, mut pool) = (self.workers.now(), self.mempool.lock());
         let pool_bytes = pool.delivery_bytes();
         pool.lane(source)?.claim(now, Sequence(size), relayer, pool_bytes)
     }
 
     /// Notes that a listed relayer's large delivery, from `first` on, was taken. That ranks its claims.
     pub(crate) fn on_delivered(&self, relayer: VerifyingKey, source: LedgerId, first: Sequence) {
-        if let Some(lane) = self.node.pool.lock().lane(source) {
+        if let Some(lane) = self.mempool.lock().lane(source) {
             lane.on_delivered(relayer, first);
         }
     }

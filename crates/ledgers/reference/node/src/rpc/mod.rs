@@ -187,7 +187,7 @@ impl Relay for Api {
 
     async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
         self.0.tip()?;
-        let signed = self.0.replica.node.executed.borrow().height;
+        let signed = self.0.replica.progress.executed().height;
         self.0.sealed_through(signed).await?;
         Ok(Response::new(pb::HeaderReply { finality: self.0.tip()?.finality.proof().to_bytes() }))
     }

@@ -1,5 +1,6 @@
 //! Brings a replica that has restarted or fallen behind back into consensus.
 
 pub mod catch_up;
-pub mod download;
+mod download;
 pub mod rejoin;
+pub mod status;

@@ -18,16 +18,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::{Era, Height};
 
-use crate::consensus::simplex::{
-    self, Application, Cast, Channel, Decision, SigningScheme, Start, UNSYNCED_VIEWS, View,
-};
-use crate::node::Node;
-use crate::p2p::message::Status;
+use crate::consensus::simplex::{Cast, Engine, Start, UNSYNCED_VIEWS};
+use crate::ledger::Ledger;
+use crate::p2p::message::{Channel, Status};
+use crate::p2p::peers::Peers;
+use crate::progress::{Progress, RestartRefusal, VotingLimits};
 use crate::restore_check::RestoreCheck;
+use crate::runtime::Runtime;
 use crate::timing::TIMERS;
-use crate::{RestartRefusal, Runtime, validators};
+use crate::validators;
+use crate::view::View;
 
 /// What a starting replica has found out. Every view here was proven by signatures.
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,107 +99,111 @@ impl Findings {
     }
 }
 
-/// Follows the ledger until this replica may vote, and then runs the engine.
-pub async fn run(
-    mut context: impl Runtime,
-    node: Arc<Node>,
-    seats: SigningScheme,
-    application: Application,
-) {
-    let mut certificates = node.inlets.listen(Channel::Certificates);
-    let mut findings = Findings { journalled: node.journal.view(), ..Findings::default() };
-    let mut progress = (context.current(), 0);
-    let mut shown = Vec::new();
-    let in_doubt_through = loop {
-        context.sleep(TIMERS.join_poll).await;
-        let statuses = node.peers.statuses();
-        let mut proofs: Vec<_> = std::iter::from_fn(|| certificates.try_recv().ok()).collect();
-        for (peer, status) in statuses.iter().filter(|status| !shown.contains(*status)) {
-            proofs.push((*peer, status.decision.clone()));
-            let vote = seats.own_vote(&mut context, status.your_vote.clone());
-            findings.seen_voting = findings.seen_voting.max(vote.map(Cast::view));
-            findings.seen_journalled = findings.seen_journalled.max(vote.map(Cast::journalled));
-        }
-        for (_, proof) in proofs {
-            if let Some(decision) = seats.read_decision(&mut context, proof) {
-                application.decide(decision);
-            }
-        }
-        findings.decided = node.decisions.borrow().as_ref().map_or(0, Decision::view);
-        findings.greeted = node.greeted_in();
-        findings.executed = node.progress.lock().executed_in;
-        survey(&node, &statuses, &mut findings);
-        // An old decision is no sign of life, or a liar could keep us waiting with its archive.
-        let past = findings.decided.max(findings.executed);
-        if past != progress.1 || !findings.is_level {
-            progress = (context.current(), past);
-        }
-        findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
-        node.progress.lock().is_ledger_still = findings.stalled >= TIMERS.still_ledger_wait;
-        let validators::Findings { check, recovery, .. } = node.validators.lock().clone();
-        findings.is_current = matches!(check, RestoreCheck::Current);
-        findings.recovery = recovery.filter(|_| !findings.is_current && !findings.is_vouched);
-        report_hold(&node, &findings, check);
-        shown = statuses;
-        match findings.verdict() {
-            Verdict::Wait => {}
-            Verdict::Vote => break 0,
-            Verdict::VoteInDoubtThrough(view) => {
-                tracing::warn!(view, "votes were lost, and the ledger cannot go on without us");
-                break view;
-            }
-        }
-    };
-    let start = match node.decisions.borrow().clone() {
-        Some(decision) => Start::After(decision),
-        None => Start::Genesis(node.first_parent),
-    };
-    tracing::info!(view = findings.decided, height = %node.sealed_height(), "caught up; voting");
-    let unrecorded = node.journal.may_have_voted_through().unwrap_or(0);
-    {
-        let mut progress = node.progress.lock();
-        progress.abstains_through = in_doubt_through.max(unrecorded);
-        (progress.hold, progress.least_era) = (None, findings.recovery.unwrap_or_default());
-    }
-    node.on_joined(findings.decided);
-    let engine = context.child("engine");
-    let _ = simplex::start(engine, &seats, &node, application, start).await;
+pub struct Rejoin {
+    pub ledger: Arc<Ledger>,
+    pub progress: Arc<Progress>,
+    pub peers: Peers,
+    pub validators: Arc<Mutex<validators::Findings>>,
 }
 
-fn survey(node: &Node, statuses: &[(u16, Status)], findings: &mut Findings) {
-    let peers = &node.peers;
-    let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
-    // We signed the headers in a quarantined store, so we must have them again before we vote.
-    let vouched = vouched.max(node.store.salvageable().unwrap_or_default().sealed);
-    findings.is_level =
-        statuses.len() + 1 >= peers.quorum() && node.executed.borrow().height >= vouched;
-    findings.is_vouched = peers.vouched(|status| status.is_running) == Some(true);
-    findings.is_new =
-        statuses.iter().filter(|(_, status)| status.is_new).count() == peers.others().count();
-}
-
-/// Tells the operator why the ledger does not start, once it is clear that no peer has more to give.
-fn report_hold(node: &Node, findings: &Findings, check: RestoreCheck) {
-    let hold = match check {
-        _ if findings.is_vouched || findings.stalled < TIMERS.restart_wait_in_doubt => None,
-        RestoreCheck::Current => None,
-        RestoreCheck::Undecided => Some(RestartRefusal::AwaitsValidators),
-        RestoreCheck::Lacks(proof) => Some(RestartRefusal::Restored(proof)),
-    };
-    if std::mem::replace(&mut node.progress.lock().hold, hold.clone()) == hold {
-        return;
+impl Rejoin {
+    /// Follows the ledger until this replica may vote, and then runs the engine.
+    pub async fn run(self, mut context: impl Runtime, engine: Engine) {
+        let Engine { seats, wal, inlets, reports, .. } = &engine;
+        let application = &reports.application;
+        let mut certificates = inlets.listen(Channel::Certificates);
+        let mut findings = Findings { journalled: wal.view(), ..Findings::default() };
+        let mut progress = (context.current(), 0);
+        let mut shown = Vec::new();
+        let in_doubt_through = loop {
+            context.sleep(TIMERS.join_poll).await;
+            let statuses = self.peers.statuses();
+            let mut proofs: Vec<_> = std::iter::from_fn(|| certificates.try_recv().ok()).collect();
+            for (peer, status) in statuses.iter().filter(|status| !shown.contains(*status)) {
+                proofs.push((*peer, status.decision.clone()));
+                let vote = seats.own_vote(&mut context, status.your_vote.clone());
+                findings.seen_voting = findings.seen_voting.max(vote.map(Cast::view));
+                findings.seen_journalled = findings.seen_journalled.max(vote.map(Cast::journalled));
+            }
+            for (_, proof) in proofs {
+                if let Some(decision) = seats.read_decision(&mut context, proof) {
+                    application.decide(decision);
+                }
+            }
+            findings.decided = application.decided_view();
+            findings.greeted = self.progress.own_nonce_view();
+            findings.executed = self.progress.executed_view();
+            self.survey(&statuses, &mut findings);
+            // An old decision is no sign of life, or a liar could keep us waiting with its archive.
+            let past = findings.decided.max(findings.executed);
+            if past != progress.1 || !findings.is_level {
+                progress = (context.current(), past);
+            }
+            findings.stalled = context.current().duration_since(progress.0).unwrap_or_default();
+            self.progress.set_ledger_stalled(findings.stalled >= TIMERS.still_ledger_wait);
+            let validators::Findings { check, recovery, .. } = self.validators.lock().clone();
+            findings.is_current = matches!(check, RestoreCheck::Current);
+            findings.recovery = recovery.filter(|_| !findings.is_current && !findings.is_vouched);
+            self.report_hold(&findings, check);
+            shown = statuses;
+            match findings.verdict() {
+                Verdict::Wait => {}
+                Verdict::Vote => break 0,
+                Verdict::VoteInDoubtThrough(view) => {
+                    tracing::warn!(view, "votes were lost, and the ledger cannot go on without us");
+                    break view;
+                }
+            }
+        };
+        let start = match application.decision() {
+            Some(decision) => Start::After(decision),
+            None => Start::Genesis(LedgerState::first_parent(&self.ledger.config)),
+        };
+        tracing::info!(view = findings.decided, height = %self.progress.sealed_height(), "caught up; voting");
+        let unrecorded = wal.may_have_voted_through().unwrap_or(0);
+        let abstains_through = in_doubt_through.max(unrecorded);
+        let limits =
+            VotingLimits { abstains_through, min_era: findings.recovery.unwrap_or_default() };
+        reports.pacemaker.lock().on_start(reports.clock.now());
+        self.progress.on_joined(self.peers.me(), findings.decided, limits);
+        let _ = engine.start(context.child("engine"), start).await;
     }
-    match hold {
-        None => {}
-        Some(RestartRefusal::AwaitsValidators) => tracing::warn!(
-            "not signing until a quorum of validators confirms that this ledger's data is current"
-        ),
-        Some(RestartRefusal::Restored(proof)) => tracing::error!(
-            lost = %proof.header().height,
-            height = %node.store.committed(),
-            "not signing: this ledger made a block final that no running replica has, as after a \
-             restore from a backup. Start a replica that has the newer data, or else have the \
-             governors order a recovery: see `tidewater health`"
-        ),
+
+    fn survey(&self, statuses: &[(u16, Status)], findings: &mut Findings) {
+        let peers = &self.peers;
+        let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
+        // We signed the headers in a quarantined store, so we must have them again before we vote.
+        let vouched = vouched.max(self.ledger.store.salvageable().unwrap_or_default().sealed);
+        findings.is_level =
+            statuses.len() + 1 >= peers.quorum() && self.progress.executed().height >= vouched;
+        findings.is_vouched = peers.vouched(|status| status.is_running) == Some(true);
+        findings.is_new =
+            statuses.iter().filter(|(_, status)| status.is_new).count() == peers.others().count();
+    }
+
+    /// Tells the operator why the ledger does not start, once it is clear that no peer has more to give.
+    fn report_hold(&self, findings: &Findings, check: RestoreCheck) {
+        let hold = match check {
+            _ if findings.is_vouched || findings.stalled < TIMERS.restart_wait_in_doubt => None,
+            RestoreCheck::Current => None,
+            RestoreCheck::Undecided => Some(RestartRefusal::AwaitsValidators),
+            RestoreCheck::Lacks(proof) => Some(RestartRefusal::Restored(proof)),
+        };
+        if self.progress.replace_refusal(hold.clone()) == hold {
+            return;
+        }
+        match hold {
+            None => {}
+            Some(RestartRefusal::AwaitsValidators) => tracing::warn!(
+                "not signing until a quorum of validators confirms that this ledger's data is current"
+            ),
+            Some(RestartRefusal::Restored(proof)) => tracing::error!(
+                lost = %proof.header().height,
+                height = %self.ledger.store.committed(),
+                "not signing: this ledger made a block final that no running replica has, as after a \
+                 restore from a backup. Start a replica that has the newer data, or else have the \
+                 governors order a recovery: see `tidewater health`"
+            ),
+        }
     }
 }

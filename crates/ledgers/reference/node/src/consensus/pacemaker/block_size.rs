@@ -10,10 +10,9 @@
 
 use std::time::Duration;
 
-use super::ViewEnd;
-use crate::consensus::simplex::View;
 use crate::mempool::block_limits;
 use crate::timing::Timing;
+use crate::view::{View, ViewEnd};
 
 /// Blocks shrink no further, though a single item may be larger.
 const MIN_BYTES: usize = 64 << 10;

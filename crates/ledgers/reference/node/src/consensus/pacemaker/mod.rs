@@ -19,21 +19,12 @@ use std::time::Duration;
 use tidewater_ledger_state::Block;
 use tidewater_protocol::faults;
 
-use crate::consensus::simplex::{View, leader_of};
 use crate::timing::Timing;
+use crate::view::{View, ViewEnd, leader_of};
 use block_size::BlockSize;
 
 /// The timeout allows a view to take this many times as long as views lately have.
 const TIMEOUT_FACTOR: u32 = 3;
-
-/// How a view ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ViewEnd {
-    /// A quorum voted for its block.
-    Block,
-    /// A quorum gave it up.
-    NoBlock,
-}
 
 /// The newest block that a quorum voted for.
 #[derive(Clone, Copy, Default)]

@@ -10,12 +10,16 @@ use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
+use parking_lot::Mutex;
 use tidewater_protocol::Digest;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::{Decision, View};
-use crate::consensus::pacemaker::ViewEnd;
-use crate::node::Node;
+use super::signing_scheme::Decision;
+use crate::clock::LedgerClock;
+use crate::consensus::pacemaker::Pacemaker;
+use crate::p2p::peers::Peers;
+use crate::progress::Wakeups;
+use crate::view::{View, ViewEnd};
 
 /// A question of the engine's. It drops the reply's other end when it no longer cares.
 pub enum Request {
@@ -53,6 +57,15 @@ impl Application {
         decisions: watch::Sender<Option<Decision>>,
     ) -> Self {
         Self { requests, decisions }
+    }
+
+    /// The view of the newest decision, or zero.
+    pub fn decided_view(&self) -> View {
+        self.decisions.borrow().as_ref().map_or(0, Decision::view)
+    }
+
+    pub fn decision(&self) -> Option<Decision> {
+        self.decisions.borrow().clone()
     }
 
     /// Passes on a decision, unless a later one is known: that covers it.
@@ -115,24 +128,45 @@ impl Relay for Application {
 
 /// Those who hear what the engine has seen.
 #[derive(Clone)]
-pub(super) struct Reports(pub Application, pub Arc<Node>);
+pub struct Reports {
+    pub application: Application,
+    pub pacemaker: Arc<Mutex<Pacemaker>>,
+    pub wakeups: Arc<Wakeups>,
+    pub peers: Peers,
+    pub clock: LedgerClock,
+}
+
+impl Reports {
+    fn on_view_end(&self, view: View, end: ViewEnd) {
+        let (now, now_ms) = (self.clock.now(), self.clock.time_ms());
+        let round_trip = self.peers.round_trip();
+        let mut pacemaker = self.pacemaker.lock();
+        if pacemaker.on_view_end(view, end, round_trip, now, now_ms) {
+            let (me, timeout) = (self.peers.me(), pacemaker.timeout());
+            tracing::trace!(me, now_ms, view, ?end, ?timeout, "a view has ended");
+            drop(pacemaker);
+            self.peers.on_view_end(end);
+            self.wakeups.work.notify_one();
+        }
+    }
+}
 
 impl Reporter for Reports {
     type Activity = Activity<Scheme, sha256::Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let (Self(application, node), view) = (self, activity.view().get());
+        let view = activity.view().get();
         match activity {
-            Activity::Certification(_) => node.on_view_end(view, ViewEnd::Block),
-            Activity::Nullification(_) => node.on_view_end(view, ViewEnd::NoBlock),
+            Activity::Certification(_) => self.on_view_end(view, ViewEnd::Block),
+            Activity::Nullification(_) => self.on_view_end(view, ViewEnd::NoBlock),
             Activity::Finalization(finalization) => {
-                node.on_view_end(view, ViewEnd::Block);
-                application.decide(Decision(finalization));
+                self.on_view_end(view, ViewEnd::Block);
+                self.application.decide(Decision(finalization));
             }
             Activity::Nullify(vote) => {
-                let (voter, now) = (usize::from(vote.signer()), node.workers.now());
-                if node.pacemaker.lock().on_given_up(voter, view, now) {
-                    node.wake_consensus.notify_one();
+                let (voter, now) = (usize::from(vote.signer()), self.clock.now());
+                if self.pacemaker.lock().on_given_up(voter, view, now) {
+                    self.wakeups.work.notify_one();
                 }
             }
             _ => {}

@@ -17,28 +17,12 @@ use commonware_utils::channel::ring;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::wal::Outgoing;
-use super::{ConsensusWal, SigningScheme};
-use crate::node::Node;
-use crate::p2p::message::Frame;
+use super::signing_scheme::SigningScheme;
+use super::wal::{ConsensusWal, Outgoing};
+use crate::p2p::message::{Channel, Frame};
 use crate::p2p::peers::Peers;
 
 const BACKLOG: NonZeroUsize = NZUsize!(1024);
-
-/// What one of the engine's messages is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Channel {
-    /// One replica's vote.
-    Votes,
-    /// A quorum's votes.
-    Certificates,
-    /// Requests for missed certificates, and the answers.
-    Repairs,
-}
-
-impl Channel {
-    pub(super) const ALL: [Self; 3] = [Self::Votes, Self::Certificates, Self::Repairs];
-}
 
 type Messages = mpsc::Receiver<(u16, Bytes)>;
 
@@ -73,10 +57,15 @@ impl Inlets {
     }
 }
 
-pub(super) fn open(channel: Channel, seats: &SigningScheme, node: &Node) -> (Sender, Receiver) {
-    let (peers, journal) = (node.peers.clone(), node.journal.clone());
+pub(super) fn open(
+    channel: Channel,
+    seats: &SigningScheme,
+    peers: Peers,
+    journal: ConsensusWal,
+    inlets: &Inlets,
+) -> (Sender, Receiver) {
     let sender = Sender { channel, seats: seats.clone(), peers, journal };
-    (sender, Receiver { seats: seats.clone(), messages: node.inlets.listen(channel) })
+    (sender, Receiver { seats: seats.clone(), messages: inlets.listen(channel) })
 }
 
 #[derive(Clone)]

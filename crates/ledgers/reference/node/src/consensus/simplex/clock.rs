@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::workers::Workers;
+use crate::runtime::workers::Workers;
 
 #[derive(Clone)]
 pub struct EngineClock {

@@ -8,12 +8,8 @@ use commonware_consensus::types::{Participant, Round};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
 
-use super::{SigningScheme, View};
-
-/// The index of the replica that leads `view`, among so many.
-pub fn leader_of(view: View, replicas: usize) -> u16 {
-    (view % replicas as u64) as u16
-}
+use super::signing_scheme::SigningScheme;
+use crate::view::leader_of;
 
 /// Tells the engine who leads each view. It numbers the replicas by their sorted keys.
 #[derive(Clone)]

@@ -18,7 +18,12 @@ use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
 use tidewater_protocol::{Digest, Genesis, LedgerId, SigningKey};
 
-use super::{Channel, UNSYNCED_VIEWS, View};
+use crate::p2p::message::Channel;
+use crate::view::View;
+
+/// A vote for a block may leave unsynced if the disk holds a view at most this far before it.
+/// The rules for restarting depend on it, so a release may lower it only with a new log version.
+pub const UNSYNCED_VIEWS: View = 1;
 
 /// The engine's proof that a block, and so each of its ancestors, is final.
 #[derive(Clone, Debug)]
@@ -66,7 +71,7 @@ pub enum Cast {
 }
 
 impl Cast {
-    /// What a message of [`Votes`](crate::Channel::Votes) claims to be.
+    /// What a message of [`Votes`](Channel::Votes) claims to be.
     pub fn claimed_by(message: Bytes) -> Option<Self> {
         Vote::decode(message).ok().as_ref().map(Self::of)
     }
@@ -132,7 +137,7 @@ impl SigningScheme {
         (0..).zip(self.keys.iter()).find_map(|(replica, known)| (known == key).then_some(replica))
     }
 
-    /// The decision in a message of [`Certificates`](crate::Channel::Certificates), if it is a true one.
+    /// The decision in a message of [`Certificates`](Channel::Certificates), if it is a true one.
     pub fn read_decision(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Decision> {
         match Certificate::decode_cfg(message, &self.scheme.certificate_codec_config()).ok()? {
             Certificate::Finalization(proof) => {

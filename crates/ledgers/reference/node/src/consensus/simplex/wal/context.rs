@@ -11,8 +11,8 @@ use commonware_runtime::{
 use rand_core::{TryCryptoRng, TryRng};
 
 use super::{Blob, ConsensusWal};
-use crate::Runtime;
 use crate::consensus::simplex::EngineClock;
+use crate::runtime::Runtime;
 
 pub struct WalContext<R> {
     inner: R,

@@ -29,7 +29,8 @@ use storage::LogFile;
 pub use sync_rule::Outgoing;
 use tidewater_wal::Wal;
 
-use super::{UNSYNCED_VIEWS, View};
+use super::signing_scheme::UNSYNCED_VIEWS;
+use crate::view::View;
 
 /// How long a lap of the log is, unless a test wants it shorter.
 const LAP_BYTES: u64 = 2 << 20;

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::consensus::simplex::{Cast, Channel, View};
+use crate::consensus::simplex::signing_scheme::Cast;
+use crate::p2p::message::Channel;
+use crate::view::View;
 
 /// What a message that the engine sends commits this replica to.
 #[derive(Clone, Copy, Debug)]

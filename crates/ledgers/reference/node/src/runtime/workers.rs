@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
-use crate::Runtime;
+use crate::runtime::Runtime;
 
 const MAX_THREADS: usize = 8;
 
@@ -33,7 +33,7 @@ impl<R: Runtime> Host for R {
     }
 
     fn now_us(&self) -> u64 {
-        crate::unix_us(self)
+        crate::runtime::unix_us(self)
     }
 }
 

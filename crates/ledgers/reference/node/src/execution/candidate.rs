@@ -8,17 +8,19 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use tidewater_ledger_state::{
     Block, Item, LedgerEvent, Transaction, TransactionEvent, TransactionVerifier, Verifier,
 };
 use tidewater_protocol::{
-    Certificate, Committee, Delivery, Digest, MessageBatch, NetworkId, ProvenDelivery, Submission,
-    VerifiedCertificate, VerifyError,
+    Certificate, Committee, Delivery, Digest, Era, MessageBatch, NetworkId, ProvenDelivery,
+    Submission, VerifiedCertificate, VerifyError,
 };
 
-use crate::mempool::block_limits;
-use crate::node::Node;
-use crate::workers::spread;
+use crate::ledger::Ledger;
+use crate::mempool::{Mempool, block_limits};
+use crate::progress::Link;
+use crate::runtime::workers::spread;
 
 /// Fewer signatures than this are not worth a thread of their own.
 const SIGNATURES_A_THREAD: usize = 1024;
@@ -41,11 +43,11 @@ pub struct Candidate {
 
 impl Candidate {
     /// Hashes the deliveries that the pool has not, and takes the pool's copy of the others.
-    pub fn new(node: &Node, mut block: Block) -> Result<Self, VerifyError> {
+    pub fn new(mempool: &Mutex<Mempool>, mut block: Block) -> Result<Self, VerifyError> {
         let mut proven = HashMap::new();
         let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
         for delivery in block.deliveries() {
-            let pooled = node.pool.lock().proven(&delivery.id());
+            let pooled = mempool.lock().proven(&delivery.id());
             is_certified.push(AtomicBool::new(pooled.is_some()));
             match pooled {
                 Some(known) => drop(proven.insert(delivery.id(), known)),
@@ -91,6 +93,10 @@ impl Candidate {
         Self { skipped: Some(skipped), ..self }
     }
 
+    pub fn link(&self) -> Link {
+        Link { digest: self.digest, height: self.block.height, time_ms: self.block.time_ms }
+    }
+
     /// Whether [`Self::new`] might take long enough to be worth another thread.
     pub fn is_heavy(block: &Block) -> bool {
         block.deliveries().map(|d| d.batch.messages.packed().len()).sum::<usize>() > BYTES_A_THREAD
@@ -99,9 +105,10 @@ impl Candidate {
     /// Puts the blocks on disk with one sync, unless they are there.
     pub fn keep_all(
         candidates: &[Arc<Self>],
-        node: &Node,
+        ledger: &Ledger,
     ) -> Result<(), tidewater_ledger_store::Error> {
-        node.store
+        ledger
+            .store
             .keep_blocks(candidates.iter().filter(|it| !it.is_kept()).map(|it| &*it.block))?;
         candidates.iter().for_each(|it| it.is_kept.store(true, Ordering::Release));
         Ok(())
@@ -118,20 +125,24 @@ impl Candidate {
     }
 
     /// Checks every signature ahead of execution, which then finds the answers ready.
-    pub fn check<'a>(&'a self, node: &'a Node) -> impl TransactionVerifier + 'a {
+    pub fn check<'a>(
+        &'a self,
+        ledger: &'a Ledger,
+        mempool: &Mutex<Mempool>,
+    ) -> impl TransactionVerifier + use<'a> {
         let badly_signed = self.badly_signed.get_or_init(|| {
-            self.verify_certificates(node);
-            self.skipped.clone().unwrap_or_else(|| self.find_badly_signed(node))
+            self.verify_certificates(ledger);
+            self.skipped.clone().unwrap_or_else(|| self.find_badly_signed(ledger, mempool))
         });
-        Checked { node, proven: &self.proven, badly_signed }
+        Checked { ledger, proven: &self.proven, badly_signed }
     }
 
-    fn verify_certificates(&self, node: &Node) {
+    fn verify_certificates(&self, ledger: &Ledger) {
         let certificates = self.block.items.iter().filter_map(certificate);
-        let answerable = |it: &'_ Certificate| node.committee_for(&it.checkpoint).ok();
+        let answerable = |it: &'_ Certificate| ledger.committee_for(&it.checkpoint).ok();
         let all = Vec::from_iter(certificates.filter_map(|it| Some((it, answerable(it)?))));
-        node.certificates.verify_all(&all);
-        let valid = all.iter().filter(|(it, by)| node.certificates.verify(it, by).is_ok());
+        ledger.certificates.verify_all(&all);
+        let valid = all.iter().filter(|(it, by)| ledger.certificates.verify(it, by).is_ok());
         let valid = Vec::from_iter(valid.map(|(certificate, _)| *certificate));
         for (delivery, is_certified) in self.block.deliveries().zip(&self.is_certified) {
             is_certified.store(valid.contains(&&delivery.certificate), Ordering::Relaxed);
@@ -139,20 +150,36 @@ impl Candidate {
     }
 
     /// Checks in one batch the transactions that are not in the pool.
-    fn find_badly_signed(&self, node: &Node) -> HashSet<Digest> {
+    fn find_badly_signed(&self, ledger: &Ledger, mempool: &Mutex<Mempool>) -> HashSet<Digest> {
         let ids = Vec::from_iter(transactions(&self.block).map(Transaction::id));
         let is_known = {
-            let pool = &node.pool.lock().transactions;
+            let pool = &mempool.lock().transactions;
             Vec::from_iter(ids.iter().map(|id| pool.contains(id)))
         };
         let unknown = transactions(&self.block).zip(is_known).filter(|(_, is_known)| !is_known);
         let unknown = Vec::from_iter(unknown.map(|(it, _)| it.clone()));
-        let network = node.genesis().network;
+        let network = ledger.genesis().network;
         let verdicts =
             spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));
         let judged = unknown.iter().zip(verdicts);
         judged.filter(|(_, is_signed)| !is_signed).map(|(it, _)| it.id()).collect()
     }
+}
+
+/// The era of the last of these blocks' headers, if they were executed next.
+pub fn era_after<'a>(
+    ledger: &Ledger,
+    mempool: &Mutex<Mempool>,
+    branch: impl IntoIterator<Item = &'a Candidate>,
+) -> Option<Era> {
+    let mut books = ledger.state.read().clone();
+    for candidate in branch {
+        if candidate.block.height > books.header().height {
+            Link::of_header(books.header()).is_parent_of(&candidate.block).then_some(())?;
+            books.execute(&candidate.block, &mut candidate.check(ledger, mempool));
+        }
+    }
+    Some(books.header().era)
 }
 
 /// Checks a submission, but no certificate twice. It is never shown a transaction.
@@ -173,7 +200,7 @@ impl Verifier for Cached<'_> {
 }
 
 struct Checked<'a> {
-    node: &'a Node,
+    ledger: &'a Ledger,
     proven: &'a HashMap<Digest, ProvenDelivery>,
     badly_signed: &'a HashSet<Digest>,
 }
@@ -190,7 +217,7 @@ impl Verifier for Checked<'_> {
         claim: &Certificate,
         by: &Committee,
     ) -> Result<VerifiedCertificate, VerifyError> {
-        self.node.certificates.verify(claim, by)
+        self.ledger.certificates.verify(claim, by)
     }
 
     fn verify_delivery(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {

@@ -1,4 +1,4 @@
-//! The [`crate::Runtime`] of a real process: tokio's tasks and timers.
+//! The [`crate::runtime::Runtime`] of a real process: tokio's tasks and timers.
 //!
 //! It stands in for commonware's own, which syncs the whole file system when it starts
 //! (journal/engine-journal.md). Its clock never jumps, whatever the machine's does.

@@ -10,8 +10,8 @@ use std::time::Duration;
 use tidewater_ledger_state::{Block, Item, LedgerEvent, TransactionEvent};
 use tidewater_protocol::{Certificate, Delivery, LedgerId, Submission};
 
-use crate::consensus::simplex::{View, leader_of};
 use crate::mempool::block_limits;
+use crate::view::{View, leader_of};
 
 /// What a leader may waste each second beyond that budget. Handovers and evidence count as waste.
 const SPARE_BYTES_PER_S: u64 = 1 << 20;

@@ -1,0 +1,66 @@
+//! The replica's clock, corrected by the median clocks of its peers and of the validators.
+//!
+//! This module holds the readings. The rules that combine them are in [`crate::ledger_time`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::ledger_time::corrected_ms;
+use crate::p2p::peers::Peers;
+use crate::runtime::workers::Workers;
+
+#[derive(Clone)]
+pub struct LedgerClock {
+    local: Workers,
+    peers: Peers,
+    max_skew_ms: u64,
+    /// How far the validators' median clock is ahead of this machine's, once that is known.
+    validators_offset_ms: Arc<Mutex<Option<i64>>>,
+}
+
+impl LedgerClock {
+    pub fn new(local: Workers, peers: Peers, max_skew_ms: u64) -> Self {
+        Self { local, peers, max_skew_ms, validators_offset_ms: Arc::default() }
+    }
+
+    /// This machine's uncorrected time since the Unix epoch, for measuring intervals.
+    pub fn now(&self) -> Duration {
+        self.local.now()
+    }
+
+    /// The ledger's time in Unix milliseconds, which is used for block timestamps.
+    pub fn time_ms(&self) -> u64 {
+        let validators_ms = *self.validators_offset_ms.lock();
+        let replicas_ms = self.peers.ahead_ms(self.correction_ms());
+        self.local_plus(corrected_ms(replicas_ms, validators_ms, self.max_skew_ms))
+    }
+
+    /// This machine's time in Unix milliseconds, corrected if the validators show that it is wrong.
+    pub fn clock_ms(&self) -> u64 {
+        self.local_plus(self.correction_ms())
+    }
+
+    /// The offset to the validators' time, or zero if this machine is within the allowed skew.
+    pub fn correction_ms(&self) -> i64 {
+        corrected_ms(0, *self.validators_offset_ms.lock(), self.max_skew_ms)
+    }
+
+    /// Records how far the validators' median clock is ahead of this machine's.
+    pub fn on_validators_clock(&self, offset_ms: i64) {
+        let before_ms = self.correction_ms();
+        *self.validators_offset_ms.lock() = Some(offset_ms);
+        let correction_ms = self.correction_ms();
+        if correction_ms.abs_diff(before_ms) > self.max_skew_ms && correction_ms != 0 {
+            tracing::warn!(
+                correction_ms,
+                "this machine's clock is wrong, so the validators' time is used; set the clock and restart the replica"
+            );
+        }
+    }
+
+    fn local_plus(&self, offset_ms: i64) -> u64 {
+        (self.now().as_millis() as u64).saturating_add_signed(offset_ms)
+    }
+}

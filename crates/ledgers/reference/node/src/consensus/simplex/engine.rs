@@ -1,0 +1,87 @@
+//! Configures and starts commonware's Simplex engine.
+
+use std::time::Duration;
+
+use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
+use commonware_consensus::types::{Epoch, ViewDelta};
+use commonware_cryptography::sha256;
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_runtime::buffer::paged::{CacheRef, page_size};
+use commonware_utils::{NZDuration, NZUsize};
+use tidewater_protocol::Digest;
+
+use super::application::Reports;
+use super::channels::{self, Inlets};
+use super::clock::EngineClock;
+use super::leaders::Leaders;
+use super::signing_scheme::{Decision, SigningScheme};
+use super::wal::{ConsensusWal, WalContext};
+use crate::p2p::message::Channel;
+use crate::runtime::Runtime;
+use crate::timing::Timing;
+
+/// Where the engine begins, unless its journal has come further.
+pub enum Start {
+    /// At the digest that the ledger's first block names as its parent.
+    Genesis(Digest),
+    /// After a final block. The engine votes in no view up to that block's.
+    After(Decision),
+}
+
+/// All that the engine needs, held until this replica may vote.
+pub struct Engine {
+    pub seats: SigningScheme,
+    pub wal: ConsensusWal,
+    pub inlets: Inlets,
+    pub clock: EngineClock,
+    pub reports: Reports,
+    pub timing: Timing,
+}
+
+impl Engine {
+    /// Starts voting, until the handle is aborted or the calling task ends. Its thread waits for syncs.
+    pub fn start(self, context: impl Runtime, start: Start) -> Handle<()> {
+        let Self { seats, wal, inlets, clock, reports, timing } = self;
+        let peers = reports.peers.clone();
+        let config = simplex::Config {
+            scheme: seats.scheme().clone(),
+            elector: Leaders::new(&seats),
+            blocker: channels::NeverBlock,
+            automaton: reports.application.clone(),
+            relay: reports.application.clone(),
+            reporter: reports,
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: "votes".into(),
+            mailbox_size: NZUsize!(1024),
+            epoch: Epoch::zero(),
+            floor: match start {
+                Start::Genesis(digest) => Floor::Genesis(sha256::Digest(digest.0)),
+                Start::After(decision) => Floor::Finalized(decision.into_finalization()),
+            },
+            replay_buffer: NZUsize!(4096),
+            write_buffer: NZUsize!(4096),
+            page_cache: CacheRef::new(page_size(256), NZUsize!(64)),
+            // Both are longer than the pacemaker's, which ends a view by advancing the engine's clock.
+            leader_timeout: timing.engine_timeout() * 2 / 3,
+            certification_timeout: timing.engine_timeout(),
+            timeout_retry: timing.vote_retry,
+            view_retention: ViewDelta::new(8),
+            // Lets a leader resign at once. The engine also skips a leader that was silent while its clock
+            // was advanced twice, so a dead one costs nothing when another takes its place among the skipped.
+            skip: SkipPolicy::Enabled {
+                timeout: timing.engine_timeout() * 2,
+                budget: SkipBudget::default(),
+            },
+            fetch_timeout: NZDuration!(timing.fetch_timeout),
+            fetch_retry_delay: Duration::from_millis(20),
+            forward: ForwardPolicy::Disabled,
+        };
+        let [votes, certificates, repairs] =
+            [Channel::Votes, Channel::Certificates, Channel::Repairs]
+                .map(|it| channels::open(it, &seats, peers.clone(), wal.clone(), &inlets));
+        let context = WalContext::new(context, wal, clock);
+        simplex::Engine::new(context, config).start(votes, certificates, repairs)
+    }
+}

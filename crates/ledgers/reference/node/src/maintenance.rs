@@ -1,0 +1,81 @@
+//! Periodic maintenance: scrubs the store, prunes old data, backfills history after a state sync,
+//! and evicts transactions that have become invalid from the mempool.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tidewater_ledger_store::{Scrubber, state_sync};
+
+use crate::clock::LedgerClock;
+use crate::error::FatalError;
+use crate::ledger::Ledger;
+use crate::ledger_time::RetentionTimer;
+use crate::mempool::Mempool;
+use crate::p2p::peers::{Asker, Peers};
+use crate::progress::Progress;
+use crate::runtime::{Runtime, unix_us};
+use crate::timing::TIMERS;
+
+/// How much is scrubbed in each `TIMERS.maintenance_interval`: ten minutes at full load are read in about as long.
+const SCRUB_BYTES: u64 = 1 << 20;
+/// The same in the first pass. Damage is likeliest after a crash, and a repair that begins while
+/// another replica is down stops the ledger.
+const FIRST_SCRUB_BYTES: u64 = 16 << 20;
+/// How much longer everything is kept while governors may need it to repair a forged lane.
+const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
+
+pub struct Maintenance {
+    pub ledger: Arc<Ledger>,
+    pub mempool: Arc<Mutex<Mempool>>,
+    pub progress: Arc<Progress>,
+    pub peers: Peers,
+    pub clock: LedgerClock,
+    /// See [`crate::timing::Timing::queue_ms`].
+    pub queue_ms: u64,
+    /// Receives the number of complete passes of the scrubber.
+    pub scrub_passes: Arc<AtomicU64>,
+}
+
+impl Maintenance {
+    /// Looks after the disk: scrubs it, fetches the history from before a snapshot, and drops what is old.
+    pub async fn run(self, context: impl Runtime) -> Result<(), FatalError> {
+        let (mut scrubber, mut timer) =
+            (Scrubber::default(), RetentionTimer::new(self.ledger.store.retention_ms()));
+        loop {
+            context.sleep(TIMERS.maintenance_interval).await;
+            let budget = if scrubber.passes == 0 { FIRST_SCRUB_BYTES } else { SCRUB_BYTES };
+            scrubber.step(&self.ledger.store, budget)?;
+            self.scrub_passes.store(scrubber.passes, Ordering::Relaxed);
+            self.evict_invalid();
+            let block_ms = self.progress.executed().time_ms;
+            let ledger_ms = self.clock.time_ms().min(block_ms);
+            // A clock that has leapt ahead prunes nothing that this process has not held for long enough.
+            let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
+            let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
+            let is_disputed = self.ledger.state.read().relay_state().is_disputed_since(long_ago_ms);
+            self.ledger.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;
+            if self.progress.is_voting() {
+                let asker = Asker { clock: &context, peers: &self.peers };
+                let (store, genesis, me) =
+                    (&self.ledger.store, self.ledger.genesis(), self.peers.me());
+                state_sync::backfill(store, &asker, genesis, me, ledger_ms).await?;
+                state_sync::backfill_archive(store, &asker, genesis, me, ledger_ms).await?;
+                if self.ledger.store.discard_replaced(ledger_ms)? {
+                    tracing::info!("the store is repaired, and the damaged files are removed");
+                }
+            }
+        }
+    }
+
+    /// Drops the transactions that have waited long, if the books would no longer take them.
+    /// A client that still wants one sends it again, and is told why.
+    fn evict_invalid(&self) {
+        let long_ago_ms = self.clock.time_ms().saturating_sub(self.queue_ms);
+        let old = self.mempool.lock().transactions.older_than(long_ago_ms);
+        let refused =
+            old.iter().filter(|it| self.ledger.state.read().check_transaction(it).is_err());
+        let refused = Vec::from_iter(refused.map(|it| it.id()));
+        let _removed = self.mempool.lock().transactions.remove(&refused);
+    }
+}

@@ -1,0 +1,283 @@
+//! How far this replica has come: the newest dispatched, executed and sealed blocks, and the state
+//! of its rejoin after a restart.
+//!
+//! A block is *decided* when consensus finalizes it, *dispatched* when the executor has been given
+//! it, *executed* when its effects are on disk, and *sealed* when a quorum has signed its header.
+//! Clients see only sealed blocks, and never a lower height than before a restart.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_connector::InboundLane;
+use tidewater_ledger_state::{Block, ExecutedBlock, ScheduledRecovery};
+use tidewater_protocol::{Digest, Era, Header, Height, VerifiedHeader};
+use tokio::sync::{Notify, broadcast, watch};
+
+use crate::view::View;
+
+/// A replica stops voting while more than this many dispatched blocks are not yet sealed.
+pub const MAX_LAG: u64 = 8;
+
+/// The fields of a block that its child is checked against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Link {
+    pub digest: Digest,
+    pub height: Height,
+    pub time_ms: u64,
+}
+
+impl Link {
+    pub fn of_header(header: &Header) -> Self {
+        Self { digest: header.block, height: header.height, time_ms: header.time_ms }
+    }
+
+    pub fn is_parent_of(&self, block: &Block) -> bool {
+        block.parent == self.digest
+            && self.height.0.checked_add(1) == Some(block.height.0)
+            && block.time_ms >= self.time_ms
+    }
+}
+
+/// A final block that a quorum has on disk, and what it did.
+#[derive(Debug)]
+pub struct Sealed {
+    /// The header, and its proof.
+    pub finality: VerifiedHeader,
+    /// The block.
+    pub block: Arc<Block>,
+    /// What it did.
+    pub executed: ExecutedBlock,
+    /// Each inbound lane after it.
+    pub inbound: Vec<InboundLane>,
+    /// The recovery that is pending after it.
+    pub scheduled_recovery: Option<ScheduledRecovery>,
+}
+
+/// Why a replica that has caught up with its peers still refuses to restart the ledger.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RestartRefusal {
+    /// Too few validators have confirmed that the replica's data is current.
+    AwaitsValidators,
+    /// The ledger once finalized this header, and no running replica has it.
+    Restored(VerifiedHeader),
+}
+
+/// Notifications that wake the consensus driver.
+#[derive(Default)]
+pub struct Wakeups {
+    /// Something has happened that the driver should always look at.
+    pub work: Notify,
+    /// A block was executed or sealed. The driver listens only while it waits for that.
+    pub progress: Notify,
+    /// The mempool has a new transaction. Only an idle leader listens.
+    pub transaction: Notify,
+}
+
+/// The limits on voting that a replica accepts when it rejoins consensus.
+#[derive(Clone, Copy, Default)]
+pub struct VotingLimits {
+    /// The replica neither proposes nor notarizes up to this view: its previous run may have.
+    pub abstains_through: View,
+    /// The replica votes only for blocks of this era or later, because the earlier era lost blocks.
+    pub min_era: Era,
+}
+
+pub struct Progress {
+    executed: watch::Sender<Link>,
+    tip: watch::Sender<Option<Arc<Sealed>>>,
+    sealed: broadcast::Sender<Arc<Sealed>>,
+    wakeups: Arc<Wakeups>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    dispatched: Height,
+    executed_view: View,
+    sealed: Height,
+    newest_sealed: Option<Arc<Sealed>>,
+    /// This replica's recovery nonce, until it votes. See [`crate::sync::rejoin`].
+    nonce: Option<u64>,
+    /// The view of the first executed block that carries `nonce`.
+    nonce_view: Option<View>,
+    /// Each rejoining peer's recovery nonce, and whether an executed block has carried it.
+    peer_nonces: BTreeMap<u16, (u64, bool)>,
+    /// The newest decided view and executed height when this replica began to vote.
+    joined_at: (View, Height),
+    limits: VotingLimits,
+    refusal: Option<RestartRefusal>,
+    is_ledger_stalled: bool,
+}
+
+impl State {
+    fn may_publish(&self, sealed: &Sealed) -> bool {
+        let (view, height) = self.joined_at;
+        self.nonce.is_none()
+            && sealed.finality.header().era >= self.limits.min_era
+            && sealed.block.view >= view
+            && sealed.block.height >= height
+    }
+}
+
+impl Progress {
+    /// The progress of a replica that starts from `header`, whose block is of `executed_view`.
+    pub fn new(header: &Header, executed_view: View, nonce: u64, wakeups: Arc<Wakeups>) -> Self {
+        let (sealed, nonce) = (header.height, Some(nonce));
+        Self {
+            executed: watch::Sender::new(Link::of_header(header)),
+            tip: watch::Sender::new(None),
+            sealed: broadcast::Sender::new(32),
+            wakeups,
+            state: Mutex::new(State { sealed, executed_view, nonce, ..State::default() }),
+        }
+    }
+
+    pub fn dispatched_height(&self) -> Height {
+        self.state.lock().dispatched
+    }
+
+    /// The newest block whose effects are on disk.
+    pub fn executed(&self) -> Link {
+        *self.executed.borrow()
+    }
+
+    pub fn executed_view(&self) -> View {
+        self.state.lock().executed_view
+    }
+
+    pub fn sealed_height(&self) -> Height {
+        self.state.lock().sealed
+    }
+
+    /// The newest block that clients may see, or `None` until this replica has caught up.
+    pub fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
+        self.tip.subscribe()
+    }
+
+    /// Every new tip, in order.
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Sealed>> {
+        self.sealed.subscribe()
+    }
+
+    pub fn own_nonce(&self) -> Option<u64> {
+        self.state.lock().nonce
+    }
+
+    pub fn own_nonce_view(&self) -> Option<View> {
+        self.state.lock().nonce_view
+    }
+
+    /// The recovery nonces that this replica's next block should carry.
+    pub fn pending_nonces(&self, limit: usize) -> Vec<u64> {
+        let state = self.state.lock();
+        let pending = state.peer_nonces.values().filter(|(_, is_executed)| !is_executed);
+        pending.map(|(nonce, _)| *nonce).take(limit).collect()
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.own_nonce().is_none()
+    }
+
+    pub fn voting_limits(&self) -> VotingLimits {
+        self.state.lock().limits
+    }
+
+    /// Whether the ledger lost blocks, and has not yet sealed one in the era of its recovery.
+    pub fn awaits_recovery(&self) -> bool {
+        let state = self.state.lock();
+        let era = state.newest_sealed.as_ref().map_or(Era(0), |it| it.finality.header().era);
+        era < state.limits.min_era
+    }
+
+    pub fn refusal(&self) -> Option<RestartRefusal> {
+        self.state.lock().refusal.clone()
+    }
+
+    /// Records why this replica refuses to restart the ledger, and returns the previous reason.
+    pub fn replace_refusal(&self, refusal: Option<RestartRefusal>) -> Option<RestartRefusal> {
+        std::mem::replace(&mut self.state.lock().refusal, refusal)
+    }
+
+    /// Whether this replica has no tip yet, but has all that its peers have, and nothing has been
+    /// decided for a while.
+    pub fn is_ledger_stalled(&self) -> bool {
+        self.state.lock().is_ledger_stalled
+    }
+
+    pub fn set_ledger_stalled(&self, is_stalled: bool) {
+        self.state.lock().is_ledger_stalled = is_stalled;
+    }
+
+    /// Records the nonce in a peer's status request. A peer that votes sends none.
+    pub fn on_peer_nonce(&self, peer: u16, nonce: Option<u64>) {
+        let nonces = &mut self.state.lock().peer_nonces;
+        match nonce {
+            None => drop(nonces.remove(&peer)),
+            Some(nonce) if nonces.get(&peer).is_none_or(|(known, _)| *known != nonce) => {
+                nonces.insert(peer, (nonce, false));
+                self.wakeups.work.notify_one();
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn on_dispatched(&self, height: Height) {
+        self.state.lock().dispatched = height;
+    }
+
+    pub fn on_executed(&self, header: &Header, block: &Block) {
+        let mut state = self.state.lock();
+        if state.nonce.is_some_and(|own| block.recovery_nonces.contains(&own)) {
+            state.nonce_view.get_or_insert(block.view);
+        }
+        state.executed_view = block.view;
+        for (nonce, is_executed) in state.peer_nonces.values_mut() {
+            *is_executed |= block.recovery_nonces.contains(nonce);
+        }
+        self.executed.send_replace(Link::of_header(header));
+        self.wakeups.progress.notify_one();
+    }
+
+    pub fn on_sealed(&self, sealed: Sealed) {
+        let (sealed, mut state) = (Arc::new(sealed), self.state.lock());
+        state.sealed = sealed.block.height;
+        state.newest_sealed = Some(sealed.clone());
+        if state.may_publish(&sealed) {
+            state.is_ledger_stalled = false;
+            self.tip.send_replace(Some(sealed.clone()));
+            let _ = self.sealed.send(sealed);
+        }
+        self.wakeups.progress.notify_one();
+    }
+
+    /// Records that the executor has replaced the state with a snapshot, taken at `header`.
+    pub fn on_snapshot_loaded(&self, header: &Header, view: View) {
+        self.state.lock().executed_view = view;
+        self.executed.send_replace(Link::of_header(header));
+    }
+
+    /// Records that sealing continues from that snapshot. There is no tip until the next block.
+    pub fn on_restored(&self, height: Height) {
+        let mut state = self.state.lock();
+        (state.sealed, state.newest_sealed) = (height, None);
+        // The old nonce may be in a skipped block, and peers propose each nonce only once.
+        state.nonce = state.nonce.map(|own| own.wrapping_add(1));
+        self.tip.send_replace(None);
+        self.wakeups.work.notify_one();
+    }
+
+    /// Records that replica `me` begins to vote. Nothing is published until sealing has reached
+    /// view `decided`, because clients could otherwise see less than the previous run showed them.
+    pub fn on_joined(&self, me: u16, decided: View, limits: VotingLimits) {
+        self.wakeups.work.notify_one();
+        let mut state = self.state.lock();
+        (state.limits, state.refusal) = (limits, None);
+        // A nonce also forces a checkpoint, so this replica proposes its own if no block has it.
+        if let (Some(own), None) = (state.nonce.take(), state.nonce_view) {
+            state.peer_nonces.insert(me, (own, false));
+        }
+        state.joined_at = (decided, self.executed().height);
+        self.tip.send_replace(state.newest_sealed.clone().filter(|it| state.may_publish(it)));
+    }
+}

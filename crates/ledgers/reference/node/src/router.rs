@@ -1,0 +1,208 @@
+//! Takes each frame from a peer to the part of the replica that it is for.
+//!
+//! Never waits for any of them: what a part has no room for is dropped, as the link might have done.
+//! The work that one peer can cause is bounded apart from the other peers', by its [`Share`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_ledger_state::Block;
+use tidewater_ledger_store::state_sync;
+use tidewater_net::MAX_FRAME;
+use tidewater_protocol::{Decode, DecodeError, Digest, Height};
+use tokio::sync::{mpsc, watch};
+
+use crate::consensus::driver::Arrival;
+use crate::consensus::pacemaker::Pacemaker;
+use crate::consensus::simplex::{Decision, Inlets, claimed_view};
+use crate::execution::candidate::Candidate;
+use crate::execution::finality;
+use crate::ledger::Ledger;
+use crate::mempool::{Mempool, block_limits};
+use crate::p2p::message::{Answer, Channel, CompactBlock, Frame, Question};
+use crate::p2p::peers::Peers;
+use crate::p2p::quota::{Lease, Share};
+use crate::p2p::rate_limit::SMALL;
+use crate::progress::Progress;
+use crate::runtime::workers::Workers;
+use crate::sync::status::StatusResponder;
+use crate::timing::TIMERS;
+
+/// A frame on another thread counts for at least this much, which bounds those threads.
+const LEAST_READ: usize = MAX_FRAME / 8;
+
+pub struct Router {
+    pub ledger: Arc<Ledger>,
+    pub mempool: Arc<Mutex<Mempool>>,
+    pub progress: Arc<Progress>,
+    pub pacemaker: Arc<Mutex<Pacemaker>>,
+    pub decisions: watch::Receiver<Option<Decision>>,
+    pub peers: Peers,
+    pub workers: Workers,
+    pub status: StatusResponder,
+    pub inlets: Inlets,
+    pub orderer: mpsc::Sender<Arrival>,
+    pub sealer: mpsc::Sender<finality::Input>,
+    pub shares: BTreeMap<u16, Arc<Share>>,
+}
+
+impl Router {
+    pub async fn run(self: Arc<Self>, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
+        while let Some((peer, bytes)) = inbox.recv().await {
+            if let Some(share) = self.shares.get(&peer) {
+                self.read(share, bytes);
+            }
+        }
+    }
+
+    /// A frame that is large, or holds keys, is slow to decode. It goes to a thread, and holds up no other.
+    fn read(self: &Arc<Self>, share: &Arc<Share>, bytes: Bytes) {
+        let size = bytes.len();
+        let is_paid = share.toll.lock().reads(self.workers.now(), size);
+        match is_paid.then(|| Frame::with_keys_up_to(0, bytes.clone())) {
+            None if size <= SMALL => {}
+            None | Some(Err(DecodeError::TooManyKeys)) => {
+                let Some(lease) = share.reading.lease(size.max(LEAST_READ)) else { return };
+                let (router, share) = (self.clone(), share.clone());
+                self.workers.start(move || {
+                    router.route(&share, Frame::from_bytes(bytes), size);
+                    drop(lease);
+                });
+            }
+            Some(frame) => self.route(share, frame, size),
+        }
+    }
+
+    fn route(self: &Arc<Self>, share: &Arc<Share>, frame: Result<Frame, DecodeError>, size: usize) {
+        let peer = share.peer;
+        let frame = match frame {
+            Ok(frame) if share.toll.lock().admits(self.workers.now(), &frame) => frame,
+            Ok(_) => return,
+            Err(error) => return tracing::debug!(peer, %error, "a peer sent a malformed frame"),
+        };
+        match frame {
+            Frame::Engine(channel, message) => {
+                // A copy, so that what the engine keeps does not pin the link's whole buffer.
+                let message = Bytes::copy_from_slice(&message[..message.len().min(1 << 16)]);
+                if channel == Channel::Votes {
+                    self.status.on_vote(peer, &message);
+                }
+                // What is about a decided view would wake the engine's thread for nothing.
+                let view = claimed_view(channel, &message, self.shares.len() + 1);
+                let decided = self.decisions.borrow().as_ref().map_or(0, Decision::view);
+                if view.is_none_or(|view| view > decided) {
+                    self.inlets.deliver(channel, peer, message);
+                }
+            }
+            Frame::Block(block) => self.on_block(share, Arc::unwrap_or_clone(block), size),
+            Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),
+            Frame::Wanted(digest) => self.send_block(share, digest),
+            Frame::Signature { height, signature, again } => {
+                if height > self.progress.sealed_height() {
+                    let _ =
+                        self.sealer.try_send(finality::Input::Signature(peer, height, signature));
+                } else if again {
+                    self.send_proof(share, height);
+                }
+            }
+            Frame::Proof(proof) => {
+                let _ = self.sealer.try_send(finality::Input::Proof(proof));
+            }
+            Frame::Ask(number, Question::Status(greeting)) => {
+                let status = Answer::Status(self.status.respond(peer, greeting));
+                self.peers.send([peer], &Frame::Answer(number, status));
+            }
+            Frame::Ask(number, Question::Transfer(request)) => {
+                self.on_worker(share, move |router| {
+                    match state_sync::serve(&router.ledger.store, &request).map(Answer::Transfer) {
+                        Ok(answer) => router.peers.send([peer], &Frame::Answer(number, answer)),
+                        Err(error) => router.ledger.fail(error),
+                    }
+                })
+            }
+            Frame::Answer(number, answer) => self.peers.on_answer(peer, number, answer),
+        }
+    }
+
+    fn on_block(self: &Arc<Self>, share: &Share, block: Block, size: usize) {
+        let (peer, Some(lease)) = (share.peer, share.blocks.lease(size)) else { return };
+        if Candidate::is_heavy(&block) {
+            self.on_worker(share, move |router| router.offer(peer, block, lease));
+        } else {
+            self.offer(peer, block, lease);
+        }
+    }
+
+    /// The orderer forgets a block once it is executed. But until a quorum has executed it there is
+    /// no finality proof to catch up by, so those whom its leader left out must get it from here.
+    fn send_block(self: &Arc<Self>, share: &Arc<Share>, digest: Digest) {
+        let asker = share.clone();
+        self.on_worker(share, move |router| match router.ledger.store.block(&digest) {
+            Ok(Some(block)) => router.peers.send([asker.peer], &Frame::Block(block.into())),
+            Ok(None) => drop(router.orderer.try_send(Arrival::Wanted(asker, digest))),
+            Err(error) => router.ledger.fail(error),
+        });
+    }
+
+    /// The messages are most often here, or a moment away. If not, the leader sends the whole block.
+    fn on_outline(
+        self: &Arc<Self>,
+        share: &Share,
+        digest: Digest,
+        outline: CompactBlock,
+        size: usize,
+    ) {
+        let leases = share.chores.lease(1).zip(share.blocks.lease(size));
+        let Some((turn, lease)) = leases.filter(|_| outline.fits()) else { return };
+        let (router, peer) = (self.clone(), share.peer);
+        self.workers.spawn(async move {
+            let (_turn, mut unfilled) = (turn, (outline, lease));
+            let until = router.workers.now() + router.pacemaker.lock().fetch_delay();
+            while router.workers.now() < until {
+                let filler = router.clone();
+                let fill = router.workers.run(move || {
+                    let Some(block) = unfilled.0.fill(&filler.mempool.lock()) else {
+                        return Some(unfilled);
+                    };
+                    filler.offer(peer, block, unfilled.1);
+                    None
+                });
+                let Some(again) = fill.await else { return };
+                unfilled = again;
+                router.workers.sleep(TIMERS.outline_retry).await;
+            }
+            router.peers.send([peer], &Frame::Wanted(digest));
+        });
+    }
+
+    fn send_proof(self: &Arc<Self>, share: &Share, height: Height) {
+        let peer = share.peer;
+        self.on_worker(share, move |router| match router.ledger.stored_proof(height) {
+            Ok(Some(proof)) => {
+                router.peers.send([peer], &Frame::Proof(proof.proof().clone().into()))
+            }
+            Ok(None) => {}
+            Err(error) => router.ledger.fail(error),
+        });
+    }
+
+    fn offer(&self, peer: u16, block: Block, lease: Lease) {
+        if !block_limits::fits(&block) {
+            return tracing::debug!(peer, "a peer sent a block that is too large");
+        }
+        match Candidate::new(&self.mempool, block) {
+            Ok(candidate) => {
+                drop(self.orderer.try_send(Arrival::Offered(peer, candidate.into(), lease)))
+            }
+            Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
+        }
+    }
+
+    /// Runs `work` on a worker thread, or drops it if the peer has used up its threads.
+    fn on_worker(self: &Arc<Self>, share: &Share, work: impl FnOnce(&Self) + Send + 'static) {
+        let router = self.clone();
+        share.chores.start(&self.workers, move || work(&router));
+    }
+}

@@ -1,0 +1,109 @@
+//! The status exchange: each replica polls every peer for its height and clock, and answers theirs.
+//!
+//! A rejoining replica adds its recovery nonce to the request. The response then also carries the
+//! newest decision, and the newest vote that the responder has received from that replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_runtime::Clock;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tidewater_ledger_store::Salvageable;
+use tokio::sync::watch;
+
+use crate::clock::LedgerClock;
+use crate::consensus::simplex::{Cast, Decision};
+use crate::ledger::Ledger;
+use crate::p2p::message::{Answer, Question, Status};
+use crate::p2p::peers::{Heard, Peers};
+use crate::progress::Progress;
+use crate::runtime::{Runtime, unix_us};
+use crate::timing::TIMERS;
+use crate::view::View;
+
+/// Asks one peer for its status, for ever. An unanswered question does not hold up the next.
+pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, peer: u16) {
+    let mut asked = FuturesUnordered::new();
+    let (mut next, mut newest_us) = (context.current(), 0);
+    loop {
+        tokio::select! {
+            biased;
+            Some((asked_us, heard)) = asked.next() => {
+                if asked_us >= newest_us {
+                    newest_us = asked_us;
+                    peers.note(peer, heard);
+                }
+            }
+            () = context.sleep_until(next) => {
+                asked.push(ask_status(&context, &peers, &progress, peer));
+                next = context.current() + if progress.is_voting() { TIMERS.status_poll } else { TIMERS.joining_status_poll };
+            }
+        }
+    }
+}
+
+/// When the question was asked, and what came of it.
+async fn ask_status(
+    clock: &impl Clock,
+    peers: &Peers,
+    progress: &Progress,
+    peer: u16,
+) -> (u64, Option<Heard>) {
+    let (question, asked_us) = (Question::Status(progress.own_nonce()), unix_us(clock));
+    let Some(Answer::Status(status)) =
+        peers.ask(clock, peer, question, TIMERS.status_timeout).await
+    else {
+        return (asked_us, None);
+    };
+    let answered_us = unix_us(clock);
+    let then_ms = asked_us.midpoint(answered_us) / 1000;
+    let ahead_ms = status.clock_ms.wrapping_sub(then_ms).cast_signed();
+    let round_trip = Duration::from_micros(answered_us.saturating_sub(asked_us));
+    (asked_us, Some(Heard { status, ahead_ms, round_trip }))
+}
+
+/// A vote, ranked by the view that it proves the voter's log to have reached, then by its own view.
+type RankedVote = ((View, View), Bytes);
+
+/// Answers the peers' status requests.
+pub struct StatusResponder {
+    pub ledger: Arc<Ledger>,
+    pub progress: Arc<Progress>,
+    pub clock: LedgerClock,
+    pub decisions: watch::Receiver<Option<Decision>>,
+    /// Each peer's highest-ranked vote. After a restart, the peer uses it to detect lost votes.
+    pub votes: Mutex<BTreeMap<u16, RankedVote>>,
+}
+
+impl StatusResponder {
+    pub fn on_vote(&self, peer: u16, vote: &Bytes) {
+        if let Some(cast) = Cast::claimed_by(vote.clone())
+            && let (rank, mut votes) = ((cast.journalled(), cast.view()), self.votes.lock())
+            && votes.get(&peer).is_none_or(|(best, _)| *best < rank)
+        {
+            votes.insert(peer, (rank, vote.clone()));
+        }
+    }
+
+    pub fn respond(&self, peer: u16, nonce: Option<u64>) -> Status {
+        let (store, progress) = (&self.ledger.store, &self.progress);
+        progress.on_peer_nonce(peer, nonce);
+        let decision = nonce.and_then(|_| self.decisions.borrow().as_ref().map(Decision::to_bytes));
+        let your_vote = nonce.and_then(|_| Some(self.votes.lock().get(&peer)?.1.clone()));
+        let salvageable = store.salvageable();
+        let Salvageable { sealed, snapshot } = salvageable.unwrap_or_default();
+        Status {
+            sealed: progress.sealed_height().max(sealed),
+            snapshot: store.snapshot_height().unwrap_or_default().max(snapshot),
+            clock_ms: self.clock.clock_ms(),
+            is_running: progress.is_voting() && !progress.awaits_recovery(),
+            is_new: store.committed().0 == 0 && salvageable.is_none(),
+            decision: decision.unwrap_or_default(),
+            your_vote: your_vote.unwrap_or_default(),
+        }
+    }
+}

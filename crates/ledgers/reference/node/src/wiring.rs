@@ -1,0 +1,338 @@
+//! Builds a replica: creates the shared state, gives each task the parts that it needs, connects the
+//! tasks with bounded channels, and stops the replica when an essential task ends.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewater_ledger_state::LedgerConfig;
+use tidewater_ledger_store::Store;
+use tidewater_protocol::{Digest, SigningKey};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::certificates::Certificates;
+use crate::clock::LedgerClock;
+use crate::consensus::driver::{ConsensusDriver, Dependencies};
+use crate::consensus::pacemaker::Pacemaker;
+use crate::consensus::simplex::{
+    Application, ConsensusWal, Decision, Engine, EngineClock, Inlets, Reports, SigningScheme,
+};
+use crate::error::FatalError;
+use crate::execution::candidate::Candidate;
+use crate::execution::committer::{Committer, MAX_BATCH, Timings};
+use crate::execution::executor::{Executor, open_books, view_at};
+use crate::execution::finality::Sealer;
+use crate::execution::waste_limit::WasteLimiter;
+use crate::ledger::Ledger;
+use crate::maintenance::Maintenance;
+use crate::mempool::Mempool;
+use crate::p2p::peers::{Links, Peers};
+use crate::p2p::quota::Share;
+use crate::progress::{Progress, Wakeups};
+use crate::reason_counter::Reasons;
+use crate::replica::Replica;
+use crate::restore_check::RestoreCheck;
+use crate::router::Router;
+use crate::runtime::Runtime;
+use crate::runtime::workers::Workers;
+use crate::sync::catch_up::CatchUp;
+use crate::sync::rejoin::Rejoin;
+use crate::sync::status::{self, StatusResponder};
+use crate::timing::Timing;
+use crate::validators::{self, Validators};
+
+/// What a replica is made of.
+pub struct Setup {
+    /// The ledger's genesis and rules.
+    pub charter: LedgerConfig,
+    /// This replica's key, which is one of those in the genesis.
+    pub key: SigningKey,
+    /// Its disk, but for the engine's journal.
+    pub store: Store,
+    /// The engine's journal.
+    pub journal: ConsensusWal,
+    /// The way to its peers.
+    pub links: Arc<dyn Links>,
+    /// The frames from them.
+    pub inbox: mpsc::Receiver<(u16, Bytes)>,
+    /// The way to the validators. Without it, the replica trusts that its ledger has lost no block,
+    /// and that most of its ledger's clocks are right.
+    pub validators: Option<Arc<dyn Validators>>,
+    /// Where it reports its times.
+    pub timings: Timings,
+}
+
+impl Replica {
+    /// Starts a replica, which stops when the calling task ends. The returned future resolves if
+    /// the replica fails before that.
+    pub fn start<R: Runtime>(
+        mut context: R,
+        setup: Setup,
+    ) -> Result<(Self, impl Future<Output = FatalError> + Send + use<R>), FatalError> {
+        let Setup { charter, key, store, journal, links, inbox, validators, timings } = setup;
+        let (genesis, id) = (&charter.genesis, charter.ledger);
+        let replicas = &genesis.ledger(id)?.replicas;
+        let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
+        let (Some((me, _)), Some(seats)) = (me, SigningScheme::new(genesis, id, &key)) else {
+            return Err(FatalError::ForeignKey(id));
+        };
+        let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
+        let state = open_books(&charter, &store)?;
+        let view = view_at(&store, state.header().height)?;
+        let decisions = watch::Sender::new(stored_decision(&store, &seats, &mut context)?);
+        let (nonce, mut secret) = (context.next_u64(), [0; 32]);
+        context.fill_bytes(&mut secret);
+        let (fatal_errors, mut failed) = mpsc::channel(1);
+        let (timing, wakeups) = (Timing::new(charter.checkpoint_ms), Arc::<Wakeups>::default());
+        let workers = Workers::new(context.child("workers"));
+        let replica = Self {
+            mempool: Arc::new(Mutex::new(Mempool::new(&state))),
+            progress: Arc::new(Progress::new(state.header(), view, nonce, wakeups.clone())),
+            pacemaker: Arc::new(Mutex::new(Pacemaker::new(timing, replicas.len()))),
+            clock: LedgerClock::new(workers.clone(), peers.clone(), genesis.max_clock_skew_ms),
+            ledger: Arc::new(Ledger {
+                config: charter,
+                store,
+                state: RwLock::new(state),
+                relay_state_snapshot: Mutex::default(),
+                certificates: Certificates::new(Digest(secret)),
+                fatal_errors,
+            }),
+            wakeups,
+            peers,
+            workers,
+            relay_permits: Arc::default(),
+            refused: Reasons::default(),
+            rate_limited: Reasons::default(),
+            scrub_passes: Arc::default(),
+        };
+
+        let endings = crate::endings::keep_finality(replica.clone());
+        context.child("endings").spawn(|_| endings);
+        let testimony = crate::witness::testify(replica.clone());
+        context.child("witness").spawn(|_| testimony);
+        let check =
+            if validators.is_some() { RestoreCheck::Undecided } else { RestoreCheck::Current };
+        let findings = Arc::new(Mutex::new(validators::Findings { check, recovery: None }));
+        if let Some(validators) = validators {
+            let (replica, findings) = (replica.clone(), findings.clone());
+            context
+                .child("validators")
+                .spawn(|context| validators::consult(context, replica, findings, validators));
+        }
+        let pipeline = Pipeline {
+            replica: replica.clone(),
+            key,
+            seats,
+            wal: journal,
+            inbox,
+            timings,
+            timing,
+            decisions,
+            findings,
+        };
+        let pipeline = context.child("life").spawn(|context| pipeline.run(context));
+        let failure = async move {
+            tokio::select! {
+                biased;
+                Some(error) = failed.recv() => error,
+                ended = pipeline => ended.map_or(FatalError::Stopped, |Err(error)| error),
+            }
+        };
+        Ok((replica, failure))
+    }
+}
+
+/// The inputs of the tasks that order, execute and seal blocks.
+struct Pipeline {
+    replica: Replica,
+    key: SigningKey,
+    seats: SigningScheme,
+    wal: ConsensusWal,
+    inbox: mpsc::Receiver<(u16, Bytes)>,
+    timings: Timings,
+    timing: Timing,
+    decisions: watch::Sender<Option<Decision>>,
+    findings: Arc<Mutex<validators::Findings>>,
+}
+
+impl Pipeline {
+    /// Starts the tasks, and returns when an essential one ends.
+    async fn run(self, context: impl Runtime) -> Result<Infallible, FatalError> {
+        let Self { replica, key, seats, wal, inbox, timings, timing, decisions, findings } = self;
+        let Replica {
+            ledger, mempool, progress, pacemaker, wakeups, peers, clock, workers, ..
+        } = &replica;
+        let (to_driver, arrivals) = mpsc::channel(64);
+        let (from_catch_up, fetched) = mpsc::channel(1);
+        let (to_sealer, durable) = mpsc::channel(256);
+        let (to_executor, jobs) = mpsc::channel(MAX_BATCH);
+        let (to_committer, commits) = mpsc::channel(MAX_BATCH);
+        let (from_engine, requests) = mpsc::channel(64);
+        let (inlets, engine_clock) = (Inlets::default(), EngineClock::new(workers.clone()));
+        let waste = Arc::new(Mutex::new(WasteLimiter::new(peers.others().count() + 1)));
+
+        let sealer = Sealer::new(
+            ledger.clone(),
+            progress.clone(),
+            peers.clone(),
+            clock.clone(),
+            workers.clone(),
+        );
+        let sealer =
+            context.child("seal").dedicated().spawn(|context| sealer.run(context, durable));
+
+        let router = Arc::new(Router {
+            ledger: ledger.clone(),
+            mempool: mempool.clone(),
+            progress: progress.clone(),
+            pacemaker: pacemaker.clone(),
+            decisions: decisions.subscribe(),
+            peers: peers.clone(),
+            workers: workers.clone(),
+            status: StatusResponder {
+                ledger: ledger.clone(),
+                progress: progress.clone(),
+                clock: clock.clone(),
+                decisions: decisions.subscribe(),
+                votes: Mutex::default(),
+            },
+            inlets: inlets.clone(),
+            orderer: to_driver,
+            sealer: to_sealer.clone(),
+            shares: peers.others().map(|peer| (peer, Share::new(peer).into())).collect(),
+        });
+        context.child("route").spawn(|_| router.run(inbox));
+
+        let committer = Arc::new(Committer {
+            ledger: ledger.clone(),
+            mempool: mempool.clone(),
+            progress: progress.clone(),
+            waste: waste.clone(),
+            peers: peers.clone(),
+            clock: clock.clone(),
+            key,
+            queue_ms: timing.queue_ms,
+            timings,
+            sealer: to_sealer,
+        });
+        let executor = Executor {
+            ledger: ledger.clone(),
+            mempool: mempool.clone(),
+            progress: progress.clone(),
+            peers: peers.clone(),
+            committer: committer.clone(),
+            commits: to_committer,
+        };
+        let committer = context.child("commit").dedicated().spawn(|_| committer.run(commits));
+        let (replayed, has_replayed) = oneshot::channel();
+        let executor = context.child("execute").dedicated().spawn(|context| async move {
+            executor.replay().await?;
+            let _ = replayed.send(());
+            executor.run(context, jobs).await
+        });
+        if has_replayed.await.is_err() {
+            return Err(why(executor.await));
+        }
+
+        let stored = ledger.store.unsettled_blocks()?.into_iter();
+        let stored =
+            stored.map(|block| Candidate::new(mempool, block)).collect::<Result<_, _>>()?;
+        let deps = Dependencies {
+            ledger: ledger.clone(),
+            mempool: mempool.clone(),
+            progress: progress.clone(),
+            pacemaker: pacemaker.clone(),
+            waste,
+            wakeups: wakeups.clone(),
+            decisions: decisions.subscribe(),
+            peers: peers.clone(),
+            clock: clock.clone(),
+            engine_clock: engine_clock.clone(),
+            workers: workers.clone(),
+            timing,
+        };
+        let reports = Reports {
+            application: Application::new(from_engine, decisions.clone()),
+            pacemaker: pacemaker.clone(),
+            wakeups: wakeups.clone(),
+            peers: peers.clone(),
+            clock: clock.clone(),
+        };
+        let engine =
+            Engine { seats, wal: wal.clone(), inlets, clock: engine_clock, reports, timing };
+        let rejoin = Rejoin {
+            ledger: ledger.clone(),
+            progress: progress.clone(),
+            peers: peers.clone(),
+            validators: findings,
+        };
+        let jobs = to_executor.clone();
+        // The driver and the engine mostly answer each other, so they share a thread.
+        let consensus = context.child("order").dedicated().spawn(|context| async move {
+            let engine = rejoin.run(context.child("join"), engine);
+            let driver = ConsensusDriver::new(context, deps, jobs, stored);
+            tokio::select! {
+                biased;
+                () = driver.run(requests, arrivals, fetched) => {}
+                () = engine => {}
+            }
+        });
+
+        for peer in peers.others() {
+            let (peers, progress) = (peers.clone(), progress.clone());
+            context
+                .child("poll")
+                .spawn(move |context| status::poll(context, peers, progress, peer));
+        }
+        let handle = replica.clone();
+        context.child("follow").spawn(|context| {
+            let Replica { ledger, mempool, progress, peers, workers, .. } = handle;
+            let (orderer, executor) = (from_catch_up, to_executor);
+            CatchUp { context, ledger, mempool, progress, peers, workers, orderer, executor }.run()
+        });
+        let maintenance = Maintenance {
+            ledger: ledger.clone(),
+            mempool: mempool.clone(),
+            progress: progress.clone(),
+            peers: peers.clone(),
+            clock: clock.clone(),
+            queue_ms: timing.queue_ms,
+            scrub_passes: replica.scrub_passes.clone(),
+        };
+        let maintenance =
+            context.child("tend").dedicated().spawn(|context| maintenance.run(context));
+
+        Err(tokio::select! {
+            biased;
+            // The committer ends when the executor does, and the executor has the cause.
+            ended = executor => why(ended),
+            ended = committer => why(ended),
+            ended = sealer => why(ended),
+            ended = maintenance => why(ended),
+            cause = wal.failure() => FatalError::Journal(cause),
+            _ = consensus => FatalError::Stopped,
+        })
+    }
+}
+
+/// The decision that was committed with the newest block, unless the block that it names is not here.
+///
+/// A replica may have signed headers for which it holds no finality proof. Only this shows peers
+/// that have lost their data that those blocks are final, so that they make no others in their place.
+pub fn stored_decision(
+    store: &Store,
+    seats: &SigningScheme,
+    rng: &mut impl Runtime,
+) -> Result<Option<Decision>, FatalError> {
+    let bytes = store.decision(store.committed())?.here();
+    let Some(decision) = bytes.and_then(|bytes| seats.read_decision(rng, bytes)) else {
+        return Ok(None);
+    };
+    Ok(store.block(&decision.block())?.map(|_| decision))
+}
+
+fn why(ended: Result<Result<(), FatalError>, commonware_runtime::Error>) -> FatalError {
+    ended.ok().and_then(Result::err).unwrap_or(FatalError::Stopped)
+}
