@@ -17,6 +17,7 @@ use tidewater_net::ValidatorEntry;
 use tidewater_net::{NodeName, Proxy};
 
 use crate::error::{At, Error, Result};
+use crate::layout::{data_folder, file_stem, role, timings_file};
 use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::supervisor::Launch;
@@ -41,27 +42,6 @@ pub struct HostLock {
 struct Addresses {
     listen: Option<SocketAddr>,
     metrics: Option<SocketAddr>,
-}
-
-/// The node's role, which is also the subcommand that runs it.
-pub fn role(name: NodeName) -> &'static str {
-    match name {
-        NodeName::Replica(..) => "replica",
-        NodeName::Validator(_) => "validator",
-        NodeName::Relayer(_) => "relayer",
-    }
-}
-
-pub fn file_stem(name: NodeName) -> String {
-    name.to_string().replace('/', "-")
-}
-
-pub fn data_folder(name: NodeName) -> String {
-    format!("data/{}", file_stem(name))
-}
-
-pub fn timings_file(name: NodeName) -> String {
-    format!("logs/{}.timings", file_stem(name))
 }
 
 impl Host {

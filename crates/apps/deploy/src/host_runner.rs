@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use tidewater_net::NodeName;
 
 use crate::error::{At, Result};
-use crate::host::{Host, HostLock, file_stem};
+use crate::host::{Host, HostLock};
+use crate::layout::file_stem;
 use crate::supervisor::{Exit, Supervisor};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);

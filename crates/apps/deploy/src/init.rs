@@ -16,9 +16,8 @@ use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
 use crate::files;
 use crate::host::Host;
-use crate::network_dir::{
-    FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE, NetworkDir, governor_key,
-};
+use crate::layout::{FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE, governor_key};
+use crate::network_dir::NetworkDir;
 use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::topology::{HostPlan, Topology};
@@ -78,13 +77,19 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
     NetworkDir::open(folder)
 }
 
-/// Erases a network. It first marks the network as unfinished, in one atomic step.
-pub fn erase(folder: &Path, network: &Network) -> Result<()> {
-    let description = folder.join(NETWORK_FILE);
-    fs::rename(&description, folder.join(UNFINISHED_FILE)).at(&description)?;
-    let _lock = clear(folder)?;
-    let mut keys = network.ledgers().map(|ledger| Network::keys_path(&description, ledger));
-    keys.try_for_each(|file| fs::remove_file(&file).at(&file))
+impl NetworkDir {
+    /// Erases a local network's keys and data, and no other files. Fails if the network is running.
+    pub fn erase(self) -> Result<()> {
+        let (folder, network_file) = (self.folder(), self.network_path());
+        if self.local()?.is_running() {
+            return Err(Error::Running(folder.into()));
+        }
+        // Mark the network as unfinished first, in one atomic step.
+        fs::rename(&network_file, folder.join(UNFINISHED_FILE)).at(&network_file)?;
+        let _lock = clear(folder)?;
+        let mut keys = self.network().ledgers().map(|it| Network::keys_path(&network_file, it));
+        keys.try_for_each(|file| fs::remove_file(&file).at(&file))
+    }
 }
 
 /// Removes an unfinished network from `folder`, and returns a lock that excludes a concurrent

@@ -10,17 +10,12 @@
 use std::path::{Path, PathBuf};
 
 use tidewater_net::{Dialer, Network, keyfile};
-use tidewater_protocol::LedgerId;
 
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
 use crate::host::Host;
+use crate::layout::{CLIENT_KEY, FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE};
 use crate::topology::LOCAL;
-
-pub const NETWORK_FILE: &str = "network.toml";
-pub const FAUCET_FOLDER: &str = "faucet";
-const CLIENT_KEY: &str = "client.key";
-pub const HOSTS_FOLDER: &str = "hosts";
 
 /// A directory that holds a network file.
 #[derive(Clone)]
@@ -103,23 +98,8 @@ impl NetworkDir {
         self.own_host()
     }
 
-    /// Erases a local network's keys and data, and no other files. Fails if the network is running.
-    pub fn erase(self) -> Result<()> {
-        if self.local()?.is_running() {
-            return Err(Error::Running(self.folder));
-        }
-        crate::init::erase(&self.folder, &self.network)
-    }
-
     /// The single host of a local network.
     pub fn local(&self) -> Result<Host> {
         self.host(LOCAL)
     }
-}
-
-/// The file that holds a host's name, so that its directory can be copied anywhere.
-pub const HOST_NAME_FILE: &str = "host";
-
-pub fn governor_key(dir: &Path, ledger: LedgerId, index: u16) -> PathBuf {
-    dir.join(FAUCET_FOLDER).join(format!("governor-{}-{index}.key", ledger.0))
 }

@@ -3,9 +3,9 @@
 
 use tidewater_net::{NodeName, versioned_toml};
 
-use crate::host::{data_folder, file_stem, role, timings_file};
-use crate::network_dir::NETWORK_FILE;
-use crate::node_keys::{identity_file, vote_file};
+use crate::layout::{
+    NETWORK_FILE, data_folder, file_stem, identity_file, role, timings_file, vote_file,
+};
 use crate::topology::Placement;
 
 /// The topology's settings that apply to every replica.

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 
 use crate::error::{At, Error, Result};
 use crate::files;
-use crate::host::file_stem;
+use crate::layout::{identity_file, vote_file};
 
 /// The public keys of a host's nodes, which its operator supplies for genesis.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,16 +25,6 @@ struct NodePublicKeys {
     key: Option<PublicKey>,
     batch_key: Option<VerifyingKey>,
     possession: Option<CompactSignature>,
-}
-
-/// The path of a node's identity key, relative to its host's directory.
-pub fn identity_file(name: NodeName) -> String {
-    format!("keys/{}.identity.key", file_stem(name))
-}
-
-/// The path of a validator's vote key, relative to its host's directory.
-pub fn vote_file(name: NodeName) -> String {
-    format!("keys/{}.vote.key", file_stem(name))
 }
 
 impl PublicKeys {
