@@ -48,6 +48,7 @@ Each begins with a summary.
 | entry | status |
 | --- | --- |
 | [The rules of evidence](evidence.md) | partly superseded |
+| [Four gaps in the handling of forgeries](forgery-gaps.md) | current |
 | [Disputes, and time in checkpoints](disputes-and-time.md) | partly superseded |
 | [How a relayer finds a forged certificate](watch.md) | partly superseded |
 | [Recovering from a committee that lied](recovery.md) | superseded |

@@ -42,7 +42,7 @@ The fixes of rows 1 to 7 added 320 lines to the product's sources and removed 13
 
 ## What is left
 
-All of these were read and not run. The first three are in section 10 of `protocol.md`.
+All of these were read and not run. [forgery-gaps.md](forgery-gaps.md) says what became of the first four.
 
 - For a source that is off its chain, the monitor sees only a destination's last handover and the first beyond that chain. It misses a forged one at a pruned height
   between them, if a true one follows. Any false message or count still freezes.

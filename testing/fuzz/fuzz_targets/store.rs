@@ -33,7 +33,7 @@ static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
         let executed = books.execute(&block, &mut UncachedVerifier);
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
         store.seal(&finalize(&executed.header)).unwrap();
-        store.save_snapshot(height, books.snapshot()).and(store.prune(0)).unwrap();
+        store.save_snapshot(height, books.snapshot()).and(store.prune(0, &[])).unwrap();
     }
     disk
 });

@@ -118,21 +118,19 @@ impl SharedChain {
         Ok(committees)
     }
 
-    /// Extends the chain for ever by what its newest committee decides. One honest member is enough.
-    pub async fn poll_validators(&self, dialer: &Dialer) {
+    /// Asks the newest committee for its successor until the chain changes. One honest member is enough.
+    pub async fn await_change(&self, dialer: &Dialer) {
         let mut changes = self.chain.subscribe();
-        loop {
-            let chain = changes.borrow_and_update().clone();
-            let members = chain.validators(chain.epoch());
-            // The members are asked in turn, so the first honest answer comes early in a period.
-            let polls = (0..).zip(&members).map(async |(signer, member)| {
-                sleep(TIMERS.change_poll * signer / members.len() as u32).await;
-                self.poll_member(&chain, dialer.channel(&member.contact())).await
-            });
-            tokio::select! {
-                _ = changes.changed() => {}
-                _ = join_all(polls) => {}
-            }
+        let chain = changes.borrow_and_update().clone();
+        let members = chain.validators(chain.epoch());
+        // The members are asked in turn, so the first honest answer comes early in a period.
+        let polls = (0..).zip(&members).map(async |(index, member)| {
+            sleep(TIMERS.change_poll * index / members.len() as u32).await;
+            self.poll_member(&chain, dialer.channel(&member.contact())).await
+        });
+        tokio::select! {
+            _ = changes.changed() => {}
+            _ = join_all(polls) => {}
         }
     }
 

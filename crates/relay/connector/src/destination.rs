@@ -97,6 +97,7 @@ pub trait Destination: Send + Sync {
     /// Returns the certificates that the ledger's light client of `source` relies on: those of its
     /// last delivery, last acknowledgement and last handover, then one `page` of the handovers of
     /// its current era. **Not verified**, and a few may come from a single replica.
+    /// An empty `page` asks for the certificates that the ledger accepted most recently instead.
     async fn trusted_certificates(
         &self,
         source: LedgerId,

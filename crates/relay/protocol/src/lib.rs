@@ -69,7 +69,7 @@ pub use handover::{Chain, Handover};
 pub use header::{Header, SignedHeader, VerifiedHeader};
 pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex};
 pub use inclusion::InclusionProver;
-pub use light_client::{CertifiedPrefix, LightClient, RangeStatus};
+pub use light_client::{CertifiedPrefix, LightClient, RECENT_CERTIFICATES, RangeStatus};
 pub use limit_order::{
     Announcement, Budget, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES, Pause, Share,
 };

@@ -5,6 +5,7 @@
 
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::ops::Range;
 
 use crate::{
@@ -13,6 +14,9 @@ use crate::{
     RecoveryProof, Sequence, TreeHead, VerifiedCertificate, VerifiedEvidence, VerifyError,
     canonical,
 };
+
+/// How many of the certificates that it accepted last a light client keeps for monitors.
+pub const RECENT_CERTIFICATES: usize = 64;
 
 /// Where a run of messages stands against the cursor.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +63,8 @@ pub struct LightClient {
     reopened_end: Sequence,
     acknowledged: u64,
     last_acknowledgement: Option<Arc<Certificate>>,
+    /// The last certificates that moved the cursor or raised `acknowledged`, oldest first.
+    recent: Arc<Vec<Arc<Certificate>>>,
     frozen: bool,
     /// The greatest era that the source is known to have begun.
     newest_era: Era,
@@ -68,7 +74,7 @@ pub struct LightClient {
 
 canonical!(struct LightClient {
     lane, epoch_state, outgoing, chain, applied, last_applied, reopened, reopened_end,
-    acknowledged, last_acknowledgement, frozen, newest_era, listed
+    acknowledged, last_acknowledgement, recent, frozen, newest_era, listed
 });
 
 impl LightClient {
@@ -85,6 +91,7 @@ impl LightClient {
             reopened_end: Sequence(0),
             acknowledged: 0,
             last_acknowledgement: None,
+            recent: Arc::default(),
             frozen: false,
             newest_era: Era(0),
             listed: None,
@@ -119,6 +126,7 @@ impl LightClient {
 
     /// The certificates that this state rests on, for a monitor: the two that it keeps, that of its
     /// last handover, and then those of the `handovers` of this era, counted from the first.
+    /// An empty range asks for the [`RECENT_CERTIFICATES`] in place of that page.
     pub fn trusted_certificates(
         &self,
         handovers: Range<usize>,
@@ -126,7 +134,8 @@ impl LightClient {
         let kept = [self.last_applied().map(|it| &it.certificate), self.last_acknowledgement()];
         let page = self.chain.handovers.iter().take(handovers.end).skip(handovers.start);
         let followed = self.chain.handovers.last().into_iter().chain(page);
-        kept.into_iter().flatten().chain(followed.map(|handover| &handover.certificate))
+        let recent = self.recent.iter().filter(move |_| handovers.is_empty()).map(Arc::as_ref);
+        kept.into_iter().flatten().chain(followed.map(|it| &it.certificate)).chain(recent)
     }
 
     /// Whether this very message was applied before an adoption moved the cursor back over it.
@@ -140,6 +149,12 @@ impl LightClient {
     /// How many messages of the reverse lane the source is known to have applied.
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
+    }
+
+    /// Whether the acknowledged messages may be pruned (protocol.md, section 7). A count may be forged
+    /// once the lane has stopped, and it stays in doubt until a certificate of the adopted era raises it.
+    pub fn permits_pruning(&self) -> bool {
+        self.last_acknowledgement.is_some() && self.check_active().is_ok()
     }
 
     /// Whether evidence has stopped the lane.
@@ -220,6 +235,7 @@ impl LightClient {
             let certificate = certified.certificate().clone();
             self.applied = head;
             self.last_applied = Some(Arc::new(CertifiedPrefix { certificate, head, proof }));
+            self.remember(certified.certificate());
         }
         Ok(admission)
     }
@@ -271,6 +287,7 @@ impl LightClient {
         if is_news {
             self.acknowledged = found;
             self.last_acknowledgement = Some(Arc::new(certified.certificate().clone()));
+            self.remember(certified.certificate());
         }
         Ok(is_news)
     }
@@ -356,7 +373,7 @@ impl LightClient {
             return Ok(());
         }
         (self.applied, self.listed) = (resumption.from, None);
-        (self.last_applied, self.last_acknowledgement) = (None, None);
+        (self.last_applied, self.last_acknowledgement, self.recent) = Default::default();
         self.chain = Arc::new(adoption.proof.clone().into());
         (self.epoch_state, self.outgoing, self.frozen) = (epoch_state, None, false);
         Ok(())
@@ -379,6 +396,14 @@ impl LightClient {
         proof.verify_began(genesis)?;
         self.newest_era = proof.recovery.era;
         Ok(true)
+    }
+
+    fn remember(&mut self, certificate: &Certificate) {
+        if self.recent.iter().all(|it| it.checkpoint != certificate.checkpoint) {
+            let recent = Arc::make_mut(&mut self.recent);
+            recent.push(Arc::new(certificate.clone()));
+            recent.drain(..recent.len().saturating_sub(RECENT_CERTIFICATES));
+        }
     }
 
     fn check_active(&self) -> Result<(), VerifyError> {

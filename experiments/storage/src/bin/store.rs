@@ -112,7 +112,7 @@ fn live(folder: &Path) {
                     if second == 5 {
                         store.save_snapshot(Height(now), books.clone()).unwrap();
                     }
-                    store.prune(now * 10).unwrap();
+                    store.prune(now * 10, &[]).unwrap();
                 }
             });
             let mut chain = Chain::new(18_000);
@@ -144,7 +144,7 @@ fn backlog(folder: &Path) {
         let (block, executed) = chain.next(200, 1_200);
         store.keep_block(&block).and(store.commit(&executed)).unwrap();
         if n % 100 == 0 {
-            store.prune(0).unwrap();
+            store.prune(0, &[]).unwrap();
         }
     }
     store.save_snapshot(store.committed(), Height(0).to_bytes()).unwrap();

@@ -50,11 +50,20 @@ impl Quorum {
 
     /// Its decision that `next` takes over, in the epoch that follows the header `before`.
     pub fn change(&self, before: &Header, next: &Committee) -> CommitteeChange {
-        let (epoch, sitting) = (before.next_epoch(), self.committee.digest());
-        let proposal =
-            Proposal { epoch, current: sitting, next: next.clone(), addresses: nowhere(next) };
-        let signatures =
-            self.sign(&CommitteeChange::commit_digest(proposal.digest(before.network), 0));
+        self.decide(before.network, before.next_epoch(), next, nowhere(next))
+    }
+
+    /// Its decision that `next` takes over after `epoch`, at these `addresses`.
+    pub fn decide(
+        &self,
+        network: NetworkId,
+        epoch: Epoch,
+        next: &Committee,
+        addresses: Addresses,
+    ) -> CommitteeChange {
+        let (current, next) = (self.committee.digest(), next.clone());
+        let proposal = Proposal { epoch, current, next, addresses };
+        let signatures = self.sign(&CommitteeChange::commit_digest(proposal.digest(network), 0));
         let commits =
             QuorumSignature::aggregate(&self.committee, (0..).map(ValidatorIndex).zip(&signatures));
         CommitteeChange { proposal, attempt: 0, commits: commits.unwrap() }

@@ -66,6 +66,30 @@ impl ColludingValidators {
         self.runtime.block_on(self.sources[0].handovers(Epoch(0))).ok()?.recoveries.pop()
     }
 
+    /// Ledger 0's governors begin era 1 with `committee`, and ledger 1's adopt it with nothing to reopen.
+    pub fn recover(&self, workspace: &Workspace, committee: &Committee, epoch: Epoch) {
+        let faucet = workspace.network_dir().faucet().unwrap();
+        let governor = |ledger, index| faucet.governor(LedgerId(ledger), index);
+        let (source, era, addresses) =
+            (LedgerId(0), Era(1), crate::byzantine_quorum::nowhere(committee));
+        let (committee, approvals) = (committee.clone(), Vec::new());
+        let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+        (0..2).for_each(|index| recovery.approve(self.network.id(), index, &governor(0, index)));
+        self.upload(0, Submission::Recovery { recovery, lost: None }, || self.recovery().is_some());
+        let proof = self.recovery().unwrap();
+        let sent = proof.signed_header.header.outbound[1];
+        let resumption = Resumption::at(sent, ConsistencyProof::default(), Sequence(sent.size));
+        let mut adoption = Adoption::new(LedgerId(1), proof, resumption);
+        (0..2).for_each(|index| adoption.approve(index, &governor(1, index)));
+        self.show_until_accepted(&Submission::Adoption(adoption));
+    }
+
+    /// Whether more of a ledger's replicas than may lie have pruned its header at `height`.
+    pub fn has_pruned(&self, ledger: usize, height: Height) -> bool {
+        let header = self.runtime.block_on(self.sources[ledger].header_at(height));
+        header == Err(tidewater_connector::LedgerError::Pruned)
+    }
+
     /// A forged transfer of a million to account 1/0, as the message after the last of `truth`. The
     /// other lanes are left true, so that no replica can detect the forgery from a later lane head.
     pub fn forged_delivery(&self, truth: &Checkpoint) -> Submission {

@@ -1,5 +1,8 @@
 //! A quorum makes true handovers to the largest committees, each with new keys, so that whoever reads
-//! them spends seconds on each. Making them takes a minute, so these tests run only when asked for.
+//! them spends seconds on each.
+//!
+//! These tests cannot be made quick. They fail only if reading the chain takes longer than a timeout,
+//! and eight replicas must each do that same work first. So they run only with `--ignored`.
 
 use std::time::{Duration, Instant};
 

@@ -53,8 +53,9 @@ impl Maintenance {
             // A clock that has leapt ahead prunes nothing that this process has not held for long enough.
             let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
             let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
-            let is_disputed = self.ledger.state.read().relay_state().is_disputed_since(long_ago_ms);
-            self.ledger.store.prune(if is_disputed { long_ago_ms } else { now_ms })?;
+            let relay = self.ledger.state.read().relay_state().clone();
+            let prune_ms = if relay.is_disputed_since(long_ago_ms) { long_ago_ms } else { now_ms };
+            self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
             if self.progress.is_voting() {
                 let asker = Asker { clock: &context, peers: &self.peers };
                 let (store, genesis, me) =

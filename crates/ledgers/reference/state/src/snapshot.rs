@@ -12,7 +12,7 @@ use crate::{LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot.
-pub const SNAPSHOT_VERSION: u8 = 3;
+pub const SNAPSHOT_VERSION: u8 = 4;
 
 impl LedgerState {
     /// The whole state. This reads every account, so take it from a clone.

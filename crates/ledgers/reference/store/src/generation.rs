@@ -103,14 +103,16 @@ impl Generation {
 
     /// History goes once it is older than both the horizon and the older snapshot. A message goes
     /// once the history of its acknowledgement has.
-    pub fn prune(&self, horizon_ms: u64) -> Result<()> {
+    pub fn prune(&self, horizon_ms: u64, keep: &[LedgerId]) -> Result<()> {
         let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(()) };
         self.history.prune(older.manifest.height, horizon_ms)?;
         let view = self.history.view();
         match view.stored(view.oldest())?.map(|stored| stored.commit) {
             Lookup::Found(oldest) if oldest.header.time_ms <= horizon_ms => self
                 .needed(&oldest.header, &oldest.acknowledged)
-                .try_for_each(|(lane, needed)| lane.prune(needed, horizon_ms)),
+                .zip(0..)
+                .filter(|(_, destination)| !keep.contains(&LedgerId(*destination)))
+                .try_for_each(|((lane, needed), _)| lane.prune(needed, horizon_ms)),
             _ => Ok(()),
         }
     }

@@ -213,12 +213,13 @@ impl Store {
     /// Removes what has outlived the retention, unless a kept snapshot needs it or it is
     /// unacknowledged. Also writes out the outbox and finished indexes, so call it about once a
     /// second from a background thread, and the disk sees no bursts.
-    pub fn prune(&self, now_ms: u64) -> Result<()> {
+    /// The lanes to the ledgers in `keep` lose no messages, because their acknowledgements are in doubt.
+    pub fn prune(&self, now_ms: u64, keep: &[LedgerId]) -> Result<()> {
         let mut replaced = self.background.lock();
         let current = self.current();
         current.sync_lanes()?;
         current.history.file_indexes()?;
-        current.prune(self.horizon_ms(now_ms))?;
+        current.prune(self.horizon_ms(now_ms), keep)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         current.lanes.iter().try_for_each(|lane| lane.expire_archive(expired_ms))?;
         self.blocks.prune(current.history.view().oldest())?;

@@ -11,7 +11,7 @@ use futures::stream::BoxStream;
 use tidewater_net::async_trait;
 use tidewater_protocol::{
     Certificate, Chain, Decode, Delivery, Encode, Epoch, Era, Evidence, Height, LedgerId,
-    MAX_MEMBERS, Sequence, Submission, quorum,
+    MAX_MEMBERS, RECENT_CERTIFICATES, Sequence, Submission, quorum,
 };
 use tokio::task::spawn_blocking;
 
@@ -96,12 +96,13 @@ impl Destination for GrpcLedger {
         source: LedgerId,
         page: Range<usize>,
     ) -> Result<Vec<Certificate>, LedgerError> {
+        let page_size = if page.is_empty() { RECENT_CERTIFICATES } else { HANDOVERS_PER_PAGE };
         let page = Some(pb::Span { start: page.start as u64, end: page.end as u64 });
         let request = pb::TrustedCertificatesRequest { source: source.0.into(), page };
         let request_fn = |stub: Stub| async move {
             let certificates =
                 stub.relay().trusted_certificates(request).await?.into_inner().certificates;
-            let fits = certificates.len() <= NEWEST_CERTIFICATES + HANDOVERS_PER_PAGE;
+            let fits = certificates.len() <= NEWEST_CERTIFICATES + page_size;
             ReplicaError::unless(fits, "too many certificates").map(|()| certificates)
         };
         let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());

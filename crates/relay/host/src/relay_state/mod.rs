@@ -120,6 +120,13 @@ impl RelayState {
             || self.recoveries().last().is_some_and(|start| start.header.time_ms >= time_ms)
     }
 
+    /// The destinations whose messages must not be pruned, because their acknowledgements are in doubt.
+    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
+        let in_doubt =
+            |it: &LedgerId| self.light_client(*it).is_some_and(|it| !it.permits_pruning());
+        self.config.genesis.ledger_ids().filter(in_doubt).collect()
+    }
+
     /// The certificate in `block` under which `applied` took effect. A leader can pad its block with
     /// copies under false signatures, so wherever there is a choice it is verified.
     pub fn certificate_of<'a>(

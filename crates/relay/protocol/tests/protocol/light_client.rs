@@ -174,3 +174,41 @@ fn one_ledgers_recovery_seats_no_committee_for_another() {
     assert!(EpochState::from_chain(&net.genesis, LANE.source, &chain).is_err());
     assert!(EpochState::from_chain(&net.genesis, LedgerId(2), &Chain::EMPTY).is_err());
 }
+
+#[test]
+fn a_monitor_is_shown_each_of_the_recent_certificates_once_and_no_older_ones() {
+    let (mut client, mut source) = following(&Testnet::new(4, 2));
+    let accepted = Vec::from_iter((1..=RECENT_CERTIFICATES as u64).map(|count| {
+        source.applied[TO.index()] = count;
+        if count % 2 == 0 {
+            send(&mut source, 1);
+        }
+        let certified = deliver(&mut client, &mut source).unwrap();
+        client.acknowledge(&certified, Era(0), count).unwrap();
+        certified.certificate().clone()
+    }));
+    assert!(client.trusted_certificates(0..0).skip(2).eq(&accepted));
+}
+
+#[test]
+fn an_acknowledgement_permits_no_pruning_from_a_freeze_until_the_next_era_raises_it() {
+    let net = Testnet::new(4, 2);
+    let (mut client, mut source) = following(&net);
+    let mut forger = source.clone();
+    forger.applied[TO.index()] = 5;
+    let forged = certified(&mut forger);
+    client.acknowledge(&forged, Era(0), 9).unwrap();
+    assert!(client.permits_pruning());
+
+    let (truth, committee) = (certified(&mut source), Some(&net.genesis.committee));
+    let (_, verified) = Evidence::find(&net.genesis, &forged, &truth, committee, &[]).unwrap();
+    assert!(client.freeze(&verified) && !client.permits_pruning());
+    let proof = source.recover(&testing::committee(10..14));
+    let resumption = source.resumption(TO, 3, source.tree(TO));
+    client.adopt(&adoption(TO, &proof, resumption), &net.genesis).unwrap();
+    for (count, permits_pruning) in [(4, false), (6, true)] {
+        source.applied[TO.index()] = count;
+        client.acknowledge(&certified(&mut source), Era(0), 9).unwrap();
+        assert_eq!(client.permits_pruning(), permits_pruning);
+    }
+}

@@ -5,11 +5,26 @@
 
 use std::sync::Arc;
 
+use tidewater_net::Dialer;
 use tidewater_protocol::{LedgerId, Submission};
 use tokio::time::sleep;
 
 use super::Context;
 use crate::timing::TIMERS;
+
+/// Fetches each decided change from the validators, once some ledger has carried out the one before.
+///
+/// Ledgers limit the rate of changes, so a guilty quorum cannot make the chain grow any faster.
+pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
+    loop {
+        let newest = context.chain.get().epoch();
+        if context.progress.iter().any(|it| it.history.borrow().epoch() >= newest) {
+            context.chain.await_change(&dialer).await;
+        } else {
+            sleep(TIMERS.handover_poll).await;
+        }
+    }
+}
 
 /// Submits the change that `ledger` must carry out next, until its handovers show that it has.
 pub(super) async fn submit_to(context: Arc<Context>, ledger: LedgerId) {

@@ -7,6 +7,7 @@ mod config;
 mod delivery;
 mod evidence_submit;
 mod fork_detector;
+mod lane_poll;
 mod metrics;
 mod monitor;
 mod storage;
@@ -166,8 +167,7 @@ pub async fn run(
             () = delivery => Ok(()),
         }
     });
-    let (chain, dialer) = (context.chain.clone(), config.dialer()?);
-    tasks.spawn(async move { chain.poll_validators(&dialer).map(Ok).await });
+    tasks.spawn(committee_changes::fetch(context.clone(), config.dialer()?).map(Ok));
     tasks.spawn(evidence_submit::file(context.clone(), evidence_arrivals));
     for (&source, event) in context.served.iter().zip(monitor_events) {
         tasks.spawn(monitor::run(context.clone(), source, event).map(Ok));

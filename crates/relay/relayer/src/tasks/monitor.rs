@@ -8,27 +8,25 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_connector::{
-    Destination, HANDOVERS_PER_PAGE, Handovers, LedgerError, Source, SubmitResult,
-};
+use tidewater_connector::{Destination, Handovers, LedgerError, Source, SubmitResult};
 use tidewater_protocol::{
-    Certificate, Checkpoint, Committee, Epoch, Era, Evidence, Handover, Lane, LedgerId,
-    RecoveryProof, Submission, VerifiedCertificate, VerifiedHeader,
+    Epoch, Era, Evidence, Lane, LedgerId, RecoveryProof, Submission, VerifiedHeader,
 };
 use tokio::{
     sync::mpsc,
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
     time::{Instant, sleep},
 };
 
-use super::{Context, Event, Progress, evidence_submit};
+use super::{Context, Event, Progress, evidence_submit, lane_poll};
 use crate::timing::TIMERS;
 use crate::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 
 pub(super) async fn run(context: Arc<Context>, source: LedgerId, event: mpsc::Receiver<Event>) {
     let monitor = &context.progress[source.index()].monitor;
     let destinations = context.genesis.ledger_ids().filter(|it| *it != source);
-    let lanes = destinations.map(|destination| poll_lane(&context, Lane { source, destination }));
+    let lanes =
+        destinations.map(|destination| lane_poll::run(&context, Lane { source, destination }));
     let poll_source = poll_source(&context, source);
     tokio::join!(work(&context, source, monitor, event), join_all(lanes), poll_source);
 }
@@ -119,88 +117,6 @@ pub(super) async fn file(context: &Context, evidence: Evidence) {
     if progress.is_some_and(|it| it.monitor.lock().vouches_for(&evidence)) {
         context.evidence.send(evidence).await.ok();
     }
-}
-
-/// Shows the monitor, again and again, the certificates that a lane's destination relies on. This is
-/// what finds a forgery that no running relayer saw, or that one saw and forgot.
-async fn poll_lane(context: &Context, lane @ Lane { source, destination }: Lane) {
-    let progress = &context.progress[source.index()];
-    for round in 0.. {
-        // The first forged handover is no later than the true ones' end, so no others are read.
-        let end = progress.history.borrow().handovers().len() + 1;
-        let first = round % end.div_ceil(HANDOVERS_PER_PAGE) * HANDOVERS_PER_PAGE;
-        let page = first..end.min(first + HANDOVERS_PER_PAGE);
-        let trusted = context.destination(destination).trusted_certificates(source, page).await;
-        let mut new_keys = 0;
-        for certificate in trusted.unwrap_or_default() {
-            complete_handover(context, source, &certificate).await;
-            show(context, lane, certificate, &mut new_keys).await;
-        }
-        sleep(TIMERS.destination_poll.max(TIMERS.new_key_pause * new_keys)).await;
-    }
-}
-
-/// Verifies one certificate for the monitor. Counts the keys that only the destination vouches for.
-async fn show(
-    context: &Context,
-    lane: Lane,
-    certificate: Certificate,
-    new_keys: &mut u32,
-) -> Option<()> {
-    let (monitor, checkpoint) =
-        (&context.progress[lane.source.index()].monitor, &certificate.checkpoint);
-    monitor.lock().wants(Some(lane.destination), checkpoint).then_some(())?;
-    let known = {
-        let monitor = monitor.lock();
-        monitor.committee(checkpoint).or(monitor.disputed_committee(checkpoint)).cloned()
-    };
-    // A true certificate costs no new keys, so true handovers to large committees delay nothing.
-    if known.is_none()
-        && let Ok(truth) = context.source(lane.source).header_at(checkpoint.height).await
-        && truth.header().checkpoint() == *checkpoint
-    {
-        return None;
-    }
-    let followed = followed(context, lane, checkpoint).await?;
-    let committee = known.filter(|known| *known == followed).unwrap_or_else(|| {
-        *new_keys += followed.len() as u32;
-        followed
-    });
-    let certified = verify(certificate, committee.clone()).await?;
-    monitor.lock().on_trusted(Some(lane.destination), certified, committee);
-    Some(())
-}
-
-/// The committee that the lane's destination has followed in the era and epoch of `checkpoint`.
-async fn followed(context: &Context, lane: Lane, checkpoint: &Checkpoint) -> Option<Committee> {
-    let Checkpoint { era, epoch, .. } = *checkpoint;
-    let link = context.destination(lane.destination).chain_link(lane.source, era, epoch).await;
-    let link = link.ok()?.filter(|it| !it.handovers.is_empty() || it.start() == (era, epoch))?;
-    Some(link.committees().next().unwrap_or(&context.genesis.committee).clone())
-}
-
-/// Gives the source a certificate that it awaits, and that a quorum has shown only to a destination.
-/// The other ledgers can then follow that handover, and judge evidence against its committee.
-async fn complete_handover(
-    context: &Context,
-    source: LedgerId,
-    certificate: &Certificate,
-) -> Option<()> {
-    let checkpoint = &certificate.checkpoint;
-    let (committee, next) = {
-        let history = context.progress[source.index()].history.borrow();
-        let awaited = history.awaited().find(|it| it.finality.header().checkpoint() == *checkpoint);
-        (history.committee(checkpoint.epoch)?.clone(), awaited?.next.clone())
-    };
-    certificate.is_aggregate().then_some(())?;
-    verify(certificate.clone(), committee).await?;
-    let handover = Submission::Handover(Handover::certified(certificate.clone(), next));
-    context.destination(source).submit(handover).await;
-    Some(())
-}
-
-async fn verify(certificate: Certificate, committee: Committee) -> Option<VerifiedCertificate> {
-    spawn_blocking(move || certificate.verify(&committee)).await.ok()?.ok()
 }
 
 async fn fetch(

@@ -24,6 +24,8 @@ pub struct Chain {
     lane: Lane,
     /// The batches that were delivered to it.
     pub delivered: Mutex<Vec<BatchWithProof>>,
+    /// The blocks, from height 1.
+    pub blocks: Mutex<Vec<Block>>,
     /// How many late replicas have said "not yet".
     pub denials: watch::Sender<usize>,
 }
@@ -35,6 +37,7 @@ impl Chain {
             history: watch::Sender::default(),
             outbox: Mutex::default(),
             delivered: Mutex::default(),
+            blocks: Mutex::default(),
             denials: watch::Sender::default(),
             lane: Lane { source: ledger, destination: LedgerId(1 - ledger.0) },
         };
@@ -52,6 +55,7 @@ impl Chain {
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
         let bodies = runs.flat_map(MessageBatch::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));
+        self.blocks.lock().push(block);
         let record = (testing::finalize(&executed.header), executed.events);
         self.history.send_modify(|history| history.push(record));
     }

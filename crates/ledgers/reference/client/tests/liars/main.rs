@@ -2,6 +2,7 @@
 
 mod answers;
 mod chain;
+mod examine;
 mod replica;
 mod world;
 

@@ -193,13 +193,14 @@ serving! { Ledger {
     }
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
-        let forges = self.1 == Conduct::Forger;
+        let (forges, chain, with_blocks) = (self.1 == Conduct::Forger, self.0.clone(), request.get_ref().with_blocks);
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
             if let (true, Some(LedgerEvent::Transaction(TransactionEvent { result: verdict, .. }))) = (forges, entries.first_mut()) {
                 *verdict = TransactionResult::Opened(AccountId(0));
             }
             let entries = entries.iter().map(Encode::to_bytes).collect();
-            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, ..Default::default() })
+            let block = with_blocks.then(|| chain.blocks.lock()[finality.header.height.0 as usize - 1].to_bytes());
+            Ok(pb::FinalBlock { finality: finality.to_bytes(), entries, block: block.unwrap_or_default() })
         });
         self.reply(blocks.boxed()).await
     }
@@ -240,6 +241,11 @@ serving! { Relay {
         self.reply(checkpoints.boxed()).await
     }
 
+    async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
+        let finality = self.finality(&self.0.tip());
+        self.reply(pb::StatusReply { finality, ..Default::default() }).await
+    }
+
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
         let record = self.0.history.borrow().get(request.get_ref().height as usize - 1).cloned();
         let finality = self.finality(&record.ok_or(Status::out_of_range("not yet"))?.0);
@@ -278,7 +284,6 @@ serving! { Relay {
         Ok(self.look_up(None).await?.map(|reply| pb::HeaderReply { finality: reply.finality }))
     }
 }
-    status(pb::StatusRequest) -> pb::StatusReply;
     submit(Streaming<pb::SubmitRequest>) -> Self::SubmitStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
     limits(pb::LimitsRequest) -> pb::LimitsReply;

@@ -34,7 +34,7 @@ fn every_checkpoint_is_proved_consistent_with_every_later_one_after_pruning_and_
     drop(store);
     let store = start(&disk).unwrap();
     play(&store, HEIGHTS).unwrap();
-    store.prune(LATER_MS).unwrap();
+    store.prune(LATER_MS, &[]).unwrap();
     assert_proves_all_without_the_first_message(&store);
     disk.crash(0);
     assert_proves_all_without_the_first_message(&start(&disk).unwrap());
@@ -44,17 +44,17 @@ fn every_checkpoint_is_proved_consistent_with_every_later_one_after_pruning_and_
 fn the_nodes_for_proofs_go_after_their_own_retention() {
     // A new start, since the pages of so short a lane would all stay in memory.
     let store = start(&played(HEIGHTS).0).unwrap();
-    store.prune(LATER_MS).unwrap();
-    store.prune(LATER_MS + options().proof_retention_ms).unwrap();
+    store.prune(LATER_MS, &[]).unwrap();
+    store.prune(LATER_MS + options().proof_retention_ms, &[]).unwrap();
     assert_proves_all_without_the_first_message(&store);
-    store.prune(LATER_MS + options().proof_retention_ms + 1).unwrap();
+    store.prune(LATER_MS + options().proof_retention_ms + 1, &[]).unwrap();
     assert!(!proves(&store, 1, HEIGHTS) && proves(&store, 55, HEIGHTS));
 }
 
 #[test]
 fn the_proofs_outlive_the_loss_of_every_disk_in_turn_though_a_peer_lies() {
     let (_, mut veteran) = played(HEIGHTS);
-    veteran.prune(LATER_MS).unwrap();
+    veteran.prune(LATER_MS, &[]).unwrap();
     for liar in [Boaster, Tamperer(1), Tamperer(2), Silent] {
         let (_, store) = played(0);
         let peers = Three::new(&veteran, [liar, Honest, Honest]);

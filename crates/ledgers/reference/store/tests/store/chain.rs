@@ -74,7 +74,7 @@ pub fn play(store: &Store, to: u64) -> Result<()> {
         store.commit(executed)?;
         store.seal(finality)?;
         snapshot.iter().try_for_each(|books| store.save_snapshot(block.height, books.clone()))?;
-        store.prune(0)?;
+        store.prune(0, &[])?;
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ fn verdict(disk: &MemoryDisk) -> Option<u64> {
 
 fn pruned(to: u64) -> MemoryDisk {
     let (disk, store) = played(to);
-    store.prune(to * 1000).unwrap();
+    store.prune(to * 1000, &[]).unwrap();
     disk
 }
 
@@ -74,7 +74,7 @@ fn no_missing_or_shortened_file_changes_an_answer() {
 fn a_copy_of_a_live_folder_is_an_older_store_or_is_corrupt() {
     let (disk, store) = played(0);
     let moment = |height| {
-        play(&store, height).and(store.prune(height * 1000)).unwrap();
+        play(&store, height).and(store.prune(height * 1000, &[])).unwrap();
         disk.copy()
     };
     let moments: Vec<_> = (1..=45).map(moment).collect();
@@ -110,7 +110,7 @@ fn corruption_found_by_a_reader_stops_the_writer() {
 #[test]
 fn the_scrubber_finds_every_flipped_bit_and_nothing_in_a_sound_store() {
     let (disk, store) = played(34);
-    store.prune(34_000).unwrap();
+    store.prune(34_000, &[]).unwrap();
     let pass = |store: &Store, budget| {
         let mut scrubber = Scrubber::default();
         while scrubber.passes == 0 {

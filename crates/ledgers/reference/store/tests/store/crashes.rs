@@ -30,7 +30,7 @@ impl Promised {
                 self.snapshot = Some(block.height);
             }
             if height % 4 == 0 {
-                store.prune(block.time_ms)?;
+                store.prune(block.time_ms, &[])?;
             }
         }
         Ok(())

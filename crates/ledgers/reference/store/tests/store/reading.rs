@@ -48,7 +48,8 @@ fn readers_that_race_with_pruning_get_the_truth_or_pruned() {
     std::thread::scope(|scope| {
         scope.spawn(read);
         scope.spawn(read);
-        let played = (1..=HEIGHTS).try_for_each(|to| play(store, to).and(store.prune(u64::MAX)));
+        let played =
+            (1..=HEIGHTS).try_for_each(|to| play(store, to).and(store.prune(u64::MAX, &[])));
         done.store(true, Ordering::Relaxed);
         played.unwrap();
     });

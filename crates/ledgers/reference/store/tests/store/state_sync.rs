@@ -15,7 +15,7 @@ use crate::peers::Three;
 /// At height 55, with snapshots at 40 and 50, and no history from before 20 or so.
 fn veteran() -> Store {
     let (_, store) = played(55);
-    store.prune(RETENTION_MS + 22_000).unwrap();
+    store.prune(RETENTION_MS + 22_000, &[]).unwrap();
     store
 }
 
@@ -73,7 +73,7 @@ fn a_restore_keeps_unsettled_blocks_and_clears_the_old_state_away() {
     let (veteran, (disk, store)) = (veteran(), played(15));
     store.keep_block(&step(51).block).unwrap();
     recover(&store, &Three::new(&veteran, [Honest; 3])).unwrap();
-    (0..30).for_each(|_| store.prune(0).unwrap());
+    (0..30).for_each(|_| store.prune(0, &[]).unwrap());
     assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("history-1-")));
     disk.crash(0);
     let store = start(&disk).unwrap();
@@ -89,7 +89,7 @@ fn a_crash_at_any_step_of_a_restore_leaves_the_old_state_or_the_new() {
         let disk = old.copy();
         let store = start(&disk).unwrap();
         disk.fail_after(at, Fault::Crash);
-        if recover(&store, &peers).and_then(|_| store.prune(0)).is_ok() {
+        if recover(&store, &peers).and_then(|_| store.prune(0, &[])).is_ok() {
             return;
         }
         disk.crash(seed);

@@ -1,0 +1,60 @@
+//! A destination accepts a false certificate and then a true one, while no relayer runs.
+
+use tidewater_protocol::*;
+
+use crate::byzantine_quorum::Quorum;
+use crate::colluding_validators::ColludingValidators;
+use crate::driver::Workspace;
+use crate::{THREE_LEDGERS, pay, start_relayer_on_an_empty_disk};
+
+/// The two certificates do not conflict, so only the source's header at the first one's height refutes it.
+#[test]
+fn a_false_certificate_over_true_messages_freezes_the_lane_after_true_ones_have_replaced_it() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop relayer/0");
+    let colluders = ColludingValidators::of(workspace);
+    for applied in 2..6 {
+        pay(workspace, 0, 1, 10, "");
+        let mut checkpoint = colluders.truth();
+        if applied == 2 {
+            checkpoint.block = Digest::of(b"another");
+        }
+        colluders.show_until_accepted(&colluders.true_delivery(&checkpoint));
+        workspace.wait_for("lanes", "/lanes/0/applied", applied);
+    }
+    workspace.run("nodes stop ledger/1/0..3");
+    workspace.run("nodes start ledger/1/0..3");
+    workspace.wait_for("lanes", "/lanes/0/applied", 5);
+    workspace.wait_for("lanes", "/lanes/0/frozen", false);
+    start_relayer_on_an_empty_disk(workspace);
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
+}
+
+/// The committees are not on the relayer's chain, so it holds none of the true handovers. The forged
+/// one claims the height after the handover before it, and is on the destination's second page.
+#[test]
+fn a_forged_handover_between_true_ones_freezes_the_lane() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
+    workspace.run("nodes stop relayer/0");
+    let (colluders, seated) = (ColludingValidators::of(workspace), Quorum::of_puppets(4));
+    colluders.recover(workspace, &seated.committee, Epoch(1));
+
+    let mut previous = Height(0);
+    for number in 0..20 {
+        let mut handover = seated.hand_over(&colluders, &seated.committee);
+        colluders.show_to(0, &Submission::Handover(handover.clone()));
+        let truth = handover.checkpoint();
+        if number == 18 {
+            let (height, block) = (previous.next(), Digest::of(b"another"));
+            handover.certificate = seated.certify(&Checkpoint { height, block, ..truth.clone() });
+        }
+        colluders.show_until_accepted(&Submission::Handover(handover));
+        previous = truth.height;
+    }
+    workspace.wait_for("lanes", "/lanes/0/frozen", false);
+    start_relayer_on_an_empty_disk(workspace);
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
+}
