@@ -111,7 +111,8 @@ def evidence_names_its_validator_and_verifies(page):
     Path("nobody.toml").write_text("validators = []")
     config = next(Path(os.environ["TIDEWATER_DIR"]).glob("hosts/local/**/validator-3.toml"))
     attack = "attack validator --behaviour equivocate --conspiracy nobody.toml --tally tally --config"
-    with subprocess.Popen([binary, *attack.split(), config]) as liar:
+    harness = Path(binary).with_name("tidewater-harness")
+    with subprocess.Popen([harness, *attack.split(), config]) as liar:
         try:
             # It lies only about new checkpoints, and only to those who have connected by then.
             for _ in range(20):

@@ -121,7 +121,8 @@ impl Attacker {
         std::fs::write(workspace.path(&conspiracy), format!("validators = {validators:?}"))
             .unwrap();
         let line = format!("attack {role} --behaviour {behaviour} --conspiracy {conspiracy}");
-        let mut command = workspace.command(&format!("{line} --tally tally-{stem}.json --config"));
+        let mut command =
+            workspace.harness_command(&format!("{line} --tally tally-{stem}.json --config"));
         Self(command.arg(config).stderr(Stdio::null()).spawn().unwrap())
     }
 
@@ -134,7 +135,13 @@ impl Attacker {
         let plan =
             json!({ "replicas": replicas, "steps": steps, "each": { "secs": 0, "nanos": 0 } });
         std::fs::write(workspace.path("capture.json"), plan.to_string()).unwrap();
-        Self(workspace.command("capture capture.json").stderr(Stdio::null()).spawn().unwrap())
+        Self(
+            workspace
+                .harness_command("capture capture.json")
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
     }
 }
 
@@ -208,7 +215,7 @@ fn a_dead_ledger_keeps_no_retired_key_alive_past_the_deadline() {
 
 /// Each validator has 256 one-byte requests to answer, again and again.
 #[test]
-fn a_strangers_flood_does_not_block_a_change_of_committee() {
+fn an_unauthenticated_flood_does_not_block_a_change_of_committee() {
     let workspace = &Workspace::new();
     let _up = workspace.up(THREE_LEDGERS);
     propose(workspace, "next.toml", "0", &[4]);

@@ -55,6 +55,13 @@ impl Workspace {
         command
     }
 
+    /// A command of the harness's binary that `tidewater` does not forward, such as `attack`.
+    pub fn harness_command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_e2e_harness"));
+        command.args(line.split_whitespace()).current_dir(&self.0);
+        command
+    }
+
     /// Runs a command with `--json`: whether it succeeded, and the one object that it printed.
     pub fn attempt(&self, line: &str) -> (bool, Value) {
         let output = self.command(line).arg("--json").output().expect("the binary runs");

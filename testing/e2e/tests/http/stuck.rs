@@ -159,8 +159,9 @@ fn a_message_behind_others_is_told_how_many_and_how_long() {
     // An honest relayer would be done before anybody could ask. This one brings a message at a time.
     std::fs::write(workspace.path("nobody.toml"), "validators = []").unwrap();
     let config = workspace.host().config("relayer/0".parse().unwrap());
-    let mut nibbler = workspace
-        .command("attack relayer --behaviour nibble --conspiracy nobody.toml --tally tally");
+    let mut nibbler = workspace.harness_command(
+        "attack relayer --behaviour nibble --conspiracy nobody.toml --tally tally",
+    );
     let _nibbler =
         Up { process: nibbler.arg("--config").arg(config).spawn().unwrap(), ready: Value::Null };
     eventually(|| {
