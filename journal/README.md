@@ -170,3 +170,4 @@ Each begins with a summary.
 | entry | status |
 | --- | --- |
 | [Why fewer rules did not give fewer lines](size-after-fewer-rules.md) | current |
+| [Two binaries](two-binaries.md) | current |
