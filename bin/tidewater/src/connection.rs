@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use tidewater_cli::block_on;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
@@ -11,7 +12,6 @@ use tidewater_net::Network;
 use tokio::time::{Instant, sleep};
 
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::block_on;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";

@@ -48,7 +48,7 @@ impl GovernanceClient {
 
     /// A ledger's committees, each verified from its predecessor (protocol.md, section 6).
     pub async fn history(&self, ledger: LedgerId) -> Result<CommitteeHistory> {
-        self.continued(CommitteeHistory::new(self.genesis.clone(), ledger)).await
+        self.extend_history(CommitteeHistory::new(self.genesis.clone(), ledger)).await
     }
 
     /// Each ledger's committee history, by ledger id. It is `None` for a ledger that does not
@@ -60,7 +60,7 @@ impl GovernanceClient {
         // changes that lead to it.
         let again = async |history: Option<CommitteeHistory>| match history? {
             history if history.is_on_chain() => Some(history),
-            history => self.continued(history).await.ok(),
+            history => self.extend_history(history).await.ok(),
         };
         join_all(join_all(histories).await.into_iter().map(again)).await
     }
@@ -74,7 +74,7 @@ impl GovernanceClient {
         Ok(chain)
     }
 
-    async fn continued(&self, history: CommitteeHistory) -> Result<CommitteeHistory> {
+    async fn extend_history(&self, history: CommitteeHistory) -> Result<CommitteeHistory> {
         let ledger = history.source();
         let read = self.chain.read_committees(history, &*self.sources[ledger.index()]).await;
         read.map_err(|error| anyhow!("ledger {ledger}: {error}. {NETWORK_DOWN_HINT}"))

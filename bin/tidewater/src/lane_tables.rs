@@ -10,7 +10,7 @@ use crate::table::{Table, comma_separated};
 const MAX_MATRIX_LEDGERS: usize = 8;
 
 /// The number of ledgers that answered.
-pub fn answering(lanes: &Lanes) -> usize {
+pub fn reachable_ledgers(lanes: &Lanes) -> usize {
     lanes.ledgers.iter().filter(|ledger| ledger.height.is_some()).count()
 }
 
@@ -29,14 +29,14 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
     for lane in lanes {
         let figures = [lane.sent, lane.applied, lane.acknowledged, lane.backlog, rate(lane)];
         let oldest = lane.oldest_ms.map(|ms| format!("{} ms", HumanCount(ms)));
-        let notes = [oldest.unwrap_or_default(), comma_separated(remarks(lane))];
+        let notes = [oldest.unwrap_or_default(), comma_separated(notes(lane))];
         let name = format!("{}/{}", lane.source, lane.destination);
         table.row([name].into_iter().chain(figures.map(count)).chain(notes));
     }
     table
 }
 
-fn remarks(lane: &LaneHealth) -> impl Iterator<Item = String> {
+fn notes(lane: &LaneHealth) -> impl Iterator<Item = String> {
     let offence = lane.freeze.as_ref().map(|freeze| format!("frozen: {}", freeze.offence));
     let frozen = offence.or(lane.frozen.then(|| "frozen".into()));
     let states = [frozen, lane.paused.as_ref().map(|_| "paused".into())];

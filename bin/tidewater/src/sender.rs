@@ -106,7 +106,7 @@ impl Sender {
             };
             let rival = rival.await.with_context(unknown)?.ok_or(used).with_context(unknown)?;
             if self.nonce.is_some() {
-                return self.earlier_run(client, &transaction, rival).await;
+                return self.result_of_earlier_run(client, &transaction, rival).await;
             }
             losses += 1;
             client.skip_taken_nonces(&mut wallet, losses).await.context("nothing was sent")?;
@@ -139,7 +139,7 @@ impl Sender {
 
     /// Returns the result of an earlier run of this command, whose transaction differs only in its
     /// expiry or deadline. Fails if the nonce was used for anything else.
-    async fn earlier_run(
+    async fn result_of_earlier_run(
         &self,
         client: &Client,
         ours: &Transaction,

@@ -31,7 +31,7 @@ pub struct Members {
     pub usurping_since_ms: Option<u64>,
 }
 
-struct Known {
+struct CachedKeys {
     read_at: Instant,
     members: Members,
     keys: Arc<[(PublicKey, VoteKey)]>,
@@ -41,14 +41,15 @@ struct Known {
 #[derive(Clone)]
 pub struct ColludingKeys {
     path: Arc<Path>,
-    known: Arc<Mutex<Known>>,
+    known: Arc<Mutex<CachedKeys>>,
 }
 
 impl ColludingKeys {
     /// Loads the colluding keys from the file at `path`, and keeps them up to date.
     pub fn watch(path: &Path) -> Result<Self> {
         let members = read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let known = Known { read_at: Instant::now(), keys: keys_of(&members.validators), members };
+        let known =
+            CachedKeys { read_at: Instant::now(), keys: keys_of(&members.validators), members };
         Ok(Self { path: path.into(), known: Arc::new(Mutex::new(known)) })
     }
 
@@ -73,7 +74,7 @@ impl ColludingKeys {
         Some(self.current().members.usurping_since_ms? + genesis.max_clock_skew_ms)
     }
 
-    fn current(&self) -> MutexGuard<'_, Known> {
+    fn current(&self) -> MutexGuard<'_, CachedKeys> {
         let mut known = self.known.lock();
         if known.read_at.elapsed() > REREAD {
             known.read_at = Instant::now();

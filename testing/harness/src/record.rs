@@ -13,7 +13,7 @@ use tidewater_protocol::{
 
 use crate::{
     scenario::{Scenario, Traffic},
-    stats::{MessageTimes, Reading, Timings},
+    stats::{ClockReading, MessageTimes, Timings},
 };
 
 const MAGIC: &[u8] = b"tidewater/record/2\n";
@@ -34,18 +34,18 @@ pub struct Record {
     /// The measured phases.
     pub measured: Vec<Range<u64>>,
     /// In the order in which they were due.
-    pub transactions: Vec<Sending>,
+    pub transactions: Vec<TransactionRecord>,
     /// The valid transactions' messages, in the same order.
-    pub messages: Vec<Tracking>,
+    pub messages: Vec<MessageRecord>,
     /// What the client said that it should never say, such as a second receipt.
     pub surprises: Vec<String>,
     /// What the replicas' clocks said meanwhile, if they were asked.
-    pub clocks: Vec<Reading>,
+    pub clocks: Vec<ClockReading>,
 }
 
 /// One transaction.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Sending {
+pub struct TransactionRecord {
     /// The fingerprint of the transaction's bytes.
     pub id: Fingerprint,
     /// When it was scheduled.
@@ -61,7 +61,7 @@ pub struct Sending {
     /// Whether it was meant to be accepted.
     pub intent: Intent,
     /// What its sender was told.
-    pub answer: Answer,
+    pub answer: TransactionOutcome,
 }
 
 /// Whether a transaction is valid, or how it is not.
@@ -79,7 +79,7 @@ pub enum Intent {
 
 /// What became of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum TransactionOutcome {
     /// Nothing, so far.
     Nothing,
     /// It is final, and took effect.
@@ -100,7 +100,7 @@ pub enum Answer {
 
 /// One message.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Tracking {
+pub struct MessageRecord {
     /// The fingerprint of the body that the sender asked for.
     pub body: Fingerprint,
     /// Its number, once its transaction was accepted.
@@ -119,10 +119,10 @@ pub struct Tracking {
 
 canonical!(struct Fingerprint(_));
 canonical!(struct Record { network, start_us, measured, transactions, messages, surprises, clocks });
-canonical!(struct Sending { id, due_us, first_message, messages, height, source, intent, answer });
-canonical!(struct Tracking { body, sequence, receipt_height, waited_us, destination, intended, told });
+canonical!(struct TransactionRecord { id, due_us, first_message, messages, height, source, intent, answer });
+canonical!(struct MessageRecord { body, sequence, receipt_height, waited_us, destination, intended, told });
 canonical!(enum Intent { 0 => Valid, 1 => BadSignature, 2 => Overdraft, 3 => Malformed });
-canonical!(enum Answer { 0 => Nothing, 1 => Accepted, 2 => LaneFull, 3 => Rejected, 4 => TurnedAway, 5 => GivenUp, 6 => NotSent, 7 => TooOld });
+canonical!(enum TransactionOutcome { 0 => Nothing, 1 => Accepted, 2 => LaneFull, 3 => Rejected, 4 => TurnedAway, 5 => GivenUp, 6 => NotSent, 7 => TooOld });
 
 impl Fingerprint {
     /// The fingerprint of `bytes`.
@@ -137,7 +137,7 @@ impl From<Digest> for Fingerprint {
     }
 }
 
-impl Sending {
+impl TransactionRecord {
     /// The places of its messages in [`Record::messages`].
     pub fn places(&self) -> Range<usize> {
         let first = self.first_message as usize;
@@ -145,7 +145,7 @@ impl Sending {
     }
 
     /// The name that one of its messages was given.
-    pub fn name(&self, message: &Tracking) -> MessageId {
+    pub fn name(&self, message: &MessageRecord) -> MessageId {
         let lane = Lane { source: self.source, destination: message.destination };
         MessageId { lane, sequence: message.sequence }
     }
@@ -172,8 +172,9 @@ impl Record {
     }
 
     /// Every message of every transaction that was said to be accepted.
-    pub fn accepted(&self) -> impl Iterator<Item = (&Sending, &Tracking)> {
-        let accepted = self.transactions.iter().filter(|it| it.answer == Answer::Accepted);
+    pub fn accepted(&self) -> impl Iterator<Item = (&TransactionRecord, &MessageRecord)> {
+        let accepted =
+            self.transactions.iter().filter(|it| it.answer == TransactionOutcome::Accepted);
         accepted.flat_map(|it| self.messages[it.places()].iter().map(move |message| (it, message)))
     }
 

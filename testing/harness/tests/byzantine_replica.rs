@@ -26,7 +26,7 @@ use tokio::sync::{Mutex, mpsc};
 const LEDGER: LedgerId = LedgerId(0);
 
 /// Answers each call for checkpoints with the next of its claims.
-struct Liar(Mutex<mpsc::Receiver<SignedHeader>>);
+struct ByzantineReplica(Mutex<mpsc::Receiver<SignedHeader>>);
 
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -34,7 +34,7 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 macro_rules! answering_only_checkpoints {
     ($($call:ident($request:ty) -> $reply:ty;)+) => {
         #[async_trait]
-        impl Relay for Liar {
+        impl Relay for ByzantineReplica {
             type CheckpointsStream = Replies<pb::CheckpointUpdate>;
             type SubmitStream = Replies<pb::SubmitReply>;
             type InboundStream = Replies<pb::InboundUpdate>;
@@ -117,7 +117,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     }
 
     let listener = listen(network.replicas(LEDGER)[0].address.parse().unwrap()).unwrap();
-    let routes = Routes::new(RelayServer::new(Liar(served.into())));
+    let routes = Routes::new(RelayServer::new(ByzantineReplica(served.into())));
     let config = Config::load(host.config(NodeName::Validator(0))).unwrap();
     let (sources, _) = connect_all(network, &config.dialer().unwrap(), 0);
     let validator = network.description().validators[0].contact();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewater_deploy::{Host, Shape, Topology, init};
-use tidewater_harness::faults::{Binaries, Player, Report};
+use tidewater_harness::faults::{Binaries, FaultInjector, Report};
 use tidewater_harness::scenario::Scenario;
 use tidewater_harness::seed::Seed;
 use tidewater_net::NodeName::{self, Validator};
@@ -16,7 +16,7 @@ const SHAPE: Shape = Shape { ledgers: 2, replicas: 1, validators: 4, relayers: 1
 const NODE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/faults/node.sh");
 
 struct Run {
-    player: Player,
+    injector: FaultInjector,
     host: Host,
     _folder: TempDir,
 }
@@ -29,14 +29,15 @@ impl Run {
         let topology = Topology::local(SHAPE, Ipv4Addr::LOCALHOST.into()).expect("ports");
         let dir = init(&topology, folder.path()).expect("a site");
         let binaries = Binaries { tidewater: NODE.into(), harness: NODE.into() };
-        let player = Player::prepare(&dir, &binaries, &scenario, Seed(0)).expect("a player");
-        Self { player, host: dir.local().expect("a host"), _folder: folder }
+        let injector =
+            FaultInjector::prepare(&dir, &binaries, &scenario, Seed(0)).expect("a player");
+        Self { injector, host: dir.local().expect("a host"), _folder: folder }
     }
 
     fn play(&self) -> Report {
-        self.player.play(Instant::now());
-        eventually(|| self.player.open_faults() == 0);
-        self.player.report()
+        self.injector.play(Instant::now());
+        eventually(|| self.injector.open_faults() == 0);
+        self.injector.report()
     }
 
     fn last_start(&self, name: NodeName) -> String {
@@ -63,8 +64,8 @@ fn a_killed_attacker_returns_as_one_and_a_reformed_one_returns_honest() {
     run.play();
     eventually(|| run.last_start(Validator(0)) == "attack silent");
     eventually(|| run.last_start(Validator(1)) == "validator");
-    eventually(|| run.player.report().counters[&Validator(0)].contains_key("withheld"));
-    assert!(!run.player.is_honest(Validator(1)) && run.player.is_honest(Validator(2)));
+    eventually(|| run.injector.report().counters[&Validator(0)].contains_key("withheld"));
+    assert!(!run.injector.is_honest(Validator(1)) && run.injector.is_honest(Validator(2)));
 }
 
 #[test]
@@ -73,7 +74,7 @@ fn an_attacker_that_did_nothing_and_a_process_that_died_are_violations() {
         "{ at = 0, do = 'byzantine', who = ['validator/0..1'], behaviour = ['slow', 'flood'] }",
     );
     run.play();
-    let holds = |words| run.player.report().violations.iter().any(|it| it.contains(words));
+    let holds = |words| run.injector.report().violations.iter().any(|it| it.contains(words));
     eventually(|| holds("validator/0 was to attack (slow)") && holds("validator/1 died"));
 }
 
@@ -99,7 +100,7 @@ fn recovery_is_timed_only_from_an_end_that_leaves_the_network_able_to_deliver() 
     );
     let report = run.play();
     assert_eq!(report.recoveries_us, [report.episodes[1].ended_us.unwrap()]);
-    eventually(|| !run.player.is_up(Validator(3)));
-    run.player.heal();
-    assert!(SHAPE.nodes().into_iter().all(|name| run.player.is_up(name)));
+    eventually(|| !run.injector.is_up(Validator(3)));
+    run.injector.heal();
+    assert!(SHAPE.nodes().into_iter().all(|name| run.injector.is_up(name)));
 }

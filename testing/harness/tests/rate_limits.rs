@@ -3,7 +3,7 @@
 
 use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 
-use tidewater_harness::load::{Composer, Options, Provisions, Schedule};
+use tidewater_harness::load::{Composer, GovernorSettings, Options, Schedule};
 use tidewater_harness::{scenario::Scenario, seed::Seed};
 use tidewater_ledger_state::*;
 use tidewater_net::{Description, LedgerEntry, Network, Parameters, ReplicaEntry, ValidatorEntry};
@@ -39,7 +39,7 @@ fn network(ledgers: u16) -> Network {
 /// Returns how many honest transactions met a limit, and the bytes a second that attackers got on a ledger's own budget.
 fn play(
     mut scenario: Scenario,
-    given: &Provisions,
+    given: &GovernorSettings,
     attacks: &[Action],
     accounts: u64,
 ) -> (usize, u64) {
@@ -84,8 +84,8 @@ fn play(
     (refused, hostile_bytes * 1000 / time_ms.max(1) / limiters.len() as u64)
 }
 
-fn provisions(scenario: &Scenario) -> Provisions {
-    Provisions::of(scenario, &Options::new(Seed(1)))
+fn settings(scenario: &Scenario) -> GovernorSettings {
+    GovernorSettings::of(scenario, &Options::new(Seed(1)))
 }
 
 fn main_job_under_abuse() -> Scenario {
@@ -112,7 +112,7 @@ fn no_shipped_scenarios_honest_load_meets_a_rate_limit() {
     thread::scope(|scope| {
         for path in paths.filter(|path| path.extension().is_some_and(|it| it == "toml")) {
             let scenario: Scenario = fs::read_to_string(&path).unwrap().parse().unwrap();
-            let given = provisions(&scenario);
+            let given = settings(&scenario);
             let (Budget { bytes_per_s, fuel_per_s }, usual) = (given.budget, Budget::default());
             assert!(bytes_per_s >= usual.bytes_per_s && fuel_per_s >= usual.fuel_per_s);
             scope.spawn(move || {
@@ -124,7 +124,7 @@ fn no_shipped_scenarios_honest_load_meets_a_rate_limit() {
 
 #[test]
 fn the_default_budgets_carry_the_main_job() {
-    let given = Provisions { budget: Budget::default(), shares: Vec::new() };
+    let given = GovernorSettings { budget: Budget::default(), shares: Vec::new() };
     assert_eq!(play(main_job_under_abuse(), &given, &[], 0).0, 0);
 }
 
@@ -132,7 +132,7 @@ fn the_default_budgets_carry_the_main_job() {
 fn the_budget_that_governors_would_set_carries_300_000_messages_a_second_on_one_lane() {
     let scenario: Scenario =
         "phase = [{ seconds = 60, rate = 300_000, from = [0], to = [1] }]".parse().unwrap();
-    let given = provisions(&scenario);
+    let given = settings(&scenario);
     assert_eq!(play(scenario, &given, &[], 0).0, 0);
 }
 
@@ -147,9 +147,9 @@ fn fifty_hostile_accounts_get_no_honest_transaction_refused() {
         Action::Deploy { code: vec![0; MAX_CODE].into() },
     ];
     let (scenario, attacks) = (main_job_under_abuse(), actions.iter().cycle().take(150).cloned());
-    let (weighted, attacks) = (provisions(&scenario), Vec::from_iter(attacks));
+    let (weighted, attacks) = (settings(&scenario), Vec::from_iter(attacks));
     // Without weights this holds for a few seconds only, since a sponsor is promised only its share.
-    for given in [Provisions { shares: Vec::new(), ..weighted }, weighted] {
+    for given in [GovernorSettings { shares: Vec::new(), ..weighted }, weighted] {
         let (refused, hostile_bytes) = play(scenario.clone(), &given, &attacks, 50);
         assert_eq!(refused, 0);
         assert!(
@@ -172,7 +172,7 @@ fn three_thousand_hostile_accounts_get_few_honest_transactions_refused() {
         to_ledgers(0..6, payload)
     };
     let (scenario, attacks) = (main_job_under_abuse(), Vec::from_iter((0..3000).map(attack)));
-    let given = provisions(&scenario);
+    let given = settings(&scenario);
     let (refused, _) = play(scenario, &given, &attacks, 3000);
     assert!(refused < 300, "{refused} of 60,000");
 }

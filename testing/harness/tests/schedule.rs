@@ -3,17 +3,17 @@
 use std::collections::BTreeSet;
 
 use tidewater_harness::{
-    load::{Draft, Options, Schedule, Share},
+    load::{Options, PlannedTransaction, Schedule, Share},
     record::Intent,
     seed::Seed,
 };
 
-fn drafts(keys: &str, options: Options) -> Vec<Draft> {
+fn drafts(keys: &str, options: Options) -> Vec<PlannedTransaction> {
     let text = format!("traffic.accounts = 6000\n[[phase]]\nseconds = 10\n{keys}");
     Schedule::new(&text.parse().expect("a scenario"), &options).collect()
 }
 
-fn seeded(keys: &str) -> Vec<Draft> {
+fn seeded(keys: &str) -> Vec<PlannedTransaction> {
     drafts(keys, Options::new(Seed(5)))
 }
 

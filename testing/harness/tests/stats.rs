@@ -1,10 +1,10 @@
 //! The rules by which a run is counted.
 
-use tidewater_harness::stats::{Calendar, Latency, MessageTimes};
+use tidewater_harness::stats::{Latency, LoadTimeline, MessageTimes};
 
 /// Times in milliseconds. The second second is the measured one.
 fn count(recoveries: &[u64], journeys: &[(u16, [u64; 4])]) -> Latency {
-    let calendar = Calendar {
+    let load_timeline = LoadTimeline {
         start_us: 0,
         measured: std::iter::once(1_000_000..2_000_000).collect(),
         recoveries_us: recoveries.iter().map(|ms| ms * 1000).collect(),
@@ -18,7 +18,7 @@ fn count(recoveries: &[u64], journeys: &[(u16, [u64; 4])]) -> Latency {
             told_us,
         }
     };
-    Latency::of(journeys.iter().map(journey), &calendar)
+    Latency::of(journeys.iter().map(journey), &load_timeline)
 }
 
 #[test]

@@ -4,12 +4,12 @@ use std::process::ExitCode;
 
 use indicatif::HumanCount;
 use serde_json::json;
+use tidewater_cli::Output;
 
 use crate::address::Address;
 use crate::connection::with_client;
 use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::table::Table;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,7 +3,6 @@
 use std::process::ExitCode;
 
 use clap::CommandFactory;
-
 use tidewater_cli::Output;
 
 #[derive(clap::Args)]

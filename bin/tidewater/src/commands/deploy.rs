@@ -5,13 +5,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_ledger_state::{Action, TransactionResult, assemble};
 
 use crate::address::Address;
 use crate::connection::with_client;
 use crate::network_dir::NetworkDirArg;
 use crate::sender::Sender;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_gateway::{EvidenceSummary, Observer};
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Offence, OfflineEvidence};
@@ -15,7 +16,6 @@ use crate::connection::with_observer;
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
 use crate::table::{Table, comma_separated};
-use tidewater_cli::Output;
 
 /// The list shows a count in place of more names than this.
 const MAX_NAMES_SHOWN: usize = 3;
@@ -88,7 +88,7 @@ async fn list(observer: &Observer, dir_arg: &NetworkDirArg, out: Output) -> Resu
             [format!("{id:.16}"), source.to_string(), epoch.to_string(), height.to_string()];
         table.row(cells.into_iter().chain([
             offence.to_string(),
-            guilty(summary),
+            offender_names(summary),
             effect.into(),
             comma_separated(held_by),
         ]));
@@ -119,11 +119,13 @@ async fn list(observer: &Observer, dir_arg: &NetworkDirArg, out: Output) -> Resu
     out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
 }
 
-fn guilty(summary: &EvidenceSummary) -> String {
+fn offender_names(summary: &EvidenceSummary) -> String {
     match &summary.validators {
         _ if summary.offence == Offence::Dispute => "nobody".into(),
         many if many.len() > MAX_NAMES_SHOWN => format!("{} validators", many.len()),
-        few => comma_separated(few.iter().chain(&summary.replicas).map(|guilty| &guilty.name)),
+        few => comma_separated(
+            few.iter().chain(&summary.replicas).map(|offender_names| &offender_names.name),
+        ),
     }
 }
 
@@ -157,7 +159,7 @@ async fn export(
 }
 
 fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
-    let judge = |path: &Path| {
+    let verify_file = |path: &Path| {
         let file = path.display();
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
         let evidence = OfflineEvidence::from_bytes(bytes.into())
@@ -165,7 +167,7 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
         EvidenceSummary::new(&evidence, network.genesis())
             .with_context(|| format!("{file} proves nothing"))
     };
-    let summaries = files.iter().map(|file| judge(file)).collect::<Result<Vec<_>>>()?;
+    let summaries = files.iter().map(|file| verify_file(file)).collect::<Result<Vec<_>>>()?;
     let text = Vec::from_iter(summaries.iter().map(describe)).join("\n");
     out.result(&json!({ "valid": true, "evidence": summaries }), text)
 }
@@ -178,8 +180,8 @@ fn describe(summary: &EvidenceSummary) -> String {
     );
     if summary.offence != Offence::Dispute {
         let mut table = Table::new(["offender", "key"]).left_aligned();
-        let guilty = summary.validators.iter().chain(&summary.replicas);
-        guilty.for_each(|it| table.row([&it.name, &it.key]));
+        let offender_names = summary.validators.iter().chain(&summary.replicas);
+        offender_names.for_each(|it| table.row([&it.name, &it.key]));
         text += &format!("\n{table}\n");
     }
     let reason = match summary.offence {

@@ -4,11 +4,10 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
+use tidewater_cli::{Output, block_on_threads};
 
 use crate::http_listener::HttpArg;
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
-use tidewater_cli::block_on_threads;
 
 const THREADS: usize = 2;
 

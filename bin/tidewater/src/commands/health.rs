@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
+use tidewater_cli::Output;
 use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
 
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
 use crate::network_dir::NetworkDirArg;
 use crate::table::comma_separated;
-use tidewater_cli::Output;
 
 /// A lane is late if its oldest message has waited longer than the 10 s of promise 4.
 const LATE_MS: u64 = 10_000;

@@ -7,10 +7,10 @@ use std::process::ExitCode;
 
 use indicatif::HumanCount;
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_deploy::Topology;
 
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
 
 const EXAMPLE: &str = include_str!("../../../../packaging/topology.toml");
 

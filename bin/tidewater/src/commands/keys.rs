@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_deploy::{Names, PublicKeys};
 use tidewater_ledger_state::{Action, TransactionResult};
 use tidewater_net::keyfile;
@@ -16,7 +17,6 @@ use crate::address::Address;
 use crate::connection::with_client;
 use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::sender::{Sender, faucet_key};
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
+use tidewater_cli::Output;
 use tidewater_deploy::{Host, Names};
 use tidewater_net::NodeName;
 
 use crate::network_dir::NetworkDirArg;
 use crate::table::Table;
-use tidewater_cli::Output;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -5,13 +5,13 @@ use std::process::ExitCode;
 
 use futures::StreamExt;
 use serde_json::{Value, json};
+use tidewater_cli::Output;
 use tidewater_ledger_client::Notice;
 
 use crate::address::Address;
 use crate::connection::with_client;
 use crate::message_text::{quoted, text};
 use crate::network_dir::{NetworkDirArg, check_ledger};
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
+use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Error, TransactionId};
@@ -17,7 +18,6 @@ use super::verify::transaction_outcome;
 use crate::connection::with_client;
 use crate::network_dir::{NetworkDirArg, check_message};
 use crate::query_target::QueryTarget;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,12 +39,12 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     match args.target {
-        QueryTarget::Message(message) => of_message(message, args, out),
-        QueryTarget::Transaction(id) => of_transaction(id, args, out),
+        QueryTarget::Message(message) => for_message(message, args, out),
+        QueryTarget::Transaction(id) => for_transaction(id, args, out),
     }
 }
 
-fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
+fn for_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
     ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
     let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
     with_client(&args.dir_arg, async |_, client| {
@@ -61,7 +61,7 @@ fn of_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode
     })
 }
 
-fn of_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
+fn for_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
     let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
     with_client(&args.dir_arg, async |dir, client| {
         check_message(dir.network(), message)?;

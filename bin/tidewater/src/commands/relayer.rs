@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use tidewater_cli::block_on_threads;
 use tidewater_net::Network;
 use tidewater_relayer::Config;
-
-use tidewater_cli::block_on_threads;
 
 /// Enough threads to verify six sources' certificates in parallel while clearing a backlog.
 const THREADS: usize = 6;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_gateway::{MessageReceipt, Stage};
 use tidewater_ledger_state::{Action, Asset, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::Bytes;
@@ -19,7 +20,6 @@ use crate::connection::{seconds, with_client};
 use crate::message_outcome::MessageOutcome;
 use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::sender::Sender;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -104,7 +104,7 @@ struct Data {
 
 impl Data {
     fn bytes(self) -> Result<Bytes> {
-        deliverable(match (self.hex, self.file) {
+        check_size(match (self.hex, self.file) {
             (Some(hex), _) => {
                 hex::decode(hex.trim_start_matches("0x")).context("--hex is not hexadecimal")?
             }
@@ -116,7 +116,7 @@ impl Data {
     }
 }
 
-fn deliverable(data: Vec<u8>) -> Result<Bytes> {
+fn check_size(data: Vec<u8>) -> Result<Bytes> {
     let size = data.len();
     ensure!(
         size <= MAX_DATA,
@@ -128,7 +128,7 @@ fn deliverable(data: Vec<u8>) -> Result<Bytes> {
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (payload, SendArgs { sender, to, wait, expires_in }) = match args.kind {
         Kind::Transfer { amount, asset, memo, send } => {
-            (Payload::Transfer { asset, amount, memo: deliverable(memo.into())? }, send)
+            (Payload::Transfer { asset, amount, memo: check_size(memo.into())? }, send)
         }
         Kind::Notice { data, send } => (Payload::Notice { text: data.bytes()? }, send),
         Kind::Call { data, fuel, send } => (Payload::Call { fuel, input: data.bytes()? }, send),

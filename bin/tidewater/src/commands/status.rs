@@ -4,6 +4,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
+use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
 use tidewater_ledger_client::Error;
@@ -14,7 +15,6 @@ use crate::message_text::describe_message;
 use crate::network_dir::{NetworkDirArg, check_message};
 use crate::query_target::QueryTarget;
 use crate::table::{Table, comma_separated};
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,30 +30,30 @@ pub fn run(Args { target, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     with_observer(&dir_arg, async |network, observer| match target {
         QueryTarget::Message(message) => {
             check_message(network, message)?;
-            let status = observer.status(message).await.map_err(not_yet(format!(
+            let status = observer.status(message).await.map_err(explain_not_yet(format!(
                 "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
             )))?;
-            out.result(&status, of_message(&status))
+            out.result(&status, for_message(&status))
         }
         QueryTarget::Transaction(id) => {
             let status = observer.transaction_status(id).await;
-            let status = status.map_err(not_yet(format!(
+            let status = status.map_err(explain_not_yet(format!(
                 "transaction {id:.16} is not final yet, and no replica reports it as pending"
             )))?;
-            out.result(&status, of_transaction(&status))
+            out.result(&status, for_transaction(&status))
         }
     })?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
+fn explain_not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
     move |error| match error {
         Error::Unanswered(LedgerError::NotYet) => anyhow!(words),
         error => error.into(),
     }
 }
 
-fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
+fn for_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
     let mut lines = vec![headline(&format!("message {message}"), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
@@ -67,10 +67,10 @@ fn of_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &
     lines.extend(
         body.iter().map(|body| format!("It is {}", describe_message(*message, Some(body)))),
     );
-    page(lines, *stage, waiting.as_ref(), timeline)
+    with_timeline(lines, *stage, waiting.as_ref(), timeline)
 }
 
-fn of_transaction(status: &TransactionStatus) -> String {
+fn for_transaction(status: &TransactionStatus) -> String {
     let TransactionStatus { transaction, stage, timeline, waiting, receipt } = status;
     let mut lines = vec![headline(&format!("transaction {transaction:.18}"), *stage)];
     if let Some(receipt) = receipt {
@@ -88,7 +88,7 @@ fn of_transaction(status: &TransactionStatus) -> String {
             _ => format!("It sent {}.", comma_separated(receipt.spans.iter().map(names))),
         });
     }
-    page(lines, *stage, waiting.as_ref(), timeline)
+    with_timeline(lines, *stage, waiting.as_ref(), timeline)
 }
 
 fn headline(target: &str, stage: Stage) -> String {
@@ -96,11 +96,16 @@ fn headline(target: &str, stage: Stage) -> String {
     match stage {
         Stage::Unknown => format!("The stage of {target} is unknown."),
         Stage::Refused => format!("{capitalized} failed on the destination."),
-        _ => format!("{capitalized} is {}.", word(stage)),
+        _ => format!("{capitalized} is {}.", stage_name(stage)),
     }
 }
 
-fn page(mut lines: Vec<String>, stage: Stage, why: Option<&Waiting>, timeline: &[Step]) -> String {
+fn with_timeline(
+    mut lines: Vec<String>,
+    stage: Stage,
+    why: Option<&Waiting>,
+    timeline: &[Step],
+) -> String {
     let lead = if stage == Stage::Unknown { "This command" } else { "It waits:" };
     lines.extend(why.map(|it| format!("{lead} {}.", it.reason)));
     let mut steps = Table::new(["stage", "ledger", "height", "time (UTC)", ""]).left_aligned();
@@ -112,12 +117,18 @@ fn page(mut lines: Vec<String>, stage: Stage, why: Option<&Waiting>, timeline: &
             Clock::Votes => "reported by validators",
             Clock::Bound => "or earlier",
         };
-        steps.row([word(*stage), ledger.to_string(), height, time_of_day(*time_ms), clock.into()]);
+        steps.row([
+            stage_name(*stage),
+            ledger.to_string(),
+            height,
+            time_of_day(*time_ms),
+            clock.into(),
+        ]);
     }
     format!("{}\n\n{steps}", lines.join("\n"))
 }
 
-fn word(stage: Stage) -> String {
+fn stage_name(stage: Stage) -> String {
     format!("{stage:?}").to_lowercase()
 }
 

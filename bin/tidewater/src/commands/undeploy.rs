@@ -4,13 +4,13 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_ledger_state::Action;
 
 use crate::address::Address;
 use crate::connection::with_client;
 use crate::network_dir::NetworkDirArg;
 use crate::sender::Sender;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

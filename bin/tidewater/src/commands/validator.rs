@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use tidewater_cli::block_on;
 use tidewater_net::Network;
 use tidewater_validator::Config;
-
-use tidewater_cli::block_on;
 
 /// The CPU limit for the connections to one ledger, whatever its replicas send.
 const CORES_PER_LEDGER: f64 = 0.1;

@@ -10,6 +10,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
@@ -20,7 +21,6 @@ use tidewater_protocol::{Bytes, Decode, Era, Genesis};
 
 use crate::message_text::describe_message;
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -35,13 +35,13 @@ pub(super) struct Opportunity {
     pub at_hand: Option<BatchWithProof>,
 }
 
-enum News {
+enum Event {
     Finalized(CheckpointUpdate),
     Inbound(LedgerId, InboundEvent),
 }
 
 #[derive(Default)]
-struct Seen {
+struct LaneView {
     certified: Option<VerifiedCertificate>,
     cursor: u64,
     opened: Option<Instant>,
@@ -49,10 +49,10 @@ struct Seen {
 
 pub(super) struct Opportunities {
     follower: Subscription,
-    news: SelectAll<BoxStream<'static, News>>,
+    news: SelectAll<BoxStream<'static, Event>>,
     /// The shortest time between two opportunities on one lane.
     pause: Duration,
-    lanes: BTreeMap<Lane, Seen>,
+    lanes: BTreeMap<Lane, LaneView>,
     batches: VecDeque<BatchWithProof>,
     ready: VecDeque<Opportunity>,
 }
@@ -61,10 +61,10 @@ impl Opportunities {
     pub fn watch(relayer: &ByzantineRelayer, pause: Duration) -> Self {
         let ByzantineRelayer { network, dialer, sources, destinations, .. } = relayer;
         let checkpoints =
-            sources.iter().map(|it| it.checkpoints(true).map(News::Finalized).boxed());
+            sources.iter().map(|it| it.checkpoints(true).map(Event::Finalized).boxed());
         let inbound = destinations.iter().map(|destination| {
             let ledger = destination.ledger();
-            destination.inbound(&[]).map(move |news| News::Inbound(ledger, news)).boxed()
+            destination.inbound(&[]).map(move |news| Event::Inbound(ledger, news)).boxed()
         });
         Self {
             follower: subscribe(network.genesis().clone(), dialer.clone(), sources.to_vec()),
@@ -89,20 +89,20 @@ impl Opportunities {
         self.ready.pop_front()
     }
 
-    fn on_news(&mut self, news: News) {
+    fn on_news(&mut self, news: Event) {
         match news {
-            News::Finalized(finalized) => {
+            Event::Finalized(finalized) => {
                 finalized.batches.into_iter().for_each(|it| self.batches.push_front(it));
                 self.batches.truncate(AT_HAND);
             }
-            News::Inbound(destination, InboundEvent::Lane(standing)) => {
+            Event::Inbound(destination, InboundEvent::Lane(standing)) => {
                 let lane = Lane { source: standing.source, destination };
                 self.lanes.entry(lane).or_default().cursor = standing.cursor.0;
                 let backlog =
                     self.opportunity(lane).filter(|it| it.head.size - it.next.start > BACKLOG);
                 self.offer(backlog);
             }
-            News::Inbound(..) => {}
+            Event::Inbound(..) => {}
         }
     }
 

@@ -25,7 +25,7 @@ use crate::Counters;
 /// For how many of its own views it remembers who was told what.
 const REMEMBERED: usize = 16;
 
-type Ballot = Vote<Scheme, sha256::Digest>;
+type ConsensusVote = Vote<Scheme, sha256::Digest>;
 
 #[derive(Clone)]
 pub struct Equivocator {
@@ -58,11 +58,11 @@ impl IoHooks for Equivocator {
 struct EquivocatingLinks {
     mesh: Mesh,
     attacker: Equivocator,
-    memory: Mutex<Memory>,
+    memory: Mutex<EquivocationState>,
 }
 
 #[derive(Default)]
-struct Memory {
+struct EquivocationState {
     /// The newest view with a vote of ours. A block of a later one can only be our own proposal.
     voted: u64,
     twins: BTreeMap<u64, Twin>,
@@ -109,14 +109,14 @@ impl EquivocatingLinks {
 
     /// The deceived get a vote for the twin, and without waiting for a quorum one to finalize it.
     fn other_votes(&self, peer: u16, vote: Bytes) -> Option<Vec<Frame>> {
-        let (vote, mut memory) = (Ballot::decode(vote).ok()?, self.memory.lock());
+        let (vote, mut memory) = (ConsensusVote::decode(vote).ok()?, self.memory.lock());
         let view = vote.view().get();
         memory.voted = memory.voted.max(view);
         let Vote::Notarize(Notarize { proposal, .. }) = vote else { return None };
         let twin = memory.twins.get(&view).filter(|twin| twin.deceived.contains(&peer))?;
         let proposal = Proposal { payload: sha256::Digest(twin.block.digest().0), ..proposal };
         let scheme = self.attacker.seats.scheme();
-        let votes: [Ballot; 2] = [
+        let votes: [ConsensusVote; 2] = [
             Vote::Notarize(Notarize::sign(scheme, proposal.clone())?),
             Vote::Finalize(Finalize::sign(scheme, proposal)?),
         ];

@@ -11,7 +11,7 @@ use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes
 use tidewater_net::{MAX_MESSAGE, async_trait};
 
 use super::censor::Censor;
-use super::lie::{Falsify, Liar};
+use super::lie::{Falsifier, Falsify};
 use super::starve::Starver;
 
 pub type Frames<T> = BoxStream<'static, Result<T, Status>>;
@@ -19,7 +19,7 @@ type Reply<T> = Result<Response<T>, Status>;
 
 #[derive(Clone)]
 pub enum ServiceBehaviour {
-    Liar(Liar),
+    Liar(Falsifier),
     Censor(Censor),
     Starver(Starver),
 }
@@ -32,8 +32,8 @@ impl ServiceBehaviour {
     }
 
     fn says<T: Falsify>(&self, mut truth: T) -> T {
-        if let Self::Liar(liar) = self {
-            liar.retell(&mut truth);
+        if let Self::Liar(falsifier) = self {
+            falsifier.retell(&mut truth);
         }
         truth
     }
@@ -64,7 +64,7 @@ macro_rules! retold {
             ) -> Reply<Self::SubmitTransactionsStream> {
                 Ok(Response::new(match &self.behaviour {
                     ServiceBehaviour::Censor(censor) => censor.swallow_transactions(request.into_inner()),
-                    ServiceBehaviour::Liar(liar) => liar.decline_all(request.into_inner()),
+                    ServiceBehaviour::Liar(falsifier) => falsifier.decline_all(request.into_inner()),
                     ServiceBehaviour::Starver(_) => self.api.submit_transactions(request).await?.into_inner(),
                 }))
             }

@@ -18,7 +18,7 @@ use censor::Censor;
 use equivocate::Equivocator;
 use flood::Flooder;
 use forge::Forger;
-use lie::Liar;
+use lie::Falsifier;
 use starve::Starve;
 use tidewater_ledger_node::{Config, run_with};
 use tidewater_net::{Network, keyfile};
@@ -35,7 +35,7 @@ pub fn run(file: &Path, behaviour: Behaviour, counters: &Path) -> Result<()> {
         Behaviour::Equivocate => {
             run_with(&config, &Equivocator::new(genesis, config.ledger, &key, counters)?)
         }
-        Behaviour::Lie => run_with(&config, &Liar::new(key, counters)),
+        Behaviour::Lie => run_with(&config, &Falsifier::new(key, counters)),
         Behaviour::Censor => run_with(&config, &Censor(counters)),
         Behaviour::Starve => run_with(&config, &Starve(counters)),
         Behaviour::Flood => {

@@ -156,10 +156,10 @@ pub async fn attack(user: &HostileUser, accounts: &Accounts) -> Result<()> {
         while readers.try_join_next().is_some() {}
         let reader = readers.spawn(async move {
             // A request counts when its connection takes it, since many are dropped with the connection.
-            let its_tally = counters.clone();
+            let its_counters = counters.clone();
             let requests = ReceiverStream::new(queued).inspect(move |it: &pb::Transactions| {
-                its_tally.sent(it.transactions.len() as u64);
-                its_tally.sent_bytes(it.transactions.iter().map(|it| it.len() as u64).sum());
+                its_counters.sent(it.transactions.len() as u64);
+                its_counters.sent_bytes(it.transactions.iter().map(|it| it.len() as u64).sum());
             });
             let mut answers =
                 client.ledger().submit_transactions(requests).await.ok()?.into_inner();

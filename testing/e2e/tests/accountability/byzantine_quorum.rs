@@ -20,7 +20,7 @@ impl Quorum {
         Self { committee, keys: ColludingValidators::keys(workspace).into() }
     }
 
-    pub fn of_puppets(size: usize) -> Self {
+    pub fn of_attackers(size: usize) -> Self {
         let keys = (0..quorum(size)).map(attacker_key).collect();
         Self { committee: attacker_committee(size).unwrap(), keys }
     }

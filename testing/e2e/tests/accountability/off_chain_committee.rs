@@ -14,7 +14,8 @@ use crate::{THREE_LEDGERS, pay, vote_key};
 const HANDOVERS: u64 = 24;
 
 #[test]
-fn puppets_are_never_dialled_or_followed_and_their_ledger_is_served_again_when_they_are_gone() {
+fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_again_when_it_is_gone()
+ {
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
     let (dir, source) = (workspace.network_dir(), LedgerId(0));

@@ -39,7 +39,7 @@ fn a_forged_handover_between_true_ones_freezes_the_lane() {
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
     workspace.run("nodes stop relayer/0");
-    let (colluders, seated) = (ColludingValidators::of(workspace), Quorum::of_puppets(4));
+    let (colluders, seated) = (ColludingValidators::of(workspace), Quorum::of_attackers(4));
     colluders.recover(workspace, &seated.committee, Epoch(1));
 
     let mut previous = Height(0);

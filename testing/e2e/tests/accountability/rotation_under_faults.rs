@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 /// From 40 addresses, holds every validator's live streams of votes, keeps it busy with requests to
 /// sign and malformed offers, and asks every replica for its handovers. Counts its rounds.
-fn flood_as_a_stranger(workspace: &Workspace, rounds: &Arc<AtomicUsize>) {
+fn flood_unauthenticated(workspace: &Workspace, rounds: &Arc<AtomicUsize>) {
     let contacts = workspace.network_dir().network().contacts();
     for (host, node) in (1..=40).flat_map(|host| contacts.iter().map(move |it| (host, it))) {
         let dialer = Dialer::anonymous().from_address(Ipv4Addr::new(127, host, 0, 1).into());
@@ -78,7 +78,8 @@ fn offer_false_changes(workspace: &Workspace, liar: u16) {
 }
 
 #[test]
-fn a_committee_changes_and_a_key_is_erased_past_f_liars_a_dead_ledger_a_flood_and_a_bad_relayer() {
+fn a_committee_changes_and_a_key_is_erased_despite_f_byzantine_validators_a_dead_ledger_a_flood_and_a_bad_relayer()
+ {
     let (workspace, runtime) = (&Workspace::new(), Runtime::new().unwrap());
     let _up = workspace
         .up("--ledgers 3 --validators 7 --relayers 2 --accounts 300 --handover-deadline 20");
@@ -92,7 +93,7 @@ fn a_committee_changes_and_a_key_is_erased_past_f_liars_a_dead_ledger_a_flood_an
     ]
     .map(|(name, behaviour)| Attacker::node(workspace, name.parse().unwrap(), behaviour));
     let (_inside, rounds) = (runtime.enter(), Arc::default());
-    flood_as_a_stranger(workspace, &rounds);
+    flood_unauthenticated(workspace, &rounds);
     (0..2).for_each(|liar| offer_false_changes(workspace, liar));
     eventually(|| rounds.load(Relaxed) > 4000);
     // The honest relayer connects only now, when the unauthenticated client has every place that it can get.

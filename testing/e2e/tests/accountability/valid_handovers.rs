@@ -15,7 +15,7 @@ use crate::{THREE_LEDGERS, each, pay};
 fn a_forgery_after_a_handover_that_only_the_destination_was_given_freezes_its_source() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let successors = Quorum::of_puppets(4);
+    let successors = Quorum::of_attackers(4);
     let handover = founders.hand_over(&colluders, &successors.committee);
     colluders.show_until_accepted(&Submission::Handover(handover));
     successors.forge(workspace, &colluders);
@@ -26,7 +26,7 @@ fn a_forgery_after_a_handover_that_only_the_destination_was_given_freezes_its_so
 fn a_batch_certificate_of_a_handover_is_refused_by_the_source_and_hides_no_forgery() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let successors = Quorum::of_puppets(4);
+    let successors = Quorum::of_attackers(4);
     let handover = founders.hand_over(&colluders, &successors.committee);
     let certificate = founders.certify_in_batches(&handover.checkpoint());
     let batched = Submission::Handover(Handover { certificate, ..handover.clone() });
@@ -41,7 +41,7 @@ fn a_batch_certificate_of_a_handover_is_refused_by_the_source_and_hides_no_forge
 fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_and_is_named() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let (successors, mut bytes) = (Quorum::of_puppets(200), 0);
+    let (successors, mut bytes) = (Quorum::of_attackers(200), 0);
     while bytes <= MAX_SUBMISSION_BYTES {
         let sitting = if bytes == 0 { &founders } else { &successors };
         let handover = Submission::Handover(sitting.hand_over(&colluders, &successors.committee));
@@ -68,7 +68,7 @@ fn a_forgery_after_more_handovers_than_a_submission_can_hold_freezes_its_lane_an
 fn a_quorum_cannot_fill_a_ledger_with_true_handovers() {
     let workspace = &Workspace::new();
     let (_up, colluders, founders) = start(workspace);
-    let largest = Quorum::of_puppets(MAX_MEMBERS);
+    let largest = Quorum::of_attackers(MAX_MEMBERS);
     for sitting in [&founders].into_iter().chain([&largest; 15]) {
         sitting.hand_over(&colluders, &largest.committee);
     }
@@ -91,7 +91,7 @@ fn a_forged_handover_at_height_zero_freezes_a_source_that_was_given_a_rival_deci
         (ColludingValidators::of(workspace), Quorum::of_founders(workspace));
     let before = colluders.header();
     let [rivals, successors, attacker_committee] =
-        [4, 5, 6].map(|it| Quorum::of_puppets(it).committee);
+        [4, 5, 6].map(|it| Quorum::of_attackers(it).committee);
     colluders.show_to(2, &Submission::CommitteeChange(founders.change(&before, &rivals)));
     founders.hand_over(&colluders, &successors);
     eventually(|| colluders.header().epoch == Epoch(1));
@@ -120,7 +120,7 @@ fn a_forgery_by_a_committee_that_is_not_on_the_relayers_chain_freezes_its_lane()
     workspace.run("nodes stop relayer/0");
     let (dir, colluders) = (workspace.network_dir(), ColludingValidators::of(workspace));
     let governor = |ledger, index| dir.faucet().unwrap().governor(LedgerId(ledger), index);
-    let [seated, successors] = [4, 7].map(Quorum::of_puppets);
+    let [seated, successors] = [4, 7].map(Quorum::of_attackers);
 
     let (source, era, epoch, committee) = (LedgerId(0), Era(1), Epoch(1), seated.committee.clone());
     let (addresses, approvals) = (nowhere(&committee), Vec::new());

@@ -22,8 +22,8 @@ use tidewater_protocol::{
     Header, Lane, LedgerId, LimitChange, MessageId, Sequence, SignedHeader, Submission, leaf_hash,
 };
 
-use super::{Carried, ExecutedTransaction, Findings, Ledger, MessageSummary, Promise};
-use crate::record::{Answer, Fingerprint};
+use super::{DeliveryBytes, ExecutedTransaction, Findings, Ledger, MessageSummary, Promise};
+use crate::record::{Fingerprint, TransactionOutcome};
 
 /// Examines a network's blocks, and verifies each certificate only once.
 pub struct BlockVerifier {
@@ -34,7 +34,7 @@ pub struct BlockVerifier {
 }
 
 /// A certified checkpoint, and messages that are proven to lie under it.
-type Backing = (Checkpoint, Vec<MessageSummary>);
+type CertifiedMessages = (Checkpoint, Vec<MessageSummary>);
 
 /// What one block holds.
 pub struct VerifiedBlock {
@@ -42,12 +42,12 @@ pub struct VerifiedBlock {
     pub header: Header,
     rulings: Vec<ExecutedTransaction>,
     /// Each entry of applied messages, with what proves it, if anything does.
-    applied: Vec<(Applied, Option<Backing>)>,
+    applied: Vec<(Applied, Option<CertifiedMessages>)>,
     frozen: Vec<LedgerId>,
     unrecorded: Vec<(MessageId, Fingerprint)>,
     /// What the governors' orders changed, each with its lane's source.
     limits: Vec<(LedgerId, LimitChange)>,
-    carried: Carried,
+    carried: DeliveryBytes,
 }
 
 impl BlockVerifier {
@@ -183,7 +183,7 @@ impl BlockVerifier {
         delivery: &Delivery,
         destination: LedgerId,
         entry: &Applied,
-    ) -> Option<Backing> {
+    ) -> Option<CertifiedMessages> {
         let (checkpoint, run) = (&delivery.certificate.checkpoint, &delivery.batch.messages);
         let sound = run.lane() == Lane { source: entry.source, destination }
             && run.first() <= entry.sequences.start
@@ -209,20 +209,20 @@ impl BlockVerifier {
     }
 }
 
-fn answer(verdict: &TransactionResult) -> Answer {
+fn answer(verdict: &TransactionResult) -> TransactionOutcome {
     match verdict {
         TransactionResult::Accepted(_)
         | TransactionResult::Deployed(_)
         | TransactionResult::Opened(_)
-        | TransactionResult::Removed(_) => Answer::Accepted,
-        TransactionResult::Failed(ExecutionError::LaneFull { .. }) => Answer::LaneFull,
-        TransactionResult::Failed(_) => Answer::Rejected,
+        | TransactionResult::Removed(_) => TransactionOutcome::Accepted,
+        TransactionResult::Failed(ExecutionError::LaneFull { .. }) => TransactionOutcome::LaneFull,
+        TransactionResult::Failed(_) => TransactionOutcome::Rejected,
     }
 }
 
-fn weigh(deliveries: &[&Delivery]) -> Carried {
+fn weigh(deliveries: &[&Delivery]) -> DeliveryBytes {
     let proof = |it: &&Delivery| (&it.certificate, &it.batch.proof).to_bytes().len() as u64;
-    Carried {
+    DeliveryBytes {
         body_bytes: deliveries.iter().map(|it| it.batch.messages.packed().len() as u64).sum(),
         proof_bytes: deliveries.iter().map(proof).sum(),
     }

@@ -3,13 +3,13 @@
 
 use tidewater_ledger_state::Asset;
 
-use super::{Case, Findings, Inbox, Kind, Ledger, MessageSummary, Promise, Witness};
+use super::{AuditInputs, Findings, Inbox, Kind, Ledger, MessageSummary, Promise, ReplicaReport};
 
 /// The replicas that gave their balances, without those that had executed an order after the
 /// chain was read: a pay-out changes a balance and moves no lane.
-fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&Witness, &Vec<u64>)> {
+fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u64>)> {
     let orders = |source: usize| ledger.inboxes.get(source).map_or(0, |it| it.orders.len() as u64);
-    let is_current = move |it: &&Witness| {
+    let is_current = move |it: &&ReplicaReport| {
         it.limits.iter().all(|lane| lane.next_order <= orders(lane.source.index()))
     };
     ledger.witnesses.iter().filter(is_current).filter_map(|it| Some((it, it.balances.as_ref()?)))
@@ -17,7 +17,7 @@ fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&Witness, &Vec<u64>)> {
 
 /// Computes every balance from the ledger's messages, and compares each replica's balances with the
 /// result.
-pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Findings) {
+pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     let description = case.network.description();
     let assets = usize::from(description.parameters.assets);
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
@@ -58,7 +58,7 @@ pub(super) fn check_balances(case: Case, ledger: &Ledger, findings: &mut Finding
     }
 }
 
-fn check_suspense(ledger: &Ledger, witness: &Witness, assets: u16, findings: &mut Findings) {
+fn check_suspense(ledger: &Ledger, witness: &ReplicaReport, assets: u16, findings: &mut Findings) {
     for (source, inbox) in ledger.inboxes.iter().enumerate() {
         let lane = witness.limits.iter().find(|lane| lane.source.index() == source);
         for asset in (0..assets).map(Asset) {
@@ -78,7 +78,7 @@ fn check_suspense(ledger: &Ledger, witness: &Witness, assets: u16, findings: &mu
 
 /// Balances, suspense accounts and value in flight equal genesis, but for what forged messages made
 /// or displaced, which is returned by asset.
-pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i128> {
+pub(super) fn check_conservation(case: AuditInputs, findings: &mut Findings) -> Vec<i128> {
     let (description, contents) = (case.network.description(), case.contents);
     let assets = usize::from(description.parameters.assets);
     let (mut forged, mut total) = (vec![0; assets], vec![0i128; assets]);
@@ -88,7 +88,7 @@ pub(super) fn check_conservation(case: Case, findings: &mut Findings) -> Vec<i12
         }
     };
     // A captured ledger's own balances are unknown. The others' balances and positions are judged instead.
-    if !case.circumstances.captured.is_empty() {
+    if !case.run_context.captured.is_empty() {
         return forged;
     }
     for lane in contents.lanes() {

@@ -6,10 +6,10 @@ use std::cmp::Ordering;
 
 use tidewater_protocol::{Header, Height, Lane, MessageId};
 
-use super::{Case, Findings, Ledger, Promise};
-use crate::record::Tracking;
+use super::{AuditInputs, Findings, Ledger, Promise};
+use crate::record::MessageRecord;
 
-pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
+pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     for lane in case.contents.lanes().filter(|lane| lane.destination == ledger.id) {
         check_order(case, lane, findings);
         if !case.is_captured(lane.source) {
@@ -26,11 +26,11 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
     check_agreement(case, ledger, findings);
 }
 
-fn is_excused(case: Case, lane: Lane) -> bool {
-    case.circumstances.evidence_expected && case.contents.inbox(lane).frozen
+fn is_excused(case: AuditInputs, lane: Lane) -> bool {
+    case.run_context.evidence_expected && case.contents.inbox(lane).frozen
 }
 
-fn check_order(case: Case, lane: Lane, findings: &mut Findings) {
+fn check_order(case: AuditInputs, lane: Lane, findings: &mut Findings) {
     let mut cursor = 0;
     for (height, entry, _) in &case.contents.inbox(lane).entries {
         let first = entry.sequences.start.0;
@@ -55,7 +55,7 @@ fn check_order(case: Case, lane: Lane, findings: &mut Findings) {
 }
 
 /// A guilty quorum can certify anything, but its committee must be one of the source's.
-fn check_origin(case: Case, lane: Lane, findings: &mut Findings) {
+fn check_origin(case: AuditInputs, lane: Lane, findings: &mut Findings) {
     let (source, lost) = (&case.contents.ledgers[lane.source.index()], case.committee_is_lost());
     for (_, entry, checkpoint) in &case.contents.inbox(lane).entries {
         let is_own =
@@ -74,7 +74,12 @@ fn check_origin(case: Case, lane: Lane, findings: &mut Findings) {
     }
 }
 
-fn check_outcome(case: Case, name: MessageId, message: &Tracking, findings: &mut Findings) {
+fn check_outcome(
+    case: AuditInputs,
+    name: MessageId,
+    message: &MessageRecord,
+    findings: &mut Findings,
+) {
     let inbox = case.contents.inbox(name.lane);
     let place = inbox.entries.partition_point(|(_, entry, _)| entry.sequences.end <= name.sequence);
     let entry = inbox.entries.get(place).filter(|it| it.1.sequences.contains(&name.sequence));
@@ -99,7 +104,7 @@ fn check_outcome(case: Case, name: MessageId, message: &Tracking, findings: &mut
     }
 }
 
-fn check_agreement(case: Case, ledger: &Ledger, findings: &mut Findings) {
+fn check_agreement(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     let chain: Vec<_> = ledger.headers.iter().map(Header::digest).collect();
     for witness in &ledger.witnesses {
         let (name, below) = (witness.name, witness.first.saturating_sub(1) as usize);
@@ -111,7 +116,7 @@ fn check_agreement(case: Case, ledger: &Ledger, findings: &mut Findings) {
         let reached = Height((below + witness.headers.len()) as u64);
         let [own, newest] = [ledger.header(reached), ledger.headers.last()]
             .map(|header| header.map(super::survey::lanes));
-        if own != newest && !case.circumstances.partitioned {
+        if own != newest && !case.run_context.partitioned {
             findings.add(Promise::Agreement, || format!("{name} is stuck at height {reached}"));
         }
     }

@@ -7,17 +7,16 @@ use std::collections::BTreeSet;
 use tidewater_net::NodeName;
 use tidewater_protocol::{Attestation, Era};
 
-use super::{Case, Findings, Promise};
+use super::{AuditInputs, Findings, Promise};
 
 /// Returns the number of conflicts between certificates, and everyone who is named.
-pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<String>) {
+pub(super) fn check(case: AuditInputs, findings: &mut Findings) -> (usize, BTreeSet<String>) {
     let genesis = case.network.genesis();
     let overlap = 2 * genesis.committee.quorum() - genesis.committee.len();
-    let guilty: BTreeSet<_> =
-        case.circumstances.byzantine.iter().map(ToString::to_string).collect();
-    let liars =
-        case.circumstances.byzantine.iter().filter(|it| matches!(it, NodeName::Validator(_)));
-    let can_forge_a_handover = liars.count() >= genesis.committee.quorum();
+    let guilty: BTreeSet<_> = case.run_context.byzantine.iter().map(ToString::to_string).collect();
+    let byzantine =
+        case.run_context.byzantine.iter().filter(|it| matches!(it, NodeName::Validator(_)));
+    let can_forge_a_handover = byzantine.count() >= genesis.committee.quorum();
     let (mut conflicts, mut convicted, mut freezable) = (0, BTreeSet::new(), BTreeSet::new());
     for (id, evidence) in &case.contents.evidence {
         let mut fail = |why: String| findings.add(Promise::Accountable, || format!("{id} {why}"));
@@ -40,7 +39,7 @@ pub(super) fn check(case: Case, findings: &mut Findings) -> (usize, BTreeSet<Str
         }
         let validators = conviction.offenders().iter().map(|culprit| {
             let later =
-                case.circumstances.later_members.iter().find(|it| it.member.key == culprit.key);
+                case.run_context.later_members.iter().find(|it| it.member.key == culprit.key);
             later.map_or(culprit.name.clone(), |it| it.name.to_string())
         });
         let replicas = conviction.replicas().iter().map(|it| NodeName::Replica(source, it.0));

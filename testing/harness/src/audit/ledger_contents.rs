@@ -13,7 +13,7 @@ use tidewater_protocol::{
 };
 
 use super::Findings;
-use crate::record::{Answer, Fingerprint};
+use crate::record::{Fingerprint, TransactionOutcome};
 
 /// The contents of all ledgers.
 #[derive(Clone, Debug, Default)]
@@ -44,9 +44,9 @@ pub struct Ledger {
     /// By source, what it applied.
     pub inboxes: Vec<Inbox>,
     /// What each replica that was read says.
-    pub witnesses: Vec<Witness>,
+    pub witnesses: Vec<ReplicaReport>,
     /// The total size of the deliveries in the ledger's blocks.
-    pub carried: Carried,
+    pub carried: DeliveryBytes,
 }
 
 /// A transaction's entry.
@@ -57,7 +57,7 @@ pub struct ExecutedTransaction {
     /// Where the entry is.
     pub height: Height,
     /// The transaction's outcome.
-    pub answer: Answer,
+    pub answer: TransactionOutcome,
 }
 
 /// What a ledger applied from one source.
@@ -75,7 +75,7 @@ pub struct Inbox {
 
 /// What one replica reports about its ledger.
 #[derive(Clone, Debug)]
-pub struct Witness {
+pub struct ReplicaReport {
     /// The replica.
     pub name: NodeName,
     /// The first height that it holds.
@@ -90,7 +90,7 @@ pub struct Witness {
 
 /// The bytes of deliveries in final blocks.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Carried {
+pub struct DeliveryBytes {
     /// Message bodies.
     pub body_bytes: u64,
     /// All else: certificates and range proofs.

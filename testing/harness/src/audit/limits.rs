@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use tidewater_protocol::{Budget, Height, Lane, LimitChange, MessageId};
 
-use super::{Case, Findings, Kind, Ledger, Promise};
+use super::{AuditInputs, Findings, Kind, Ledger, Promise};
 use tidewater_ledger_state::budget::Limiter;
 
 /// The least burst of bytes and of fuel, and the burst in milliseconds of a larger budget (docs/ledger.md).
@@ -22,7 +22,7 @@ struct Flow {
 }
 
 /// Checks the lanes into `ledger`, and returns its highest position with any source at any time.
-pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i128 {
+pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) -> i128 {
     let mut highest = 0;
     for lane in case.contents.lanes().filter(|lane| lane.destination == ledger.id) {
         check_refusals(case, lane, findings);
@@ -35,7 +35,7 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) -> i12
 }
 
 /// Checks a lane out of `ledger`. The highest budget that the lane ever had counts throughout.
-fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings) {
+fn check_budget(case: AuditInputs, ledger: &Ledger, lane: Lane, findings: &mut Findings) {
     if case.is_captured(lane.destination) || case.committee_is_lost() {
         return;
     }
@@ -68,8 +68,8 @@ fn check_budget(case: Case, ledger: &Ledger, lane: Lane, findings: &mut Findings
 
 /// Only a captured source or a lost committee may run into a cap. On a shared network other users
 /// may have, and the recorded messages are judged by their intended outcomes.
-fn check_refusals(case: Case, lane: Lane, findings: &mut Findings) {
-    if case.is_captured(lane.source) || case.committee_is_lost() || case.circumstances.shared {
+fn check_refusals(case: AuditInputs, lane: Lane, findings: &mut Findings) {
+    if case.is_captured(lane.source) || case.committee_is_lost() || case.run_context.shared {
         return;
     }
     for refused in case.contents.inbox(lane).over_cap() {
@@ -79,7 +79,7 @@ fn check_refusals(case: Case, lane: Lane, findings: &mut Findings) {
 }
 
 /// By asset and height, what was credited from the lane and debited for its reverse.
-fn flows(case: Case, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Height, Flow>> {
+fn flows(case: AuditInputs, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Height, Flow>> {
     let mut flows = BTreeMap::<u16, BTreeMap<Height, Flow>>::new();
     for (height, gist) in case.contents.inbox(lane).credits() {
         let flow = flows.entry(gist.asset.0).or_default().entry(height).or_default();
@@ -101,7 +101,7 @@ fn flows(case: Case, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Heig
 }
 
 fn check_asset(
-    case: Case,
+    case: AuditInputs,
     lane: Lane,
     asset: u16,
     flows: &BTreeMap<Height, Flow>,

@@ -32,7 +32,8 @@ pub use archive::Archive;
 pub use block_verifier::{BlockVerifier, VerifiedBlock};
 pub use findings::{Findings, Promise, Violation};
 pub use ledger_contents::{
-    Carried, ExecutedTransaction, Inbox, Kind, Ledger, LedgerContents, MessageSummary, Witness,
+    DeliveryBytes, ExecutedTransaction, Inbox, Kind, Ledger, LedgerContents, MessageSummary,
+    ReplicaReport,
 };
 pub use replica::replica_names;
 pub use survey::{clocks, standings, survey};
@@ -41,7 +42,7 @@ use crate::record::Record;
 
 /// What the auditor knows about a run, besides its records.
 #[derive(Clone, Debug, Default)]
-pub struct Circumstances {
+pub struct RunContext {
     /// The nodes that were ever Byzantine.
     pub byzantine: BTreeSet<NodeName>,
     /// The members of later committees, since evidence shows them only by their keys.
@@ -99,23 +100,23 @@ impl Audit {
 
 /// All that a check may look at.
 #[derive(Clone, Copy)]
-struct Case<'a> {
+struct AuditInputs<'a> {
     network: &'a Network,
     records: &'a [Record],
     contents: &'a LedgerContents,
-    circumstances: &'a Circumstances,
+    run_context: &'a RunContext,
 }
 
-impl Case<'_> {
+impl AuditInputs<'_> {
     fn is_captured(&self, ledger: LedgerId) -> bool {
-        self.circumstances.captured.contains(&ledger)
+        self.run_context.captured.contains(&ledger)
     }
 
     /// Whether more validators lied than the committee tolerates.
     fn committee_is_lost(&self) -> bool {
         let is_validator = |name: &&NodeName| matches!(name, NodeName::Validator(_));
-        let liars = self.circumstances.byzantine.iter().filter(is_validator).count();
-        liars > self.network.genesis().committee.faults()
+        let byzantine = self.run_context.byzantine.iter().filter(is_validator).count();
+        byzantine > self.network.genesis().committee.faults()
     }
 }
 
@@ -124,9 +125,9 @@ pub fn judge(
     network: &Network,
     records: &[Record],
     contents: &LedgerContents,
-    circumstances: &Circumstances,
+    run_context: &RunContext,
 ) -> Audit {
-    let case = Case { network, records, contents, circumstances };
+    let case = AuditInputs { network, records, contents, run_context };
     let mut findings = contents.flaws.clone();
     // A message whose source was not read would look forged.
     if !contents.unread.is_empty() {
@@ -174,8 +175,9 @@ pub fn judge(
         over_cap: lanes().map(|(_, inbox)| inbox.over_cap().count() as u64).sum(),
         messages: lanes().map(|(_, inbox)| inbox.messages.len() as u64).sum(),
         refunds: sent.filter(|gist| gist.kind == Kind::Refund).count() as u64,
-        lane_full: sendings.filter(|it| it.answer == crate::record::Answer::LaneFull).count()
-            as u64,
+        lane_full: sendings
+            .filter(|it| it.answer == crate::record::TransactionOutcome::LaneFull)
+            .count() as u64,
         replicas: witnesses().count(),
         partial_replicas: witnesses().filter(|it| it.first > 1).map(|it| it.name).collect(),
     }

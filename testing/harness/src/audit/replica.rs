@@ -16,7 +16,7 @@ use tidewater_net::{
 use tidewater_protocol::{BatchWithProof, Decode, Evidence, Header, LedgerId, SignedHeader};
 use tokio::time::{sleep, timeout};
 
-use crate::{load::unix_us, stats::Reading};
+use crate::{load::unix_us, stats::ClockReading};
 
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
@@ -76,12 +76,12 @@ impl Replica {
     }
 
     /// What its clock says, if it answers within a second.
-    pub(super) async fn clock(&self) -> Option<Reading> {
+    pub(super) async fn clock(&self) -> Option<ClockReading> {
         let NodeName::Replica(ledger, replica) = self.name else { return None };
         let (mut client, asked_us) = (self.client.relay(), unix_us());
         let status = timeout(Duration::from_secs(1), client.status(pb::StatusRequest {}));
         let said_us = status.await.ok()?.ok()?.into_inner().clock_us;
-        Some(Reading { ledger, replica, asked_us, said_us, answered_us: unix_us() })
+        Some(ClockReading { ledger, replica, asked_us, said_us, answered_us: unix_us() })
     }
 
     /// The lowest height that it still serves, given one that it does.

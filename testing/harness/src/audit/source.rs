@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use tidewater_ledger_state::{Body, MessageError};
 use tidewater_protocol::{Encode, Height, Lane, LedgerId, MessageId};
 
-use super::{Case, ExecutedTransaction, Findings, Kind, Ledger, MessageSummary, Promise};
-use crate::record::{Answer, Fingerprint, Intent, Sending, Tracking};
+use super::{AuditInputs, ExecutedTransaction, Findings, Kind, Ledger, MessageSummary, Promise};
+use crate::record::{Fingerprint, Intent, MessageRecord, TransactionOutcome, TransactionRecord};
 
-pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
+pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     let mut rulings = ledger.rulings.clone();
     rulings.sort_unstable_by_key(|ruling| ruling.id);
     for [one, other] in rulings.array_windows().filter(|[one, other]| one.id == other.id) {
@@ -30,11 +30,11 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
             if let Err((promise, how)) = compare(sending, ruling, pruned_below) {
                 outboxes.findings.add(promise, || format!("transaction {number} {how}"));
             }
-            if sending.answer == Answer::Accepted {
+            if sending.answer == TransactionOutcome::Accepted {
                 outboxes.claim_sent(sending, &record.messages[sending.places()]);
             }
-            if matches!(sending.answer, Answer::GivenUp | Answer::TooOld)
-                && ruling.is_some_and(|it| it.answer == Answer::Accepted)
+            if matches!(sending.answer, TransactionOutcome::GivenUp | TransactionOutcome::TooOld)
+                && ruling.is_some_and(|it| it.answer == TransactionOutcome::Accepted)
             {
                 for message in &record.messages[sending.places()] {
                     *given_up.entry((message.destination.index(), message.body)).or_default() += 1;
@@ -58,40 +58,49 @@ pub(super) fn check(case: Case, ledger: &Ledger, findings: &mut Findings) {
         }
     }
     outboxes.claim_unnumbered(given_up);
-    outboxes.leave_nothing(case.circumstances.shared);
+    outboxes.leave_nothing(case.run_context.shared);
 }
 
 /// Compares what the load intended, what the sender was told, and what the ledger holds.
 fn compare(
-    sending: &Sending,
+    sending: &TransactionRecord,
     ruling: Option<ExecutedTransaction>,
     pruned_below: Height,
 ) -> Result<(), (Promise, String)> {
-    let Sending { intent, answer, source, .. } = *sending;
+    let TransactionRecord { intent, answer, source, .. } = *sending;
     let held = ruling.map(|ruling| (ruling.answer, ruling.height));
-    let is_final = !matches!(answer, Answer::Nothing | Answer::TurnedAway | Answer::NotSent);
+    let is_final = !matches!(
+        answer,
+        TransactionOutcome::Nothing | TransactionOutcome::TurnedAway | TransactionOutcome::NotSent
+    );
     let told = is_final.then_some((answer, Height(sending.height.into())));
-    let accepted = answer == Answer::Accepted || matches!(held, Some((Answer::Accepted, _)));
+    let accepted = answer == TransactionOutcome::Accepted
+        || matches!(held, Some((TransactionOutcome::Accepted, _)));
     // "Too old" is true if a block that some replica has pruned holds it. It must have ended as was meant.
     let (answer, told) = match held {
-        Some((outcome, height)) if answer == Answer::TooOld && height < pruned_below => {
+        Some((outcome, height))
+            if answer == TransactionOutcome::TooOld && height < pruned_below =>
+        {
             (outcome, held)
         }
         _ => (answer, told),
     };
     let broken = match intent {
-        _ if answer == Answer::TooOld => Promise::Receipts,
-        _ if answer == Answer::NotSent && held.is_none() => return Ok(()),
+        _ if answer == TransactionOutcome::TooOld => Promise::Receipts,
+        _ if answer == TransactionOutcome::NotSent && held.is_none() => return Ok(()),
         Intent::Valid
-            if answer == Answer::GivenUp && !matches!(held, Some((Answer::Rejected, _))) =>
+            if answer == TransactionOutcome::GivenUp
+                && !matches!(held, Some((TransactionOutcome::Rejected, _))) =>
         {
             return Ok(());
         }
-        Intent::Valid if !matches!(answer, Answer::Accepted | Answer::LaneFull) => {
+        Intent::Valid
+            if !matches!(answer, TransactionOutcome::Accepted | TransactionOutcome::LaneFull) =>
+        {
             Promise::Included
         }
         Intent::BadSignature | Intent::Malformed if held.is_some() => Promise::NoInvalid,
-        _ if intent != Intent::Valid && (accepted || answer == Answer::Nothing) => {
+        _ if intent != Intent::Valid && (accepted || answer == TransactionOutcome::Nothing) => {
             Promise::NoInvalid
         }
         _ if told != held => Promise::Receipts,
@@ -117,7 +126,7 @@ impl Outboxes<'_> {
         Some(gist)
     }
 
-    fn claim_sent(&mut self, sending: &Sending, messages: &[Tracking]) {
+    fn claim_sent(&mut self, sending: &TransactionRecord, messages: &[MessageRecord]) {
         let height = Height(sending.height.into());
         let headers = [Height(height.0.saturating_sub(1)), height].map(|it| self.ledger.header(it));
         for message in messages {
@@ -139,7 +148,7 @@ impl Outboxes<'_> {
         }
     }
 
-    fn check_order(&mut self, sending: &Sending, messages: &[Tracking]) {
+    fn check_order(&mut self, sending: &TransactionRecord, messages: &[MessageRecord]) {
         let mut latest = vec![None; self.unclaimed.len()];
         for message in messages {
             let Some(latest) = latest.get_mut(message.destination.index()) else { continue };

@@ -16,8 +16,8 @@ use tidewater_net::NodeName;
 use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Archive, Ledger, LedgerContents, Promise, Witness, outbox, replica::Replica};
-use crate::stats::Reading;
+use super::{Archive, Ledger, LedgerContents, Promise, ReplicaReport, outbox, replica::Replica};
+use crate::stats::ClockReading;
 
 /// How many blocks or message batches of one stream are being checked at once.
 pub(super) const IN_PARALLEL: usize = 12;
@@ -27,23 +27,23 @@ const SETTLING: (u32, Duration) = (300, Duration::from_millis(100));
 const LOOKS_AFTER_ABUSE: u32 = 20;
 
 /// By replica, its newest header and its frozen inbound lanes.
-type Standings = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
+type ReplicaTips = BTreeMap<NodeName, (Header, Vec<LedgerId>)>;
 
 /// Returns a way to ask where the replicas among `names` stand. Those that are silent are left out.
-pub fn standings(dir: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Standings + use<> {
+pub fn standings(dir: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> ReplicaTips + use<> {
     let replicas = Replica::among(dir.network(), dir.dialer(), names);
     async move || ask_standings(&replicas).await
 }
 
 /// Returns a way to read the clocks of the replicas among `names`. Those that are silent are left out.
-pub fn clocks(dir: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Vec<Reading> + use<> {
+pub fn clocks(dir: &NetworkDir, names: &[NodeName]) -> impl AsyncFn() -> Vec<ClockReading> + use<> {
     let replicas = Replica::among(dir.network(), dir.dialer(), names);
     async move || {
         join_all(replicas.iter().map(Replica::clock)).await.into_iter().flatten().collect()
     }
 }
 
-async fn ask_standings(replicas: &[Replica]) -> Standings {
+async fn ask_standings(replicas: &[Replica]) -> ReplicaTips {
     let answers = replicas.iter().map(async |it| Some((it.name, it.standing().await?)));
     join_all(answers).await.into_iter().flatten().collect()
 }
@@ -91,7 +91,7 @@ pub async fn survey(
     Ok(LedgerContents { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) })
 }
 
-fn newest(standings: &Standings, ledger: LedgerId) -> Option<&Header> {
+fn newest(standings: &ReplicaTips, ledger: LedgerId) -> Option<&Header> {
     let headers = standings.values().map(|(header, _)| header);
     headers.filter(|header| header.ledger == ledger).max_by_key(|header| header.height)
 }
@@ -104,7 +104,7 @@ pub(super) fn lanes(header: &Header) -> (Vec<(LedgerId, TreeHead)>, &[u64]) {
 struct Survey {
     archive: Arc<Archive>,
     replicas: Vec<Replica>,
-    standings: Standings,
+    standings: ReplicaTips,
     evidence: Mutex<BTreeMap<Digest, Evidence>>,
     unread: Mutex<Vec<String>>,
 }
@@ -162,11 +162,11 @@ impl Survey {
         ledger
     }
 
-    async fn witness(self: Arc<Self>, replica: Replica) -> Option<Witness> {
+    async fn witness(self: Arc<Self>, replica: Replica) -> Option<ReplicaReport> {
         self.unless_flawed(replica.name, self.question(&replica).await)
     }
 
-    async fn question(&self, replica: &Replica) -> Result<Witness> {
+    async fn question(&self, replica: &Replica) -> Result<ReplicaReport> {
         let (tip, id) = (self.tip(replica), replica.ledger);
         let balances =
             replica.balances(self.archive.network.description().parameters.assets).await?;
@@ -187,7 +187,7 @@ impl Survey {
             }
         };
         let balances = at_rest.then_some(balances);
-        Ok(Witness { name: replica.name, first, headers, balances, limits })
+        Ok(ReplicaReport { name: replica.name, first, headers, balances, limits })
     }
 
     async fn header_digests(&self, replica: &Replica, heights: Range<u64>) -> Result<Vec<Digest>> {

@@ -19,7 +19,7 @@ use tidewater_net::{Channel, NodeName};
 use tidewater_protocol::{Decode, SignedHeader};
 use tokio::time::{sleep, timeout};
 
-use crate::{faults::Player, load::unix_us};
+use crate::{faults::FaultInjector, load::unix_us};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -47,19 +47,23 @@ impl CatchUp {
     }
 
     /// Watches the founding validators and the replicas, until it is dropped.
-    pub async fn watch(&mut self, dir: &NetworkDir, player: &Player) -> std::convert::Infallible {
-        let (channels, mut seen) = (channels(dir, player), BTreeSet::new());
+    pub async fn watch(
+        &mut self,
+        dir: &NetworkDir,
+        injector: &FaultInjector,
+    ) -> std::convert::Infallible {
+        let (channels, mut seen) = (channels(dir, injector), BTreeSet::new());
         let mut history = VecDeque::<(Instant, Progress)>::new();
         loop {
             sleep(INTERVAL).await;
-            let hit = player.ended().filter(|(node, _)| channels.contains_key(node));
+            let hit = injector.ended().filter(|(node, _)| channels.contains_key(node));
             self.behind.extend(hit.filter(|&it| seen.insert(it)));
-            self.behind.retain(|&(node, _)| player.is_sound(node));
+            self.behind.retain(|&(node, _)| injector.is_sound(node));
             if self.behind.is_empty() {
                 history.clear();
                 continue;
             }
-            let asked = channels.iter().filter(|(node, _)| player.is_sound(**node));
+            let asked = channels.iter().filter(|(node, _)| injector.is_sound(**node));
             let answers = join_all(
                 asked.map(async |(&node, channel)| Some((node, ask(node, channel).await?))),
             );
@@ -79,13 +83,13 @@ fn since_s(time_us: u64) -> f64 {
     unix_us().saturating_sub(time_us) as f64 / 1e6
 }
 
-fn channels(dir: &NetworkDir, player: &Player) -> BTreeMap<NodeName, Channel> {
+fn channels(dir: &NetworkDir, injector: &FaultInjector) -> BTreeMap<NodeName, Channel> {
     let network = dir.network();
     let replicas = network.ledgers().flat_map(|ledger| network.replica_contacts(ledger));
     let contacts = replicas.chain(network.description().validators.iter().map(|it| it.contact()));
     let named = contacts
         .filter_map(|contact| Some((contact.name.parse().ok()?, dir.dialer().channel(&contact))));
-    named.filter(|(node, _)| player.is_honest(*node)).collect()
+    named.filter(|(node, _)| injector.is_honest(*node)).collect()
 }
 
 async fn ask(node: NodeName, channel: &Channel) -> Option<BTreeMap<u32, u64>> {

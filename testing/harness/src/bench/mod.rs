@@ -30,15 +30,15 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{sleep, timeout};
 
 pub use page::Page;
-pub use report::{Judged, Pulse, Report};
+pub use report::{CheckedExpectation, NetworkActivity, Report};
 
 use crate::{
-    audit::{self, Archive, Circumstances},
-    faults::{Binaries, Player},
-    load::{Load, Options, Provisions},
+    audit::{self, Archive, RunContext},
+    faults::{Binaries, FaultInjector},
+    load::{GovernorSettings, Load, Options},
     scenario::{Action, Episode, Scenario, Size},
     seed::Seed,
-    stats::{Calendar, Latency, Skew, Timings},
+    stats::{Latency, LoadTimeline, Skew, Timings},
 };
 
 /// Time for the load to connect and to sign its first transactions.
@@ -60,35 +60,35 @@ pub async fn play(
 ) -> Result<Report> {
     say(&format!("seed {seed}: making keys for {} accounts", scenario.accounts));
     let auditor = SigningKey::from_seed(rand::random());
-    let provisions = Provisions::of(scenario, &Options::new(seed));
-    let dir = block_in_place(|| found(scenario, folder, &auditor, provisions.budget))?;
+    let settings = GovernorSettings::of(scenario, &Options::new(seed));
+    let dir = block_in_place(|| found(scenario, folder, &auditor, settings.budget))?;
     let (network, host) = (dir.network(), dir.local()?);
     let episodes = scenario.episodes(seed);
     let is_lasting_cut =
         |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
     let partitioned = episodes.iter().any(is_lasting_cut);
-    let player = block_in_place(|| Player::prepare(&dir, binaries, scenario, seed))?;
-    say(&format!("starting {} processes", player.supervisor().pids().len()));
-    watch::readiness(&dir, &player).await?;
-    set_shares(&dir, &provisions.shares).await?;
+    let injector = block_in_place(|| FaultInjector::prepare(&dir, binaries, scenario, seed))?;
+    say(&format!("starting {} processes", injector.supervisor().pids().len()));
+    watch::readiness(&dir, &injector).await?;
+    set_shares(&dir, &settings.shares).await?;
 
     let start = Instant::now() + RUN_UP;
     let faucet = dir.faucet()?;
     let keyring = Arc::new(move |ledger, account| faucet.seed(ledger, account));
     let load = Load::start(&dir, keyring, scenario, Options::new(seed), start)?;
-    player.play(start);
-    let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| player.is_honest(name)));
+    injector.play(start);
+    let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| injector.is_honest(name)));
     let archive = Archive::new(
         network,
         Dialer::new(&auditor),
-        player.captured(),
+        injector.captured(),
         scenario.hostile_accounts(),
     );
     let mut following = JoinSet::new();
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));
     }
-    let watched = watch::run(scenario, (&dir, &host), &player, &honest, &load, start, say).await;
+    let watched = watch::run(scenario, (&dir, &host), &injector, &honest, &load, start, say).await;
     let disk_bytes = watched.disk.peak_bytes();
     drop(watched.disk);
     following.shutdown().await;
@@ -97,14 +97,14 @@ pub async fn play(
     let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
 
     say("auditing");
-    player.stop_hostile_users();
-    player.pause_captured_ledgers();
+    injector.stop_hostile_users();
+    injector.pause_captured_ledgers();
     let audit_began = Instant::now();
-    let alive = Vec::from_iter(honest.iter().copied().filter(|&name| player.is_up(name)));
+    let alive = Vec::from_iter(honest.iter().copied().filter(|&name| injector.is_up(name)));
     let contents = audit::survey(archive, &alive, partitioned).await?;
-    let (faults, later_members) = (player.report(), player.later_members());
-    block_in_place(|| drop(player));
-    let circumstances = Circumstances {
+    let (faults, later_members) = (injector.report(), injector.later_members());
+    block_in_place(|| drop(injector));
+    let run_context = RunContext {
         byzantine: faults.byzantine.keys().copied().collect(),
         later_members,
         evidence_expected: scenario.expects_evidence(),
@@ -113,14 +113,14 @@ pub async fn play(
         partitioned,
     };
     let records = std::slice::from_ref(&record);
-    let audit = block_in_place(|| audit::judge(network, records, &contents, &circumstances));
+    let audit = block_in_place(|| audit::judge(network, records, &contents, &run_context));
     let audit_s = audit_began.elapsed().as_secs_f64();
 
-    let calendar =
-        Calendar { recoveries_us: faults.recoveries_us.clone(), ..Calendar::of(records) };
+    let load_timeline =
+        LoadTimeline { recoveries_us: faults.recoveries_us.clone(), ..LoadTimeline::of(records) };
     // A captured ledger's replicas were honest until then, and nothing later on its lanes is timed.
     let was_captured =
-        |name: &_| matches!(name, NodeName::Replica(it, _) if circumstances.captured.contains(it));
+        |name: &_| matches!(name, NodeName::Replica(it, _) if run_context.captured.contains(it));
     let timed = Vec::from_iter(host.nodes().into_iter().filter(was_captured).chain(honest));
     let timings = timings(&host, &timed, scenario.network.ledgers);
     let journeys = record.journeys(&timings).filter(|journey| {
@@ -129,9 +129,9 @@ pub async fn play(
     });
     let report = Report {
         seed,
-        changed_limits: provisions.changes(),
-        latency: block_in_place(|| Latency::of(journeys, &calendar)),
-        pulse: Pulse::of(&contents, &calendar, uploaded_bytes),
+        changed_limits: settings.changes(),
+        latency: block_in_place(|| Latency::of(journeys, &load_timeline)),
+        pulse: NetworkActivity::of(&contents, &load_timeline, uploaded_bytes),
         usage: watched.network.by_role(),
         resources: watched.resources,
         load: progress,

@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use super::Report;
 use crate::{
-    faults::Played,
+    faults::PlayedEpisode,
     stats::{ResourceSample, Second},
 };
 
@@ -85,7 +85,7 @@ impl Page<'_> {
     }
 
     /// Where an episode begins, and its width. One with no end lasts to the edge.
-    fn extent(&self, episode: &Played) -> (f64, f64) {
+    fn extent(&self, episode: &PlayedEpisode) -> (f64, f64) {
         let x = |time_us: u64| self.x(time_us.saturating_sub(self.0.start_us) as f64 / 1e6);
         let left = x(episode.began_us);
         (left, (x(episode.ended_us.unwrap_or(u64::MAX)) - left).max(2.0))
@@ -222,7 +222,7 @@ mod tests {
         };
         report.latency.timeline = vec![second; 10];
         let (began_us, ended_us) = (10_000_000, Some(11_000_000));
-        report.faults.episodes.push(Played {
+        report.faults.episodes.push(PlayedEpisode {
             what: "kill".into(),
             who: Vec::new(),
             began_us,

@@ -10,7 +10,7 @@ use crate::{
     load::Progress,
     scenario::Expectation,
     seed::Seed,
-    stats::{Calendar, Distribution, Latency, ResourceSample, Usage},
+    stats::{Distribution, Latency, LoadTimeline, ResourceSample, Usage},
 };
 
 /// The figures that are the worst of a set. The worst of none breaks no bound.
@@ -33,7 +33,7 @@ pub struct Report {
     /// How the network's limits differed from the product's defaults, in words.
     pub changed_limits: Vec<String>,
     /// The file's expectations.
-    pub expectations: Vec<Judged>,
+    pub expectations: Vec<CheckedExpectation>,
     /// Latencies by stage, recoveries, and the timeline.
     pub latency: Latency,
     /// Cores and memory by role.
@@ -41,7 +41,7 @@ pub struct Report {
     /// CPU, memory and disk, second by second.
     pub resources: Vec<ResourceSample>,
     /// The rates of blocks and checkpoints, and the bytes that were delivered.
-    pub pulse: Pulse,
+    pub pulse: NetworkActivity,
     /// What the load sent and heard.
     pub load: Progress,
     /// How long after their scheduled times transactions left.
@@ -67,7 +67,7 @@ pub struct Report {
 
 /// An expectation, and whether it held.
 #[derive(Debug, Serialize)]
-pub struct Judged {
+pub struct CheckedExpectation {
     /// Its key.
     pub key: &'static str,
     /// Its bound, in words.
@@ -78,7 +78,7 @@ pub struct Judged {
 
 /// The network's own activity.
 #[derive(Debug, Default, Serialize)]
-pub struct Pulse {
+pub struct NetworkActivity {
     /// A ledger's blocks a second, over the measured phases and on average over the ledgers.
     pub blocks_per_s: Option<f64>,
     /// Its checkpoints a second, likewise.
@@ -91,16 +91,16 @@ pub struct Pulse {
     pub uploaded_bytes: Option<u64>,
 }
 
-impl Pulse {
+impl NetworkActivity {
     pub(super) fn of(
         contents: &LedgerContents,
-        calendar: &Calendar,
+        load_timeline: &LoadTimeline,
         uploaded_bytes: Option<u64>,
     ) -> Self {
         let ledgers = || contents.ledgers.iter();
         let headers = ledgers().flat_map(|ledger| &ledger.headers);
-        let measured = headers.filter(|it| calendar.measures(it.time_ms.saturating_mul(1000)));
-        let ledger_seconds = calendar.measured_s() * ledgers().len() as f64;
+        let measured = headers.filter(|it| load_timeline.measures(it.time_ms.saturating_mul(1000)));
+        let ledger_seconds = load_timeline.measured_s() * ledgers().len() as f64;
         let proof_bytes: u64 = ledgers().map(|ledger| ledger.carried.proof_bytes).sum();
         let body_bytes: u64 = ledgers().map(|ledger| ledger.carried.body_bytes).sum();
         let applied: usize = contents.lanes().map(|it| contents.inbox(it).messages.len()).sum();
@@ -163,7 +163,7 @@ impl Report {
                 None if WORST_OF_A_SET.contains(&key) => None,
                 None => Some("had nothing to measure".into()),
             };
-            self.expectations.push(Judged {
+            self.expectations.push(CheckedExpectation {
                 key,
                 bound: bound.to_string(),
                 holds: failure.is_none(),

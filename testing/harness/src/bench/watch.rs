@@ -16,7 +16,7 @@ use tokio::{
 use super::catch_up::CatchUp;
 use crate::{
     audit::standings,
-    faults::Player,
+    faults::FaultInjector,
     load::{Load, drained},
     scenario::Scenario,
     stats::{DiskMeter, Meter, ResourceSample},
@@ -26,7 +26,7 @@ const TICK: Duration = Duration::from_millis(250);
 const TO_START: Duration = Duration::from_secs(120);
 
 /// What was seen while the scenario played.
-pub(super) struct Watched {
+pub(super) struct Observations {
     pub(super) network: Meter,
     /// This process: the load, and the proxy through which faults are played.
     pub(super) load: Meter,
@@ -38,8 +38,8 @@ pub(super) struct Watched {
 }
 
 /// Waits until every replica has caught up and every validator answers.
-pub(super) async fn readiness(dir: &NetworkDir, player: &Player) -> Result<()> {
-    let supervisor = player.supervisor();
+pub(super) async fn readiness(dir: &NetworkDir, injector: &FaultInjector) -> Result<()> {
+    let supervisor = injector.supervisor();
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
     let standings = standings(dir, &replicas);
@@ -70,13 +70,13 @@ pub(super) async fn readiness(dir: &NetworkDir, player: &Player) -> Result<()> {
 pub(super) async fn run(
     scenario: &Scenario,
     (dir, host): (&NetworkDir, &Host),
-    player: &Player,
+    injector: &FaultInjector,
     honest: &[NodeName],
     load: &Load,
     start: Instant,
     say: &dyn Fn(&str),
-) -> Watched {
-    let mut watched = Watched {
+) -> Observations {
+    let mut watched = Observations {
         network: Meter::default(),
         load: Meter::default(),
         disk: DiskMeter::start(host.nodes().into_iter().map(|name| host.data(name)).collect()),
@@ -88,15 +88,15 @@ pub(super) async fn run(
     let end = start + scenario.length();
     let draining = async {
         sleep_until(end.into()).await;
-        let settled = || player.open_faults() == 0;
+        let settled = || injector.open_faults() == 0;
         let expects_evidence = scenario.expects_evidence();
-        let captured = player.captured();
+        let captured = injector.captured();
         let drained = drained(load, dir, honest, &captured, expects_evidence, settled);
         let stop_hostile_users = async {
             while !load.is_complete_except_for(&captured) {
                 sleep(TICK).await;
             }
-            player.stop_hostile_users();
+            injector.stop_hostile_users();
             std::future::pending().await
         };
         let drained = async {
@@ -106,23 +106,23 @@ pub(super) async fn run(
     };
     let mut catch_up = CatchUp::default();
     let outcome = tokio::select! {
-        never = catch_up.watch(dir, player) => match never {},
+        never = catch_up.watch(dir, injector) => match never {},
         outcome = draining => outcome,
-        never = sample(scenario, player, load, start, &mut watched, say) => match never {},
+        never = sample(scenario, injector, load, start, &mut watched, say) => match never {},
     };
     if outcome.is_err() {
         let limit = scenario.drain_timeout;
         watched.violations.push(format!("the network had not come to rest after {limit:?}"));
     }
-    Watched { drain: end.elapsed(), catch_up_s: catch_up.longest_s(), ..watched }
+    Observations { drain: end.elapsed(), catch_up_s: catch_up.longest_s(), ..watched }
 }
 
 async fn sample(
     scenario: &Scenario,
-    player: &Player,
+    injector: &FaultInjector,
     load: &Load,
     start: Instant,
-    watched: &mut Watched,
+    watched: &mut Observations,
     say: &dyn Fn(&str),
 ) -> std::convert::Infallible {
     let (mut before, mut applied_before, mut seconds) = (Duration::ZERO, 0, 0);
@@ -133,17 +133,17 @@ async fn sample(
         let measured = scenario.phase_at((before + now) / 2).is_some_and(|phase| phase.measured);
         let measured_s = (measured && !before.is_zero()).then(|| (now - before).as_secs_f64());
         let role = |name| match name {
-            _ if !player.is_honest(name) => "attackers",
+            _ if !injector.is_honest(name) => "attackers",
             NodeName::Replica(..) => "replicas",
             NodeName::Validator(_) => "validators",
             NodeName::Relayer(_) => "relayers",
         };
-        let pids = player.supervisor().pids().into_iter().map(|(name, pid)| (role(name), pid));
+        let pids = injector.supervisor().pids().into_iter().map(|(name, pid)| (role(name), pid));
         watched.network.sample(&Vec::from_iter(pids), measured_s);
         watched.load.sample(&[("load", std::process::id())], measured_s);
         before = now;
         if now.as_secs() > seconds {
-            let Watched { network, load: bench, disk, resources, .. } = watched;
+            let Observations { network, load: bench, disk, resources, .. } = watched;
             resources.push(ResourceSample::new(now.as_secs_f64(), network, bench, disk.latest()));
             let (progress, elapsed) = (load.progress(), now.as_secs() - seconds);
             let phase = scenario.phase_at(now - TICK).map_or("draining", |phase| &phase.name);

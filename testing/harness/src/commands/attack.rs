@@ -1,26 +1,25 @@
-//! `tidewater-harness attack`: a Byzantine node in an honest one's place. `tidewater bench` starts these.
+//! `tidewater-harness attack`: runs a Byzantine node in place of an honest one. `bench` starts it.
 
 use std::{path::PathBuf, process::ExitCode};
 
 use serde::{Deserialize, de::value::StrDeserializer};
 use tidewater_byzantine::{Behaviour, relayer, replica, validator};
-
 use tidewater_cli::{Output, block_on};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What the honest node was
+    /// The node's role
     role: Role,
-    /// The honest node's own configuration
+    /// The configuration file of the honest node that it replaces
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// How to misbehave: see testing/scenarios/README.md
     #[arg(long, value_parser = behaviour)]
     behaviour: Behaviour,
-    /// A TOML file whose `validators` lists the configurations of all who collude
+    /// A TOML file whose `validators` lists the configuration files of the colluding validators
     #[arg(long, value_name = "FILE")]
     conspiracy: PathBuf,
-    /// Where to count what it sent, withheld and saw refused
+    /// The file for its counters of what it sent, withheld and had refused
     #[arg(long, value_name = "FILE")]
     tally: PathBuf,
 }

@@ -4,15 +4,15 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use crate::audit::{Archive, Circumstances, judge, replica_names, survey};
-use crate::record::Record;
-use crate::stats::{Calendar, Latency, Skew, Timings};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_net::{Network, NodeName};
 
 use super::NetworkDirArg;
-use tidewater_cli::Output;
+use crate::audit::{Archive, RunContext, judge, replica_names, survey};
+use crate::record::Record;
+use crate::stats::{Latency, LoadTimeline, Skew, Timings};
 
 #[derive(clap::Args)]
 #[command(
@@ -20,11 +20,11 @@ use tidewater_cli::Output;
 For example: tidewater audit load-0.record load-1.record load-2.record"
 )]
 pub struct Args {
-    /// What `tidewater load --record` saved. With none, the ledgers are only compared with each
-    /// other
+    /// Files that `tidewater load --record` wrote. With none, the ledgers are only compared with
+    /// each other
     records: Vec<PathBuf>,
 
-    /// The records hold all that was ever sent, so any other message is a violation
+    /// The records contain every message ever sent, so any other message is a violation
     #[arg(long)]
     whole: bool,
 
@@ -32,11 +32,12 @@ pub struct Args {
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     down: Vec<NodeName>,
 
-    /// Nodes that are known to have lied: they are not asked, and evidence may name them
+    /// Nodes that are known to be Byzantine. They are not queried, and evidence may name them
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     byzantine: Vec<NodeName>,
 
-    /// The honest replicas' logs/ledger-2-1.timings and so on, to time the stages between send and receipt
+    /// The honest replicas' timing files, like logs/ledger-2-1.timings, for the latency of each
+    /// stage
     #[arg(long, value_name = "FILE", num_args = 1..)]
     timings: Vec<PathBuf>,
 
@@ -61,11 +62,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let archive = Archive::new(network, dir.dialer().clone(), Default::default(), 0..0);
     let contents = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
     let byzantine = args.byzantine.into_iter().collect();
-    let circumstances = Circumstances { byzantine, shared: !args.whole, ..Default::default() };
-    let audit = judge(network, &records, &contents, &circumstances);
+    let run_context = RunContext { byzantine, shared: !args.whole, ..Default::default() };
+    let audit = judge(network, &records, &contents, &run_context);
 
     let journeys = records.iter().zip(&timed).flat_map(|(record, it)| record.journeys(&it.0));
-    let latency = Latency::of(journeys, &Calendar::of(&records));
+    let latency = Latency::of(journeys, &LoadTimeline::of(&records));
     let violations = Vec::from_iter(audit.failures());
     let passed = violations.is_empty();
     // A stage begins on one clock and ends on another, and both may be off.

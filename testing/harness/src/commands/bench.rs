@@ -1,19 +1,18 @@
-//! `tidewater bench`: plays a scenario on a network of its own, audits it, and reports.
+//! `tidewater bench`: plays a scenario on a new network, audits it, and reports.
 
 use std::fs;
 use std::io::{Write, stderr};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::{Context, bail, ensure};
+use tidewater_cli::{Output, shutdown_signal};
+use tokio::signal::unix::SignalKind;
+
 use crate::bench;
 use crate::faults::Binaries;
 use crate::scenario::{self, Scale, Scenario};
 use crate::seed::Seed;
-use anyhow::{Context, bail, ensure};
-use tokio::signal::unix::SignalKind;
-
-use tidewater_cli::Output;
-use tidewater_cli::shutdown_signal;
 
 #[derive(clap::Args)]
 #[command(after_help = "For example: tidewater bench testing/scenarios/smoke.toml")]
@@ -22,11 +21,11 @@ pub struct Args {
     #[arg(required_unless_present = "random")]
     file: Option<PathBuf>,
 
-    /// Play a full-size scenario composed from the seed, and print it first
+    /// Generate a full-size scenario from the seed, print it, and play it
     #[arg(long, conflicts_with = "file")]
     random: bool,
 
-    /// With --random, compose a network and a load that fit 8 cores
+    /// With --random, generate a network and a load that fit 8 cores
     #[arg(long, requires = "random", conflicts_with = "file")]
     small: bool,
 
@@ -34,15 +33,15 @@ pub struct Args {
     #[arg(long)]
     seed: Option<Seed>,
 
-    /// Also write the report as a page, with plots and the faults marked on them
+    /// Also write the report as a web page, with plots that mark the faults
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
 
-    /// Keep the network's folder, with every node's data and log
+    /// Keep the network's directory, with every node's data and log
     #[arg(long)]
     keep: bool,
 
-    /// Where to make that folder. It should be on a real disk, or no sync costs anything
+    /// Where to create that directory. Use a real disk, because syncs cost nothing on tmpfs
     #[arg(long, value_name = "FOLDER", env = "TMPDIR", default_value = "/var/tmp")]
     under: PathBuf,
 }

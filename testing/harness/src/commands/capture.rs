@@ -1,14 +1,14 @@
-//! `tidewater-harness capture`: the attacker of a captured ledger, in its replicas' place. `tidewater bench` starts it.
+//! `tidewater-harness capture`: runs the attacker of a captured ledger in place of its replicas.
+//! `bench` starts it.
 
 use std::{path::PathBuf, process::ExitCode};
 
 use tidewater_byzantine::captured;
-
 use tidewater_cli::{Output, block_on};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The plan that `bench` wrote
+    /// The plan file that `bench` wrote
     plan: PathBuf,
 }
 

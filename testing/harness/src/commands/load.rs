@@ -5,16 +5,16 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::audit::{clocks, replica_names};
-use crate::load::{Load, NextNonces, Options, Share, drained, unix_us};
-use crate::seed::Seed;
-use crate::stats::{Calendar, Latency};
 use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_cli::Output;
 use tokio::time::{sleep, timeout_at};
 
 use super::NetworkDirArg;
-use tidewater_cli::Output;
+use crate::audit::{clocks, replica_names};
+use crate::load::{Load, NextNonces, Options, Share, drained, unix_us};
+use crate::seed::Seed;
+use crate::stats::{Latency, LoadTimeline};
 
 const RUN_UP: Duration = Duration::from_secs(2);
 const READ_CLOCKS_EVERY: Duration = Duration::from_millis(400);
@@ -26,22 +26,23 @@ For example, on the first of three machines:
   tidewater load testing/scenarios/steady.toml --seed 7 --share 0 --of 3 --record load-0.record"
 )]
 pub struct Args {
-    /// The scenario
+    /// The scenario file
     file: PathBuf,
 
-    /// Where to save what was sent and heard, for `tidewater audit`
+    /// The file in which to record every request and response, for `tidewater audit`
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
 
-    /// The same on every machine, so that the same lanes are busy [default: a new seed]
+    /// The random seed. Use the same on every machine, so that the same lanes are busy [default: a
+    /// new seed]
     #[arg(long)]
     seed: Option<Seed>,
 
-    /// Which part of the traffic and of the senders this machine plays, from 0
+    /// This machine's share of the traffic and of the senders, numbered from 0
     #[arg(long, default_value_t = 0)]
     share: u32,
 
-    /// How many machines share the traffic
+    /// The number of machines that share the traffic
     #[arg(long, default_value_t = 1)]
     of: u32,
 
@@ -99,7 +100,8 @@ async fn play(args: Args, out: Output) -> Result<ExitCode> {
     if let Some(path) = &args.record {
         record.save(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let latency = Latency::of(record.journeys(&[]), &Calendar::of(std::slice::from_ref(&record)));
+    let latency =
+        Latency::of(record.journeys(&[]), &LoadTimeline::of(std::slice::from_ref(&record)));
     let ending =
         if complete { "The network has come to rest" } else { "The network is NOT at rest" };
     let text = format!("{latency}\nSeed {seed}: {progress}. {ending}.");

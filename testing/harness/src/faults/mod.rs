@@ -31,20 +31,20 @@ use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
 use self::cluster::Cluster;
-use self::node::Actor;
+use self::node::NodeController;
 use self::proxy::Proxy;
-pub use self::report::{Played, Report};
+pub use self::report::{PlayedEpisode, Report};
 use self::rotation::Rotation;
 use crate::scenario::{Action, Episode, Scenario};
 use crate::seed::Seed;
 
 /// A running network, and the faults that it is to suffer. Dropping it kills every process.
-pub struct Player {
+pub struct FaultInjector {
     cluster: Arc<Cluster>,
     proxy: Arc<Proxy>,
     dir: NetworkDir,
     rotations: Vec<Rotation>,
-    actors: Vec<Arc<Mutex<Actor>>>,
+    actors: Vec<Arc<Mutex<NodeController>>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -56,7 +56,7 @@ pub struct Binaries {
     pub harness: PathBuf,
 }
 
-impl Player {
+impl FaultInjector {
     /// Starts every process of the network's genesis, honest and unhindered.
     pub fn prepare(
         dir: &NetworkDir,
@@ -82,8 +82,12 @@ impl Player {
         let mut actors = Vec::new();
         for name in everyone {
             let joins = rotations.iter().find(|rotation| rotation.brings(name));
-            let actor =
-                Actor::enter(name, joins.map(|rotation| rotation.start), cluster.clone(), seed)?;
+            let actor = NodeController::enter(
+                name,
+                joins.map(|rotation| rotation.start),
+                cluster.clone(),
+                seed,
+            )?;
             actors.push(Arc::new(Mutex::new(actor)));
         }
         let (proxy, dir) = (Arc::new(proxy), dir.clone());
@@ -206,7 +210,7 @@ impl Player {
     }
 }
 
-impl Drop for Player {
+impl Drop for FaultInjector {
     fn drop(&mut self) {
         self.stop_playing();
         self.cluster.supervisor.stop();

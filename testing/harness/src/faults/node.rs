@@ -30,7 +30,7 @@ struct NodeState {
     capture: Option<usize>,
 }
 
-pub struct Actor {
+pub struct NodeController {
     name: NodeName,
     /// When a rotation brings it in, unless it is there from the start.
     joins: Option<Duration>,
@@ -41,7 +41,7 @@ pub struct Actor {
     seed: Seed,
 }
 
-impl Actor {
+impl NodeController {
     pub fn enter(
         name: NodeName,
         joins: Option<Duration>,

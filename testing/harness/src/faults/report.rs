@@ -17,7 +17,7 @@ use crate::scenario::{Action, Behaviour, Disk, Episode};
 
 /// An episode that has begun. Times are Unix microseconds, read when the fault was applied.
 #[derive(Clone, Debug, Serialize)]
-pub struct Played {
+pub struct PlayedEpisode {
     /// The fault, in words.
     pub what: String,
     /// The nodes that it affected.
@@ -33,7 +33,7 @@ pub struct Played {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     /// The episodes that have begun, in order.
-    pub episodes: Vec<Played>,
+    pub episodes: Vec<PlayedEpisode>,
     /// For each fault that has ended, the first moment from then on at which the network was within
     /// what it tolerates: there its `recovery_s` clock starts.
     pub recoveries_us: Vec<u64>,
@@ -58,7 +58,7 @@ impl Report {
         let times = cluster.times();
         let played = |(episode, times): (&Episode, &Times)| {
             let (what, who) = (describe(&episode.action), episode.who.clone());
-            Some(Played { what, who, began_us: times.began_us?, ended_us: times.ended_us })
+            Some(PlayedEpisode { what, who, began_us: times.began_us?, ended_us: times.ended_us })
         };
         let needed = |time| needed(cluster, rotations, time);
         let allowances = allowance::by_second(&cluster.episodes, cluster.length, needed);

@@ -20,14 +20,14 @@ const QUOTA_BYTES: f64 = (128 << 20) as f64;
 
 /// What the governors of every ledger set before the load starts.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Provisions {
+pub struct GovernorSettings {
     /// The budget of every source.
     pub budget: Budget,
     /// The busiest senders' weights and quotas, by their load. None unless there are hostile users.
     pub shares: Vec<Share>,
 }
 
-impl Provisions {
+impl GovernorSettings {
     /// The provisions for `scenario`.
     pub fn of(scenario: &Scenario, options: &Options) -> Self {
         let is_abused = !scenario.hostile_accounts().is_empty();

@@ -1,4 +1,4 @@
-//! Builds and signs the transaction for a scheduled [`Draft`]. This can run on any thread, in any
+//! Builds and signs the transaction for a scheduled [`PlannedTransaction`]. This can run on any thread, in any
 //! order.
 
 use std::sync::{Arc, OnceLock};
@@ -13,9 +13,9 @@ use tidewater_ledger_state::{
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
 
-use super::{Draft, Options, traffic_matrix::TrafficMatrix};
+use super::{Options, PlannedTransaction, traffic_matrix::TrafficMatrix};
 use crate::{
-    record::{Fingerprint, Intent, Tracking},
+    record::{Fingerprint, Intent, MessageRecord},
     scenario::{self, Scenario, Traffic},
     seed::Stream,
 };
@@ -35,13 +35,13 @@ pub type Keyring = Arc<dyn Fn(LedgerId, u64) -> [u8; 32] + Send + Sync>;
 /// A transaction that is ready to be sent.
 pub struct Composed {
     /// What it was made from.
-    pub draft: Draft,
+    pub draft: PlannedTransaction,
     /// The transaction, or else bytes that are not one.
     pub content: Result<Transaction, Bytes>,
     /// The fingerprint of those bytes.
     pub id: Fingerprint,
     /// What to expect of its messages, if it is valid.
-    pub messages: Vec<Tracking>,
+    pub messages: Vec<MessageRecord>,
 }
 
 /// Turns drafts into transactions.
@@ -96,7 +96,7 @@ impl Composer {
     }
 
     /// The transaction for `draft`.
-    pub fn compose(&self, draft: Draft) -> Composed {
+    pub fn compose(&self, draft: PlannedTransaction) -> Composed {
         let mut draws = Stream::seed_from_u64(draft.seed);
         let valid = draft.intent == Intent::Valid;
         let count = if valid { batch(&self.phases[draft.phase].0) as usize } else { 1 };
@@ -106,7 +106,7 @@ impl Composer {
             let (order, intended) = self.order(&draft, &mut room, &mut draws);
             body.clear();
             order.body(AccountId(draft.account)).encode(&mut body);
-            messages.extend(valid.then(|| Tracking {
+            messages.extend(valid.then(|| MessageRecord {
                 body: Fingerprint::of(&body),
                 sequence: Sequence(0),
                 receipt_height: 0,
@@ -124,7 +124,7 @@ impl Composer {
 
     fn order(
         &self,
-        draft: &Draft,
+        draft: &PlannedTransaction,
         room: &mut usize,
         draws: &mut Stream,
     ) -> (SendRequest, Option<MessageError>) {
@@ -155,7 +155,7 @@ impl Composer {
         (SendRequest { destination, to, expires_ms: None, payload }, intended)
     }
 
-    fn sign(&self, draft: &Draft, orders: Vec<SendRequest>) -> Transaction {
+    fn sign(&self, draft: &PlannedTransaction, orders: Vec<SendRequest>) -> Transaction {
         let (ledger, account) = (LedgerId(draft.source), AccountId(draft.account));
         let derive = || FastSigningKey::from_seed((self.keyring)(ledger, draft.account));
         let sign = |key: &FastSigningKey| {

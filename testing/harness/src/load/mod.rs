@@ -29,11 +29,11 @@ use tidewater_net::Network;
 use tidewater_protocol::{Lane, LedgerId};
 use tokio::task::JoinHandle;
 
-pub use budget::Provisions;
+pub use budget::GovernorSettings;
 pub use compose::{Composed, Composer, Keyring};
 pub use drain::drained;
 pub use recorder::Recorder;
-pub use schedule::{Draft, Schedule};
+pub use schedule::{PlannedTransaction, Schedule};
 pub use state::Progress;
 
 use crate::{

@@ -9,7 +9,7 @@ use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 use super::Composed;
 use crate::{
-    record::{Answer, Record, Sending},
+    record::{Record, TransactionOutcome, TransactionRecord},
     stats::{Distribution, Times},
 };
 
@@ -41,7 +41,7 @@ impl Recorder {
     /// Notes a transaction that is about to be sent, and returns the tag to send it under.
     pub fn sending(&mut self, composed: &Composed) -> u64 {
         let record = &mut self.record;
-        record.transactions.push(Sending {
+        record.transactions.push(TransactionRecord {
             id: composed.id,
             due_us: record.start_us + composed.draft.due.as_micros() as u64,
             first_message: u32::try_from(record.messages.len()).expect("memory ends long before"),
@@ -49,7 +49,7 @@ impl Recorder {
             height: 0,
             source: LedgerId(composed.draft.source),
             intent: composed.draft.intent,
-            answer: Answer::Nothing,
+            answer: TransactionOutcome::Nothing,
         });
         record.messages.extend_from_slice(&composed.messages);
         self.may_give_up.push(composed.draft.gives_up);
@@ -63,21 +63,25 @@ impl Recorder {
         }
         match event {
             Event::Accepted { tag, height, messages, .. } => {
-                self.answered(*tag, Answer::Accepted, *height);
+                self.answered(*tag, TransactionOutcome::Accepted, *height);
                 self.named(*tag, messages);
             }
             Event::Rejected { tag, height, reason: ExecutionError::LaneFull { .. }, .. } => {
-                self.answered(*tag, Answer::LaneFull, *height);
+                self.answered(*tag, TransactionOutcome::LaneFull, *height);
             }
-            Event::Rejected { tag, height, .. } => self.answered(*tag, Answer::Rejected, *height),
+            Event::Rejected { tag, height, .. } => {
+                self.answered(*tag, TransactionOutcome::Rejected, *height)
+            }
             Event::TurnedAway { tag, reason: Declined::TryLater, .. }
                 if self.may_give_up.get(*tag as usize) == Some(&true) =>
             {
-                self.answered(*tag, Answer::GivenUp, Height(0));
+                self.answered(*tag, TransactionOutcome::GivenUp, Height(0));
             }
-            Event::TurnedAway { tag, .. } => self.answered(*tag, Answer::TurnedAway, Height(0)),
+            Event::TurnedAway { tag, .. } => {
+                self.answered(*tag, TransactionOutcome::TurnedAway, Height(0))
+            }
             Event::Deferred { .. } => {}
-            Event::TooOld { tag, .. } => self.answered(*tag, Answer::TooOld, Height(0)),
+            Event::TooOld { tag, .. } => self.answered(*tag, TransactionOutcome::TooOld, Height(0)),
             // The audit finds that the message has no receipt, and judges whether it should.
             Event::Displaced(id) | Event::ReceiptTooOld(id) => {
                 self.stop_awaiting(id.lane, id.sequence);
@@ -91,11 +95,11 @@ impl Recorder {
 
     /// Notes that the client would not take a transaction. That is no answer of its source, so it is not timed.
     pub fn not_sent(&mut self, tag: u64) {
-        self.answered(tag, Answer::NotSent, Height(0));
+        self.answered(tag, TransactionOutcome::NotSent, Height(0));
     }
 
     fn time_answer(&mut self, tag: u64, now_us: u64) {
-        if let Some(&Sending { due_us, .. }) = self.record.transactions.get(tag as usize)
+        if let Some(&TransactionRecord { due_us, .. }) = self.record.transactions.get(tag as usize)
             && self.record.measured.iter().any(|phase| phase.contains(&due_us))
         {
             self.answers.add(due_us, now_us);
@@ -112,7 +116,7 @@ impl Recorder {
         self.record
             .transactions
             .iter()
-            .filter(|it| it.answer == Answer::Nothing)
+            .filter(|it| it.answer == TransactionOutcome::Nothing)
             .map(|it| it.source)
     }
 
@@ -121,9 +125,9 @@ impl Recorder {
         self.record
     }
 
-    fn answered(&mut self, tag: u64, answer: Answer, height: Height) {
+    fn answered(&mut self, tag: u64, answer: TransactionOutcome, height: Height) {
         match self.record.transactions.get_mut(tag as usize) {
-            Some(sending) if sending.answer == Answer::Nothing => {
+            Some(sending) if sending.answer == TransactionOutcome::Nothing => {
                 (sending.answer, sending.height) = (answer, short(height));
             }
             _ => self.surprise(format!("transaction {tag} was answered again: {answer:?}")),

@@ -1,7 +1,7 @@
 //! When each transaction is due, and from whom: a pure function of the scenario and the seed.
 //!
 //! Arrivals are Poisson and take no notice of how the network is doing. What a transaction says is
-//! left to the composer, which needs only its [`Draft`] and so can run on any thread.
+//! left to the composer, which needs only its [`PlannedTransaction`] and so can run on any thread.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ const SPOILED_NONCES: u64 = 1 << 62;
 
 /// A transaction that is planned but not yet written.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Draft {
+pub struct PlannedTransaction {
     /// When it is due, from the start of the first phase.
     pub due: Duration,
     /// The index of its phase.
@@ -52,7 +52,7 @@ pub struct Schedule {
     nonces_used: Vec<Vec<u64>>,
     spoiled: u64,
     /// An invalid transaction that goes with the valid one just drawn.
-    extra: Option<Draft>,
+    extra: Option<PlannedTransaction>,
 }
 
 impl Schedule {
@@ -109,9 +109,9 @@ fn time_of(phase: &Phase, messages: f64) -> Option<Duration> {
 }
 
 impl Iterator for Schedule {
-    type Item = Draft;
+    type Item = PlannedTransaction;
 
-    fn next(&mut self) -> Option<Draft> {
+    fn next(&mut self) -> Option<PlannedTransaction> {
         if let Some(extra) = self.extra.take() {
             return Some(extra);
         }
@@ -120,7 +120,7 @@ impl Iterator for Schedule {
         let source = matrix.source(&mut self.draws);
         let account = matrix.sender(&mut self.draws);
         let used = &mut self.nonces_used[usize::from(source)][account as usize];
-        let draft = Draft {
+        let draft = PlannedTransaction {
             due,
             phase: self.phase,
             source,
@@ -143,8 +143,13 @@ impl Iterator for Schedule {
                 SPOILED_NONCES + self.spoiled
             };
             self.spoiled += 1;
-            self.extra =
-                Some(Draft { nonce, intent, resubmitted: false, gives_up: false, ..draft });
+            self.extra = Some(PlannedTransaction {
+                nonce,
+                intent,
+                resubmitted: false,
+                gives_up: false,
+                ..draft
+            });
         }
         Some(draft)
     }

@@ -14,8 +14,8 @@ pub(super) struct TrafficMatrix {
     sources: Weighted,
     /// By source.
     destinations: Vec<Weighted>,
-    senders: Ranks,
-    recipients: Ranks,
+    senders: ZipfRanks,
+    recipients: ZipfRanks,
     share: Share,
 }
 
@@ -37,8 +37,9 @@ impl TrafficMatrix {
             for (source, lanes) in (0..).zip(&destinations).filter(|(_, it)| it.total() > 0.0) {
                 sources.add(source, lanes.total());
             }
-            let senders = Ranks::new(options.share.accounts_among(accounts), traffic.account_skew);
-            let recipients = Ranks::new(accounts, traffic.account_skew);
+            let senders =
+                ZipfRanks::new(options.share.accounts_among(accounts), traffic.account_skew);
+            let recipients = ZipfRanks::new(accounts, traffic.account_skew);
             Self { sources, destinations, senders, recipients, share: options.share }
         };
         scenario.phases.iter().map(|phase| matrix(&phase.traffic)).collect()
@@ -96,12 +97,12 @@ impl Weighted {
 }
 
 /// Numbers below a count, the first the likeliest.
-struct Ranks {
+struct ZipfRanks {
     count: u64,
     law: Zipf<f64>,
 }
 
-impl Ranks {
+impl ZipfRanks {
     fn new(count: u64, skew: f64) -> Self {
         let law = Zipf::new(count as f64, skew).expect("there are accounts, and skews are checked");
         Self { count, law }

@@ -80,7 +80,7 @@ pub fn random(seed: Seed, scale: Scale) -> String {
     for index in 0..author.draws.random_range(2..=4) {
         author.phase(index);
     }
-    author.liars();
+    author.byzantine_nodes();
     if author.draws.random_bool(0.2) {
         author.capture();
     }
@@ -185,7 +185,7 @@ impl Generator {
         self.behaviours(&Behaviour::OF_CAPTURE, 1);
     }
 
-    fn liars(&mut self) {
+    fn byzantine_nodes(&mut self) {
         if self.draws.random_bool(0.7) {
             let most = self.scale.first_honest() - 1;
             let last = self.one_of(&[most / 3, most, most]);

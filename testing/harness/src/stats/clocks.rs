@@ -12,7 +12,7 @@ const RUN: usize = 10;
 
 /// One look at a replica's clock. Times are Unix microseconds.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Reading {
+pub struct ClockReading {
     /// The replica's ledger.
     pub ledger: LedgerId,
     /// Its number there.
@@ -25,7 +25,7 @@ pub struct Reading {
     pub answered_us: u64,
 }
 
-canonical!(struct Reading { ledger, replica, asked_us, said_us, answered_us });
+canonical!(struct ClockReading { ledger, replica, asked_us, said_us, answered_us });
 
 /// A clock was `ahead_us` ahead of ours throughout, give or take `error_us`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,13 +38,13 @@ pub struct Skew {
 
 impl Skew {
     /// The skew of one replica's clock, unless it was never read.
-    pub fn of(name: NodeName, readings: &[Reading]) -> Option<Self> {
-        let is_its = |it: &&Reading| NodeName::Replica(it.ledger, it.replica) == name;
+    pub fn of(name: NodeName, readings: &[ClockReading]) -> Option<Self> {
+        let is_its = |it: &&ClockReading| NodeName::Replica(it.ledger, it.replica) == name;
         let own = Vec::from_iter(readings.iter().filter(is_its));
-        let round_trip = |it: &&&Reading| it.answered_us.abs_diff(it.asked_us);
+        let round_trip = |it: &&&ClockReading| it.answered_us.abs_diff(it.asked_us);
         let runs = own.windows(own.len().clamp(1, RUN));
         let quickest = runs.filter_map(|run| run.iter().min_by_key(round_trip));
-        let ahead = |it: &Reading, ours_us| it.said_us.wrapping_sub(ours_us).cast_signed();
+        let ahead = |it: &ClockReading, ours_us| it.said_us.wrapping_sub(ours_us).cast_signed();
         let least = quickest.clone().map(|it| ahead(it, it.answered_us)).min()?;
         let most = quickest.map(|it| ahead(it, it.asked_us)).max()?;
         Some(Self { ahead_us: least.midpoint(most), error_us: most.abs_diff(least).div_ceil(2) })
@@ -63,11 +63,11 @@ mod tests {
     const NAME: NodeName = NodeName::Replica(LedgerId(0), 0);
     const SLOW_US: i64 = -300_000_000;
 
-    fn reading(second: u64, out_us: u64, back_us: u64, ahead_us: i64) -> Reading {
+    fn reading(second: u64, out_us: u64, back_us: u64, ahead_us: i64) -> ClockReading {
         let asked_us = (1_000 + second) * 1_000_000;
         let said_us = (asked_us + out_us).saturating_add_signed(ahead_us);
         let answered_us = asked_us + out_us + back_us;
-        Reading { ledger: LedgerId(0), replica: 0, asked_us, said_us, answered_us }
+        ClockReading { ledger: LedgerId(0), replica: 0, asked_us, said_us, answered_us }
     }
 
     #[test]

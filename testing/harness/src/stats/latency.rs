@@ -27,7 +27,7 @@ pub struct MessageTimes {
 
 /// When the load ran, in Unix microseconds.
 #[derive(Clone, Debug, Default)]
-pub struct Calendar {
+pub struct LoadTimeline {
     /// The start of the first phase.
     pub start_us: u64,
     /// The measured phases.
@@ -81,7 +81,7 @@ struct SecondSums {
     measured: Times,
 }
 
-impl Calendar {
+impl LoadTimeline {
     /// The calendar of loads that ran together, or one after another. It knows of no fault.
     pub fn of(records: &[Record]) -> Self {
         let mut measured = Vec::from_iter(records.iter().flat_map(|it| it.measured.clone()));
@@ -118,18 +118,18 @@ impl Calendar {
 
 impl Latency {
     /// Computes the figures from the messages' times.
-    pub fn of(journeys: impl Iterator<Item = MessageTimes>, calendar: &Calendar) -> Self {
+    pub fn of(journeys: impl Iterator<Item = MessageTimes>, load_timeline: &LoadTimeline) -> Self {
         let [mut whole, mut first, mut relay, mut last] = std::array::from_fn(|_| Times::default());
         let mut lanes = BTreeMap::<_, Times>::new();
         let mut seconds = Vec::new();
-        let mut recovery = Recovery::new(&calendar.recoveries_us);
+        let mut recovery = Recovery::new(&load_timeline.recoveries_us);
         let mut applied_while_measured = 0_u64;
         for MessageTimes { lane, due_us, relay_us, told_us } in journeys {
             let applied_us = relay_us.map_or(told_us, |(_, applied_us)| applied_us);
-            applied_while_measured += u64::from(calendar.measures(applied_us));
-            calendar.second(&mut seconds, applied_us).applied += 1;
-            let measured = calendar.measures(due_us);
-            let second = calendar.second(&mut seconds, due_us);
+            applied_while_measured += u64::from(load_timeline.measures(applied_us));
+            load_timeline.second(&mut seconds, applied_us).applied += 1;
+            let measured = load_timeline.measures(due_us);
+            let second = load_timeline.second(&mut seconds, due_us);
             second.whole.add(due_us, told_us);
             if measured {
                 whole.add(due_us, told_us);
@@ -145,7 +145,7 @@ impl Latency {
                 lanes.entry(lane).or_default().add(final_us, applied_us);
             }
         }
-        let measured_s = calendar.measured_s();
+        let measured_s = load_timeline.measured_s();
         let p99 = |times: &Times| times.spread().map(|spread| spread.p99_ms);
         let second = |sums: &SecondSums| Second {
             applied: sums.applied,

@@ -7,9 +7,9 @@ mod latency;
 mod timings;
 mod usage;
 
-pub use clocks::{Reading, Skew};
+pub use clocks::{ClockReading, Skew};
 pub use disk::{DiskMeter, DiskUsage};
 pub use distribution::{Distribution, Times};
-pub use latency::{Calendar, Latency, MessageTimes, Second};
+pub use latency::{Latency, LoadTimeline, MessageTimes, Second};
 pub use timings::Timings;
 pub use usage::{Meter, ResourceSample, Usage};

@@ -17,20 +17,20 @@ fn convict(run: &InMemoryRun, contents: &mut LedgerContents) {
     contents.evidence.insert(evidence.id(), evidence);
 }
 
-fn with_liars(mut run: InMemoryRun, liars: std::ops::Range<u16>) -> InMemoryRun {
-    run.circumstances.byzantine = liars.map(NodeName::Validator).collect();
+fn with_byzantine(mut run: InMemoryRun, byzantine: std::ops::Range<u16>) -> InMemoryRun {
+    run.run_context.byzantine = byzantine.map(NodeName::Validator).collect();
     run
 }
 
 #[test]
 fn evidence_is_counted_and_may_name_only_the_guilty() {
-    let run = with_liars(InMemoryRun::played(), 2..5);
+    let run = with_byzantine(InMemoryRun::played(), 2..5);
     let mut contents = run.contents().unwrap();
     convict(&run, &mut contents);
     let audit = run.audit(&contents);
     assert_eq!((audit.violations, audit.conflicts, audit.convicted.len()), (vec![], 1, 3));
 
-    let run = with_liars(run, 3..7);
+    let run = with_byzantine(run, 3..7);
     assert_eq!(run.broken(|_, held| convict(&run, held)), [Accountable]);
 }
 
@@ -49,7 +49,7 @@ fn a_dispute_against_a_committee_that_never_sat_is_caught() {
 
 #[test]
 fn evidence_that_proves_nothing_is_caught_and_so_is_a_freeze_without_any() {
-    let run = with_liars(InMemoryRun::played(), 0..7);
+    let run = with_byzantine(InMemoryRun::played(), 0..7);
     let broken = run.broken(|_, held| {
         convict(&run, held);
         held.evidence.values_mut().for_each(|evidence| evidence.second = evidence.first.clone());
@@ -60,7 +60,7 @@ fn evidence_that_proves_nothing_is_caught_and_so_is_a_freeze_without_any() {
 
 #[test]
 fn a_frozen_source_excuses_its_own_lanes_and_only_if_evidence_was_expected() {
-    let mut run = with_liars(InMemoryRun::played_for(1), 0..7);
+    let mut run = with_byzantine(InMemoryRun::played_for(1), 0..7);
     let undelivered = |run: &InMemoryRun| {
         let mut contents = run.contents().unwrap();
         convict(run, &mut contents);
@@ -69,14 +69,14 @@ fn a_frozen_source_excuses_its_own_lanes_and_only_if_evidence_was_expected() {
         Vec::from_iter(audit.violations.iter().map(|it| (it.promise, it.count)))
     };
     assert_eq!(undelivered(&run), [(Delivered, 6)]);
-    run.circumstances.evidence_expected = true;
+    run.run_context.evidence_expected = true;
     assert_eq!(undelivered(&run), [(Delivered, 4)]);
 }
 
 #[test]
 fn a_forged_message_is_reported_and_excused_only_if_too_many_validators_lied() {
-    let audit = |liars| {
-        let run = with_liars(InMemoryRun::played(), liars);
+    let audit = |byzantine| {
+        let run = with_byzantine(InMemoryRun::played(), byzantine);
         let mut contents = run.contents().unwrap();
         let ledger = &mut contents.ledgers[1];
         let mut messages = ledger.inboxes[0].messages.iter_mut();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tidewater_harness::{
     audit::{
-        Audit, BlockVerifier, Circumstances, Ledger, LedgerContents, MessageSummary, Promise,
-        Witness, judge,
+        Audit, BlockVerifier, Ledger, LedgerContents, MessageSummary, Promise, ReplicaReport,
+        RunContext, judge,
     },
     load::{Composer, Options, Recorder, Schedule},
     record::Record,
@@ -38,7 +38,7 @@ const SCENARIO: &str = "
 pub struct InMemoryRun {
     pub network: Network,
     pub record: Record,
-    pub circumstances: Circumstances,
+    pub run_context: RunContext,
     /// By ledger, what its replicas serve.
     pub chains: Vec<Vec<pb::FinalBlock>>,
     books: Vec<LedgerState>,
@@ -100,7 +100,7 @@ impl InMemoryRun {
         let mut run = Self {
             books: network.ledgers().map(|ledger| books(&network, ledger)).collect(),
             chains: vec![Vec::new(); LEDGERS.into()],
-            circumstances: Circumstances::default(),
+            run_context: RunContext::default(),
             sent: Vec::new(),
             network,
             record,
@@ -210,7 +210,7 @@ impl InMemoryRun {
             let digest = |it: &pb::FinalBlock| {
                 SignedHeader::from_bytes(it.finality.clone()).unwrap().header.digest()
             };
-            let witness = |index| Witness {
+            let witness = |index| ReplicaReport {
                 limits: self.books[id.index()].limit_summaries(),
                 name: NodeName::Replica(id, index),
                 first: 1,
@@ -224,14 +224,14 @@ impl InMemoryRun {
     }
 
     pub fn audit(&self, contents: &LedgerContents) -> Audit {
-        judge(&self.network, std::slice::from_ref(&self.record), contents, &self.circumstances)
+        judge(&self.network, std::slice::from_ref(&self.record), contents, &self.run_context)
     }
 
     /// The promises that the audit finds broken after `doctor` has tampered with the run.
     pub fn broken(&self, doctor: impl FnOnce(&mut Record, &mut LedgerContents)) -> Vec<Promise> {
         let (mut record, mut contents) = (self.record.clone(), self.contents().unwrap());
         doctor(&mut record, &mut contents);
-        let audit = judge(&self.network, &[record], &contents, &self.circumstances);
+        let audit = judge(&self.network, &[record], &contents, &self.run_context);
         audit.violations.iter().map(|violation| violation.promise).collect()
     }
 }

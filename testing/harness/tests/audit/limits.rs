@@ -88,7 +88,7 @@ fn an_honest_refund_in_suspense_fails_the_run_though_the_sums_add_up() {
 #[test]
 fn a_suspended_refund_is_in_suspense_alone_until_a_pay_out_moves_it_to_a_balance() {
     let mut run = InMemoryRun::played();
-    run.circumstances.captured.insert(LedgerId(0));
+    run.run_context.captured.insert(LedgerId(0));
     for case in 0..8 {
         let [is_paid_out, is_credited, is_in_suspense] = [1, 2, 4].map(|bit| case & bit != 0);
         let broken = run.broken(|_, contents| {

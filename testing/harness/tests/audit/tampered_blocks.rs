@@ -59,7 +59,7 @@ fn a_certificate_short_of_a_quorum_is_caught() {
 }
 
 #[test]
-fn a_certificate_by_strangers_is_caught() {
+fn a_certificate_by_non_members_is_caught() {
     let broken =
         broken_by(|it| it.certificate = certify(&it.certificate.checkpoint, &committee(7..14)));
     assert!(broken.contains(&Promise::Certified));

@@ -2,8 +2,8 @@
 
 use tidewater_harness::{
     audit::{ExecutedTransaction, Inbox, Kind, LedgerContents, MessageSummary, Promise::*},
-    load::{Composed, Draft, Options, Recorder, Schedule},
-    record::{Answer, Intent, Record, Sending},
+    load::{Composed, Options, PlannedTransaction, Recorder, Schedule},
+    record::{Intent, Record, TransactionOutcome, TransactionRecord},
     scenario::Scenario,
     seed::Seed,
 };
@@ -14,7 +14,7 @@ use tidewater_protocol::{Digest, Height, LedgerId};
 
 use crate::in_memory_run::InMemoryRun;
 
-fn first(record: &mut Record, intent: Intent) -> &mut Sending {
+fn first(record: &mut Record, intent: Intent) -> &mut TransactionRecord {
     record.transactions.iter_mut().find(|sending| sending.intent == intent).unwrap()
 }
 
@@ -67,7 +67,8 @@ fn two_messages_that_changed_places_are_caught() {
 #[test]
 fn a_batch_that_was_numbered_out_of_order_is_caught() {
     let broken = InMemoryRun::played().broken(|record, _| {
-        let mut batches = record.transactions.iter().map(Sending::places).filter(|it| it.len() > 1);
+        let mut batches =
+            record.transactions.iter().map(TransactionRecord::places).filter(|it| it.len() > 1);
         let messages = &mut record.messages;
         let batch =
             batches.find(|it| messages[it.start].destination == messages[it.start + 1].destination);
@@ -108,7 +109,7 @@ fn a_message_that_no_client_sent_is_caught_unless_the_network_is_shared() {
     let mut run = InMemoryRun::played();
     run.record.transactions.remove(0);
     assert_eq!(run.broken(|_, _| ()), [NothingElse]);
-    run.circumstances.shared = true;
+    run.run_context.shared = true;
     assert_eq!(run.broken(|_, _| ()), []);
 }
 
@@ -121,7 +122,9 @@ fn a_resubmission_that_was_executed_again_is_caught() {
 
 #[test]
 fn a_valid_transaction_that_never_became_final_is_caught() {
-    for answer in [Answer::Nothing, Answer::TurnedAway, Answer::Rejected] {
+    for answer in
+        [TransactionOutcome::Nothing, TransactionOutcome::TurnedAway, TransactionOutcome::Rejected]
+    {
         let broken =
             InMemoryRun::played().broken(|record, _| first(record, Intent::Valid).answer = answer);
         assert!(broken.contains(&Included));
@@ -132,7 +135,7 @@ fn a_valid_transaction_that_never_became_final_is_caught() {
 fn a_transaction_that_was_given_up_may_be_final_but_only_with_its_own_messages() {
     let give_up = |record: &mut Record| {
         let sending = first(record, Intent::Valid);
-        sending.answer = Answer::GivenUp;
+        sending.answer = TransactionOutcome::GivenUp;
         sending.places().start
     };
     let run = InMemoryRun::played();
@@ -148,10 +151,14 @@ fn a_transaction_that_was_given_up_may_be_final_but_only_with_its_own_messages()
 fn an_invalid_transaction_that_a_ledger_accepted_is_caught_whatever_its_sender_was_told() {
     for intent in [Intent::BadSignature, Intent::Overdraft, Intent::Malformed] {
         let broken = InMemoryRun::played().broken(|record, held| {
-            let Sending { id, source, .. } = *first(record, intent);
+            let TransactionRecord { id, source, .. } = *first(record, intent);
             let rulings = &mut held.ledgers[source.index()].rulings;
             rulings.retain(|ruling| ruling.id != id);
-            rulings.push(ExecutedTransaction { id, height: Height(1), answer: Answer::Accepted });
+            rulings.push(ExecutedTransaction {
+                id,
+                height: Height(1),
+                answer: TransactionOutcome::Accepted,
+            });
         });
         assert_eq!(broken, [NoInvalid]);
     }
@@ -202,7 +209,7 @@ fn a_replica_that_differs_or_lags_is_caught() {
         held.ledgers[0].witnesses[3].headers.truncate(1)
     };
     assert_eq!(run.broken(lag), [Agreement]);
-    run.circumstances.partitioned = true;
+    run.run_context.partitioned = true;
     assert_eq!(run.broken(lag), []);
     assert_eq!(
         run.broken(|_, held| held.ledgers[0].witnesses[3].headers[1] = Digest::default()),
@@ -225,7 +232,8 @@ fn value_that_was_made_or_went_to_the_wrong_account_is_caught_on_any_replica() {
 #[test]
 fn too_old_is_no_refusal_and_is_true_only_of_a_pruned_block() {
     let run = InMemoryRun::played();
-    let forget = |record: &mut Record| first(record, Intent::Valid).answer = Answer::TooOld;
+    let forget =
+        |record: &mut Record| first(record, Intent::Valid).answer = TransactionOutcome::TooOld;
     assert_eq!(run.broken(|record, _| forget(record)), [Receipts]);
     let prune = |record: &mut Record, held: &mut LedgerContents| {
         forget(record);
@@ -236,14 +244,15 @@ fn too_old_is_no_refusal_and_is_true_only_of_a_pruned_block() {
     assert_eq!(run.broken(prune), []);
     let never_sent = |record: &mut Record, held: &mut LedgerContents| {
         prune(record, held);
-        first(record, Intent::BadSignature).answer = Answer::TooOld;
+        first(record, Intent::BadSignature).answer = TransactionOutcome::TooOld;
     };
     assert_eq!(run.broken(never_sent), [Receipts]);
 }
 
 #[test]
 fn a_transaction_that_the_client_refused_must_be_in_no_block() {
-    let refuse = |record: &mut Record| first(record, Intent::Valid).answer = Answer::NotSent;
+    let refuse =
+        |record: &mut Record| first(record, Intent::Valid).answer = TransactionOutcome::NotSent;
     assert!(InMemoryRun::played().broken(|record, _| refuse(record)).contains(&Included));
 }
 
@@ -255,7 +264,7 @@ fn only_the_sources_answers_are_timed_and_only_a_load_that_chose_to_is_excused_f
     let (ledger, reason) = (LedgerId(0), Declined::TryLater);
     for (draft, gives_up) in Schedule::new(&scenario, &options).zip([true, true, false, false]) {
         let (content, id) = (Err(Default::default()), Default::default());
-        let draft = Draft { gives_up, ..draft };
+        let draft = PlannedTransaction { gives_up, ..draft };
         recorder.sending(&Composed { draft, content, id, messages: Vec::new() });
     }
     recorder.not_sent(0);
@@ -266,5 +275,13 @@ fn only_the_sources_answers_are_timed_and_only_a_load_that_chose_to_is_excused_f
     assert_eq!(recorder.answer_times().unwrap().count, 2);
     recorder.told(&Event::TooOld { tag: 3, ledger }, 1 << 20);
     let answers = Vec::from_iter(recorder.finish().transactions.iter().map(|it| it.answer));
-    assert_eq!(answers, [Answer::NotSent, Answer::GivenUp, Answer::TurnedAway, Answer::TooOld]);
+    assert_eq!(
+        answers,
+        [
+            TransactionOutcome::NotSent,
+            TransactionOutcome::GivenUp,
+            TransactionOutcome::TurnedAway,
+            TransactionOutcome::TooOld
+        ]
+    );
 }

@@ -6,10 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_deploy::{NetworkDir, Placement};
 use tidewater_net::{NodeName, versioned_toml};
-
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanDuration;
 use serde_json::json;
 use tidewater_aggregator::{CommitteeChain, ask_for_change, largest_proposal};
+use tidewater_cli::Output;
 use tidewater_net::keyfile;
 use tidewater_protocol::{ApprovedProposal, Genesis};
 use tidewater_validator::{ProposalFile, ProposalInbox};
@@ -25,7 +26,6 @@ use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::{seconds, with_client};
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
 
 /// How often the validators are polled for their decision, and the timeout of each poll.
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -76,19 +76,19 @@ enum Subcommand {
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     with_client(&dir_arg, async |dir, client| {
-        let ledgers = &GovernanceClient::of(dir);
-        let genesis = &ledgers.genesis;
+        let governance = &GovernanceClient::of(dir);
+        let genesis = &governance.genesis;
         let chain = async {
-            ledgers.histories().await;
-            ledgers.chain().await
+            governance.histories().await;
+            governance.chain().await
         };
         match subcommand {
             Subcommand::Candidate(args) => candidate::make(args, dir, out),
-            Subcommand::Show { proposal: None } => show::sitting(ledgers, client, out).await,
+            Subcommand::Show { proposal: None } => show::run(governance, client, out).await,
             Subcommand::Show { proposal: Some(file) } => {
                 let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
-                pending(&proposal, &file, &chain, &dir_arg, out)
+                print_pending(&proposal, &file, &chain, &dir_arg, out)
             }
             Subcommand::Propose { proposal: file, change_args, expires_in } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
@@ -104,7 +104,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let proposal = ProposalFile::new(genesis.network, chain.epoch(), expires_ms, next);
                 proposal.proposal(genesis, chain.current())?;
                 proposal.save(&file)?;
-                pending(&proposal, &file, &chain, &dir_arg, out)
+                print_pending(&proposal, &file, &chain, &dir_arg, out)
             }
             Subcommand::Approve { proposal: file, key, timeout } => {
                 let chain = chain.await?;
@@ -113,7 +113,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 if is_over || proposal.approvers().len() >= chain.current().quorum() {
                     submit_and_wait(&proposal, &key, genesis, chain, timeout, &dir_arg, out).await
                 } else {
-                    pending(&proposal, &file, &chain, &dir_arg, out)
+                    print_pending(&proposal, &file, &chain, &dir_arg, out)
                 }
             }
         }
@@ -131,7 +131,7 @@ fn approve(
     let mut proposal = ProposalFile::load(file)?;
     proposal.check(genesis.network, chain.epoch().min(proposal.epoch))?;
     if proposal.epoch == chain.epoch() {
-        time_left(&proposal)?;
+        time_until_expiry(&proposal)?;
         for key in keys {
             let approved =
                 proposal.approve(genesis, chain.current(), &keyfile::read_vote_key(key)?);
@@ -147,14 +147,14 @@ fn now_ms() -> u64 {
 }
 
 /// The time until `proposal` expires. Fails if it has expired.
-fn time_left(proposal: &ProposalFile) -> Result<Duration> {
+fn time_until_expiry(proposal: &ProposalFile) -> Result<Duration> {
     let left = proposal.expires_ms.checked_sub(now_ms()).context(
         "the proposal has expired: make a new one. The validators can still decide on it only if a quorum of them voted for it in time",
     )?;
     Ok(Duration::from_millis(left))
 }
 
-fn pending(
+fn print_pending(
     proposal: &ProposalFile,
     file: &Path,
     chain: &CommitteeChain,
@@ -171,7 +171,7 @@ fn pending(
         file.display(),
         proposal.epoch,
         approvers.len(),
-        HumanDuration(time_left(proposal)?),
+        HumanDuration(time_until_expiry(proposal)?),
         dir_arg.suggest(&format!("committee approve {} --key VOTE_KEY", file.display())),
     );
     let result = json!({
@@ -183,7 +183,7 @@ fn pending(
 
 /// Puts `approved` in the inbox of each key's validator. A key file that no validator uses has no
 /// inbox, and is skipped.
-fn hand_to_validators(
+fn submit_to_validators(
     approved: &ApprovedProposal,
     keys: &[PathBuf],
     genesis: &Genesis,
@@ -212,7 +212,7 @@ async fn submit_and_wait(
 ) -> Result<()> {
     let (ended, epoch) = (proposal.epoch, proposal.epoch.next());
     if chain.epoch() == ended {
-        hand_to_validators(&proposal.approved(genesis, chain.current())?, keys, genesis)?;
+        submit_to_validators(&proposal.approved(genesis, chain.current())?, keys, genesis)?;
         let (dialer, deadline) = (dir_arg.open()?.dialer().clone(), Instant::now() + timeout);
         while !ask_for_change(genesis, &dialer, &mut chain, ANSWER_TIMEOUT).await {
             ensure!(

@@ -6,6 +6,7 @@ use futures::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_aggregator::CommitteeHistory;
+use tidewater_cli::Output;
 use tidewater_connector::InboundLane;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
@@ -13,7 +14,6 @@ use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
 use crate::connection::NETWORK_DOWN_HINT;
 use crate::governance::GovernanceClient;
 use crate::table::{Table, comma_separated};
-use tidewater_cli::Output;
 
 /// How far one source ledger has come in handing over to the current committee.
 #[derive(Serialize)]
@@ -61,12 +61,12 @@ impl LedgerProgress {
     }
 }
 
-pub async fn sitting(ledgers: &GovernanceClient, client: &Client, out: Output) -> Result<()> {
-    let ids = || ledgers.genesis.ledger_ids();
+pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) -> Result<()> {
+    let ids = || governance.genesis.ledger_ids();
     let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
-    let (histories, inbound) = join(ledgers.histories(), join_all(inbound)).await;
+    let (histories, inbound) = join(governance.histories(), join_all(inbound)).await;
     ensure!(histories.iter().any(Option::is_some), "no ledger answers. {NETWORK_DOWN_HINT}");
-    let chain = ledgers.chain().await?;
+    let chain = governance.chain().await?;
     let (committee, epoch) = (chain.current(), chain.epoch());
     let ledger_progress =
         Vec::from_iter(ids().zip(&histories).map(|(ledger, history)| match history {

@@ -7,12 +7,12 @@ mod show;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use tidewater_cli::Output;
 use tidewater_protocol::{Budget, Lane, LedgerId, LimitChange, Share};
 
-use self::order::Signing;
+use self::order::SigningArgs;
 use crate::address::Address;
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -75,7 +75,7 @@ enum Subcommand {
         #[arg(long, value_name = "FILE")]
         order: Option<std::path::PathBuf>,
         #[command(flatten)]
-        signing: Signing,
+        signing: SigningArgs,
     },
     /// As governors, stop applying a lane's messages
     Pause(Target),
@@ -101,7 +101,7 @@ enum Subcommand {
         /// The file that `--order` wrote
         file: std::path::PathBuf,
         #[command(flatten)]
-        signing: Signing,
+        signing: SigningArgs,
     },
 }
 
@@ -114,7 +114,7 @@ struct Target {
     #[arg(long, value_name = "FILE")]
     order: Option<std::path::PathBuf>,
     #[command(flatten)]
-    signing: Signing,
+    signing: SigningArgs,
 }
 
 fn lane(text: &str) -> Result<Lane, &'static str> {
@@ -124,22 +124,24 @@ fn lane(text: &str) -> Result<Lane, &'static str> {
 }
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    let give = |target, change| order::give(target, change, &dir_arg, out);
+    let create = |target, change| order::create(target, change, &dir_arg, out);
     match subcommand.unwrap_or(Subcommand::Show { ledger: None }) {
         Subcommand::Show { ledger } => show::limits(ledger.map(LedgerId), &dir_arg, out),
-        Subcommand::Set { target, asset, cap } => give(target, LimitChange::SetCap { asset, cap }),
+        Subcommand::Set { target, asset, cap } => {
+            create(target, LimitChange::SetCap { asset, cap })
+        }
         Subcommand::Budget { target, bytes_per_s, fuel_per_s } => {
-            give(target, LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s }))
+            create(target, LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s }))
         }
         Subcommand::Share { sponsor, weight, quota, order, signing } => {
             let lane = Lane { source: sponsor.ledger, destination: sponsor.ledger };
             let shares = vec![Share { sponsor: sponsor.account.0, weight, quota }];
-            give(Target { lane, order, signing }, LimitChange::SetShares { shares })
+            create(Target { lane, order, signing }, LimitChange::SetShares { shares })
         }
-        Subcommand::Pause(target) => give(target, LimitChange::Pause),
-        Subcommand::Resume(target) => give(target, LimitChange::Resume),
+        Subcommand::Pause(target) => create(target, LimitChange::Pause),
+        Subcommand::Resume(target) => create(target, LimitChange::Resume),
         Subcommand::PayOut { target, asset, to, amount } => {
-            give(target, LimitChange::PayOut { asset, to, amount })
+            create(target, LimitChange::PayOut { asset, to, amount })
         }
         Subcommand::Approve { file, signing } => order::approve(&file, &signing, &dir_arg, out),
     }?;

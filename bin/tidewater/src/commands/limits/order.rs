@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_net::{Network, keyfile};
 use tidewater_protocol::{Decode, Encode, Genesis, LimitChange, LimitOrder, Share, Submission};
 
@@ -15,10 +16,9 @@ use crate::connection::{retry, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::sender::is_transient;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
-pub struct Signing {
+pub struct SigningArgs {
     /// The key of one of the destination's governors. Repeat it for several
     #[arg(long = "key", value_name = "FILE", required = true)]
     keys: Vec<PathBuf>,
@@ -27,7 +27,7 @@ pub struct Signing {
 }
 
 /// Creates and signs the lane's next order.
-pub(super) fn give(
+pub(super) fn create(
     Target { lane, order: file, signing }: Target,
     change: LimitChange,
     dir_arg: &NetworkDirArg,
@@ -46,7 +46,12 @@ pub(super) fn give(
     })
 }
 
-pub fn approve(file: &Path, signing: &Signing, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
+pub fn approve(
+    file: &Path,
+    signing: &SigningArgs,
+    dir_arg: &NetworkDirArg,
+    out: Output,
+) -> Result<()> {
     let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
     let order = read().with_context(|| format!("cannot read an order from {}", file.display()))?;
     with_client(dir_arg, async |dir, _| {
@@ -57,7 +62,7 @@ pub fn approve(file: &Path, signing: &Signing, dir_arg: &NetworkDirArg, out: Out
 async fn sign(
     mut order: LimitOrder,
     file: Option<&Path>,
-    signing: &Signing,
+    signing: &SigningArgs,
     network: &Network,
     dir_arg: &NetworkDirArg,
     out: Output,

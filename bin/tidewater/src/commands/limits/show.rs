@@ -1,13 +1,13 @@
 //! `tidewater limits show`: tables of positions, caps, suspense accounts and budgets.
 
 use anyhow::{Result, ensure};
+use tidewater_cli::Output;
 use tidewater_gateway::{LaneLimits, Limits};
 use tidewater_protocol::LedgerId;
 
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
 use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::table::{Table, comma_separated};
-use tidewater_cli::Output;
 
 pub fn limits(only: Option<LedgerId>, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
     with_observer(dir_arg, async |network, observer| {

@@ -9,15 +9,15 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_connector::SubmitResult;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
 
-use super::Signing;
+use super::SigningArgs;
 use super::plan::Plan;
 use super::report::Report;
 use crate::governance::GovernanceClient;
-use tidewater_cli::Output;
 
 #[derive(Serialize)]
 struct Outcome {
@@ -40,13 +40,13 @@ enum Stage {
 }
 
 pub async fn run(
-    signing: &Signing,
+    signing: &SigningArgs,
     from: &[LedgerId],
-    ledgers: &GovernanceClient,
+    governance: &GovernanceClient,
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let (mut plan, governor) = signing.open(&ledgers.genesis)?;
+    let (mut plan, governor) = signing.open(&governance.genesis)?;
     let destination = governor.ledger;
     let (mut outcomes, mut open) = (Vec::new(), Vec::new());
     ensure!(
@@ -55,7 +55,7 @@ pub async fn run(
     );
     for &source in from.iter().filter(|source| **source != destination) {
         let lane = Lane { source, destination };
-        match to_adopt(lane, &plan, ledgers).await {
+        match to_adopt(lane, &plan, governance).await {
             Ok(adoption) => open.push(adoption),
             Err(stage) => outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 }),
         }
@@ -76,7 +76,7 @@ pub async fn run(
         } else {
             for resumption in pages {
                 let page = Submission::Adoption(Adoption { resumption, ..adoption.clone() });
-                ledgers.submit_until_executed(destination, page, signing.wait).await?;
+                governance.submit_until_executed(destination, page, signing.wait).await?;
             }
             Stage::Adopted
         };
@@ -94,14 +94,18 @@ pub async fn run(
 }
 
 /// Returns the unsigned adoption that `lane` needs, or the reason why there is nothing to sign.
-async fn to_adopt(lane: Lane, plan: &Plan, ledgers: &GovernanceClient) -> Result<Adoption, Stage> {
-    let history = ledgers.history(lane.source).await;
+async fn to_adopt(
+    lane: Lane,
+    plan: &Plan,
+    governance: &GovernanceClient,
+) -> Result<Adoption, Stage> {
+    let history = governance.history(lane.source).await;
     let history = history.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
     let proof = plan.recovery_in(&history).ok_or(Stage::Unrecovered)?;
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
     // A ledger that has already adopted the recovery answers `Redundant` before it checks
     // signatures.
-    match ledgers.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
+    match governance.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
         SubmitResult::Redundant => Err(Stage::Adopted),
         _ => Ok(adoption),
     }

@@ -16,6 +16,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::Client;
@@ -29,7 +30,6 @@ use crate::connection::with_client;
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::network_dir::{NetworkDirArg, check_ledger};
 use crate::table::comma_separated;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,12 +59,12 @@ enum Subcommand {
         change_args: ChangeArgs,
     },
     /// As a governor, sign the order that starts a new era on your ledger with the plan's committee
-    Order(Signing),
+    Order(SigningArgs),
     /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
     /// their lanes
     Adopt {
         #[command(flatten)]
-        signing: Signing,
+        signing: SigningArgs,
         /// The ledgers whose recoveries you adopt. Name them with care: any ledger can start an era
         /// with a plan's committee
         #[arg(long, value_name = "LEDGERS", num_args = 1.., required = true)]
@@ -75,7 +75,7 @@ enum Subcommand {
 }
 
 #[derive(clap::Args)]
-struct Signing {
+struct SigningArgs {
     /// The plan file, to which the signature is added
     plan: PathBuf,
     /// The governor's key, which also identifies the ledger
@@ -88,7 +88,7 @@ struct Signing {
     wait: TimeoutArg,
 }
 
-impl Signing {
+impl SigningArgs {
     fn open(&self, genesis: &Genesis) -> Result<(Plan, Governor)> {
         let governor = Governor::load(&self.key, self.ledger.map(LedgerId), genesis)?;
         Ok((Plan::load(&self.plan, genesis)?, governor))
@@ -97,21 +97,21 @@ impl Signing {
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     with_client(&dir_arg, async |dir, client| {
-        let ledgers = &GovernanceClient::of(dir);
+        let governance = &GovernanceClient::of(dir);
         match subcommand {
             Subcommand::Examine { ledger, from } => {
                 check_ledger(dir.network(), LedgerId(ledger))?;
                 examine(LedgerId(ledger), &sources(dir, &from)?, client, out).await
             }
             Subcommand::Propose { plan, change_args } => {
-                propose(&plan, &change_args, ledgers, &dir_arg, out).await
+                propose(&plan, &change_args, governance, &dir_arg, out).await
             }
             Subcommand::Trust(args) => trust::run(&args, dir, out),
             Subcommand::Order(signing) => {
-                order::run(&signing, ledgers, client, &dir_arg, out).await
+                order::run(&signing, governance, client, &dir_arg, out).await
             }
             Subcommand::Adopt { signing, from } => {
-                adopt::run(&signing, &sources(dir, &from)?, ledgers, client, out).await
+                adopt::run(&signing, &sources(dir, &from)?, governance, client, out).await
             }
         }
     })?;
@@ -140,21 +140,21 @@ async fn examine(
 async fn propose(
     file: &Path,
     change_args: &ChangeArgs,
-    ledgers: &GovernanceClient,
+    governance: &GovernanceClient,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    ledgers.histories().await;
-    let chain = ledgers.chain().await?;
+    governance.histories().await;
+    let chain = governance.chain().await?;
     let sitting = chain.validators(chain.epoch());
     let next = change_args.apply_to(&sitting)?;
     let (committee, _) = ValidatorEntry::split(&next)?;
-    committee.check_size(ledgers.genesis.min_committee)?;
+    committee.check_size(governance.genesis.min_committee)?;
     let unchecked = check_not_convicted(&next, &dir_arg.open()?).await?;
     // An epoch has exactly one committee, so a different committee needs the next epoch.
     let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
-    Plan::new(ledgers.genesis.network, epoch, &next).save(file)?;
+    Plan::new(governance.genesis.network, epoch, &next).save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
     let mut text = format!(
@@ -180,9 +180,12 @@ async fn propose(
 async fn check_not_convicted(members: &[ValidatorEntry], dir: &NetworkDir) -> Result<usize> {
     let record = Observer::new(dir.network(), dir.dialer()).evidence().await?;
     let offenders = || record.summaries.iter().flat_map(|summary| &summary.validators);
-    let guilty =
+    let offender_names =
         members.iter().filter(|it| offenders().any(|named| named.key == it.member.key.to_string()));
-    let guilty = comma_separated(guilty.map(|member| &member.name));
-    ensure!(guilty.is_empty(), "evidence names {guilty}: a recovery must `--remove` them");
+    let offender_names = comma_separated(offender_names.map(|member| &member.name));
+    ensure!(
+        offender_names.is_empty(),
+        "evidence names {offender_names}: a recovery must `--remove` them"
+    );
     Ok(record.unchecked.len())
 }

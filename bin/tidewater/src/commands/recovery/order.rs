@@ -3,40 +3,41 @@
 
 use anyhow::{Result, ensure};
 use serde_json::json;
+use tidewater_cli::Output;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::ScheduledRecovery;
 use tidewater_protocol::{Recovery, Submission};
 
-use super::Signing;
+use super::SigningArgs;
 use crate::committee_change::CommitteeDiff;
 use crate::connection::retry;
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
 
 pub async fn run(
-    signing: &Signing,
-    ledgers: &GovernanceClient,
+    signing: &SigningArgs,
+    governance: &GovernanceClient,
     client: &Client,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
-    let (file, genesis) = (&signing.plan, &ledgers.genesis);
+    let (file, genesis) = (&signing.plan, &governance.genesis);
     let (mut plan, governor) = signing.open(genesis)?;
     let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
     committee.check_size(genesis.min_committee)?;
 
     // A ledger that has lost blocks serves only the signed header that proves the loss. With that
     // proof, the recovery takes effect without the delay.
-    let (current, scheduled, lost, mut text) = match ledgers.history(source).await {
+    let (current, scheduled, lost, mut text) = match governance.history(source).await {
         Ok(history) => {
             let change = CommitteeDiff::between(&history.current_validators(), &plan.members);
             (history.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
         }
         Err(error) => {
-            let lost =
-                Observer::new(dir_arg.open()?.network(), &ledgers.dialer).lost_header(source).await;
+            let lost = Observer::new(dir_arg.open()?.network(), &governance.dialer)
+                .lost_header(source)
+                .await;
             let lost = lost.ok_or(error)?.proof().clone();
             let text = format!(
                 "Ledger {source} has lost its blocks up to height {}. This recovery abandons them permanently.\n",
@@ -65,7 +66,7 @@ pub async fn run(
             return out.result(&result, text);
         }
         let order = Submission::Recovery { recovery: recovery.clone(), lost };
-        ledgers.submit_until_executed(source, order, signing.wait).await?;
+        governance.submit_until_executed(source, order, signing.wait).await?;
     }
 
     let outcome = async || due_ms(&recovery, client).await;

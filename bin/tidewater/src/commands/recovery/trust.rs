@@ -10,11 +10,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::json;
 use tidewater_aggregator::TrustAnchor;
+use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_net::keyfile;
 
 use super::plan::Plan;
-use tidewater_cli::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

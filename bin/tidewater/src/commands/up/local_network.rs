@@ -85,7 +85,7 @@ impl LocalNetworkArgs {
             }
             dir.erase()?;
         }
-        let shape = self.over(Shape::default());
+        let shape = self.override_defaults(Shape::default());
         display.progress(format!("Generating the keys of {} accounts", HumanCount(shape.accounts)));
         let mut topology =
             Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
@@ -109,7 +109,7 @@ impl LocalNetworkArgs {
         self.handover_deadline.map(|seconds| 1000 * u64::from(seconds))
     }
 
-    fn over(&self, base: Shape) -> Shape {
+    fn override_defaults(&self, base: Shape) -> Shape {
         Shape {
             ledgers: self.ledgers.unwrap_or(base.ledgers),
             replicas: self.replicas.unwrap_or(base.replicas),
@@ -133,7 +133,7 @@ impl LocalNetworkArgs {
                 .try_into()?,
             accounts: description.ledgers.iter().map(|ledger| ledger.accounts).sum(),
         };
-        let mut asked = self.over(found);
+        let mut asked = self.override_defaults(found);
         asked.accounts = asked.accounts.next_multiple_of(found.ledgers.into());
         let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
         let delay_ms = description.parameters.recovery_delay_ms;

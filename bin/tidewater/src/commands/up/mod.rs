@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use serde_json::json;
+use tidewater_cli::{Output, block_on_threads, shutdown_signal};
 use tidewater_deploy::{HostRunner, NetworkDir};
 use tidewater_gateway::{Lanes, Observer};
 use tidewater_protocol::LedgerId;
@@ -21,10 +22,8 @@ use tokio::sync::watch;
 use self::local_network::LocalNetworkArgs;
 use self::status_display::StatusDisplay;
 use crate::http_listener::HttpArg;
-use crate::lane_tables::answering;
+use crate::lane_tables::reachable_ledgers;
 use crate::network_dir::NetworkDirArg;
-use tidewater_cli::Output;
-use tidewater_cli::{block_on_threads, shutdown_signal};
 
 /// Enough threads to follow the receipts of a full load.
 const THREADS: usize = 2;
@@ -113,7 +112,7 @@ impl Up {
         if let Some(rate) = self.args.load {
             load::start(&self.dir, rate).await?;
         }
-        self.announce(&url)?;
+        self.print_ready(&url)?;
         loop {
             for exit in self.runner.reconcile()? {
                 self.display.report_exit(&exit);
@@ -132,18 +131,18 @@ impl Up {
                 let log = self.runner.host().log(exit.name);
                 bail!("{exit}\nThe whole log is {}", log.display());
             }
-            let answering = answering(&lanes.borrow());
-            if answering == ledgers {
+            let reachable_ledgers = reachable_ledgers(&lanes.borrow());
+            if reachable_ledgers == ledgers {
                 return Ok(());
             }
             self.display.progress(format!(
-                "Started {nodes} nodes; {answering} of {ledgers} ledgers answer"
+                "Started {nodes} nodes; {reachable_ledgers} of {ledgers} ledgers answer"
             ));
             tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
         }
     }
 
-    fn announce(&self, url: &str) -> Result<()> {
+    fn print_ready(&self, url: &str) -> Result<()> {
         let (network, host, pids) = (self.dir.network(), self.runner.host(), self.runner.pids());
         let (id, logs) = (network.id(), host.folder().join("logs"));
         let mut text = format!(
@@ -183,7 +182,7 @@ fn poll_lanes(dir: NetworkDir) -> watch::Receiver<Lanes> {
         let mut pause = STARTUP_POLL_INTERVAL;
         loop {
             let lanes = observer.lanes().await;
-            if answering(&lanes) > 0 {
+            if reachable_ledgers(&lanes) > 0 {
                 pause = POLL_INTERVAL;
             }
             latest.send_replace(lanes);

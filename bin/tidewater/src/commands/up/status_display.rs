@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tidewater_cli::Output;
 use tidewater_deploy::{Exit, HostRunner, role};
 use tidewater_gateway::Lanes;
 
 use crate::lane_tables::{matrix, summary};
-use tidewater_cli::Output;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(120);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);

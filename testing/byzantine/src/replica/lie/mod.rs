@@ -26,18 +26,18 @@ const SHARE_OF_LIES: f64 = 0.75;
 
 /// A value that can be falsified. If there are several ways, one is chosen at random.
 pub trait Falsify {
-    fn falsify(&mut self, liar: &Liar);
+    fn falsify(&mut self, falsifier: &Falsifier);
 }
 
 #[derive(Clone)]
-pub struct Liar {
+pub struct Falsifier {
     key: Arc<SigningKey>,
     counters: Counters,
 }
 
-impl IoHooks for Liar {
+impl IoHooks for Falsifier {
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
-        Arc::new(to_peers::LyingLinks { mesh, liar: self.clone() })
+        Arc::new(to_peers::LyingLinks { mesh, falsifier: self.clone() })
     }
 
     fn routes(&self, replica: Replica) -> Routes {
@@ -45,7 +45,7 @@ impl IoHooks for Liar {
     }
 }
 
-impl Liar {
+impl Falsifier {
     pub fn new(key: SigningKey, counters: Counters) -> Self {
         Self { key: Arc::new(key), counters }
     }
@@ -94,13 +94,13 @@ fn inflated(truth: u64) -> u64 {
 /// later one. The signatures are the true header's, this replica's alone, or this replica's under
 /// every index.
 impl Falsify for SignedHeader {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         let header = &mut self.header;
         header.outbound = forgery::checkpoint(&header.checkpoint()).outbound;
         header.applied.iter_mut().for_each(|count| *count = inflated(*count));
         header.height = either(header.height, Height(inflated(header.height.0)));
         if rand::random() {
-            let own = header.sign(&liar.key);
+            let own = header.sign(&falsifier.key);
             self.signatures.iter_mut().for_each(|(_, signature)| *signature = own);
             self.signatures.truncate(either(1, usize::MAX));
         }
@@ -108,7 +108,7 @@ impl Falsify for SignedHeader {
 }
 
 impl Falsify for Block {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         if self.items.pop().is_none() {
             self.time_ms += 1;
         }
@@ -116,7 +116,7 @@ impl Falsify for Block {
 }
 
 impl Falsify for LedgerEvent {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         match self {
             Self::Applied(applied) => applied.sequences.end = applied.sequences.end.next(),
             Self::Transaction(event) => event.nonce ^= 1,
@@ -127,7 +127,7 @@ impl Falsify for LedgerEvent {
 
 /// Forged messages under the true ones' proof.
 impl Falsify for BatchWithProof {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         let (mut run, body) = (
             MessageBatchBuilder::new(self.messages.lane(), self.messages.first()),
             forgery::BODY.to_bytes(),
@@ -139,7 +139,7 @@ impl Falsify for BatchWithProof {
 
 /// Corrupts opaque bytes, such as a hash in a proof or a part of a snapshot.
 impl Falsify for Bytes {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         let mut bytes = self.to_vec();
         match bytes.last_mut() {
             Some(last) => *last ^= 1,
@@ -151,8 +151,8 @@ impl Falsify for Bytes {
 
 /// Leaves the first items true.
 impl<T: Falsify> Falsify for Vec<T> {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         let first = rand::random_range(0..self.len().max(1));
-        self.iter_mut().skip(first).for_each(|item| item.falsify(liar));
+        self.iter_mut().skip(first).for_each(|item| item.falsify(falsifier));
     }
 }

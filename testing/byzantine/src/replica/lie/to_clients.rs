@@ -5,28 +5,28 @@ use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader};
 
-use super::{Falsify, Liar, either, inflated};
+use super::{Falsifier, Falsify, either, inflated};
 use crate::forgery;
 
 impl Falsify for pb::FinalBlock {
-    fn falsify(&mut self, liar: &Liar) {
-        liar.recode::<Block>(&mut self.block);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        falsifier.recode::<Block>(&mut self.block);
         match self.entries.last_mut().filter(|_| rand::random()) {
-            Some(entry) => liar.recode::<LedgerEvent>(entry),
-            None => liar.recode::<SignedHeader>(&mut self.finality),
+            Some(entry) => falsifier.recode::<LedgerEvent>(entry),
+            None => falsifier.recode::<SignedHeader>(&mut self.finality),
         }
     }
 }
 
 /// A block that is not final, or a final one with false proofs or messages attached.
 impl Falsify for pb::CheckpointUpdate {
-    fn falsify(&mut self, liar: &Liar) {
-        self.batches.iter_mut().for_each(|excerpt| liar.recode::<BatchWithProof>(excerpt));
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.batches.iter_mut().for_each(|excerpt| falsifier.recode::<BatchWithProof>(excerpt));
         match rand::random_range(0..4) {
-            0 => self.consistency_proofs.falsify(liar),
+            0 => self.consistency_proofs.falsify(falsifier),
             1 => self.height = inflated(self.height),
             _ => {
-                liar.recode::<SignedHeader>(&mut self.finality);
+                falsifier.recode::<SignedHeader>(&mut self.finality);
                 let claim = SignedHeader::from_bytes(self.finality.clone());
                 self.height = claim.map_or(self.height, |claim| claim.header.height.0);
             }
@@ -35,17 +35,17 @@ impl Falsify for pb::CheckpointUpdate {
 }
 
 impl Falsify for pb::LookupReply {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         match (self.held(), rand::random_range(0..3)) {
-            (pb::Held::Here, 0) => liar.recode::<LedgerEvent>(&mut self.entry),
+            (pb::Held::Here, 0) => falsifier.recode::<LedgerEvent>(&mut self.entry),
             (_, 1) => self.set_held(either(pb::Held::Pruned, pb::Held::NotYet)),
-            _ => liar.recode::<SignedHeader>(&mut self.finality),
+            _ => falsifier.recode::<SignedHeader>(&mut self.finality),
         }
     }
 }
 
 impl Falsify for pb::AccountReply {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         self.height = either(self.height, inflated(self.height));
         self.balances.iter_mut().for_each(|balance| *balance = inflated(*balance));
         self.next_nonce = either(0, inflated(self.next_nonce));
@@ -53,56 +53,56 @@ impl Falsify for pb::AccountReply {
 }
 
 impl Falsify for pb::BalancesReply {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         self.balances.iter_mut().for_each(|balance| *balance = inflated(*balance));
     }
 }
 
 impl Falsify for pb::ContractReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.value.get_or_insert_default().falsify(liar);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.value.get_or_insert_default().falsify(falsifier);
     }
 }
 
 impl Falsify for pb::NoticesReply {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         let place = pb::NoticePlace { height: self.height, source: 0, sequence: u64::MAX };
         self.notices = vec![pb::Notice { place: Some(place), body: forgery::BODY.to_bytes() }];
     }
 }
 
 impl Falsify for pb::StatusReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.inbound.falsify(liar);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.inbound.falsify(falsifier);
         if rand::random() {
-            liar.recode::<SignedHeader>(&mut self.finality);
+            falsifier.recode::<SignedHeader>(&mut self.finality);
         }
     }
 }
 
 impl Falsify for pb::HeaderReply {
-    fn falsify(&mut self, liar: &Liar) {
-        liar.recode::<SignedHeader>(&mut self.finality);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        falsifier.recode::<SignedHeader>(&mut self.finality);
     }
 }
 
 impl Falsify for pb::ConsistencyReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.proof.falsify(liar);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.proof.falsify(falsifier);
     }
 }
 
 impl Falsify for pb::ReadMessagesReply {
-    fn falsify(&mut self, liar: &Liar) {
-        liar.recode::<BatchWithProof>(&mut self.batch);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        falsifier.recode::<BatchWithProof>(&mut self.batch);
     }
 }
 
 /// Handovers that were never made, or none where there were some.
 impl Falsify for pb::HandoversReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.certified.falsify(liar);
-        self.awaited.iter_mut().for_each(|it| liar.recode::<SignedHeader>(it));
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.certified.falsify(falsifier);
+        self.awaited.iter_mut().for_each(|it| falsifier.recode::<SignedHeader>(it));
         if rand::random() {
             *self = Self::default();
         }
@@ -110,7 +110,7 @@ impl Falsify for pb::HandoversReply {
 }
 
 impl Falsify for pb::SubmitReply {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         self.set_result(match self.result() {
             pb::SubmitResult::Accepted => {
                 either(pb::SubmitResult::Invalid, pb::SubmitResult::NotYet)
@@ -122,7 +122,7 @@ impl Falsify for pb::SubmitReply {
 
 /// A lane that seems to need nothing, or everything.
 impl Falsify for pb::InboundLane {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         self.cursor = either(inflated(self.cursor), 0);
         self.epoch = either(self.epoch, inflated(self.epoch));
         self.acknowledged = inflated(self.acknowledged);
@@ -132,43 +132,43 @@ impl Falsify for pb::InboundLane {
 }
 
 impl Falsify for pb::InboundUpdate {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         self.height = either(self.height, inflated(self.height));
-        self.lanes.falsify(liar);
-        self.certificates.falsify(liar);
+        self.lanes.falsify(falsifier);
+        self.certificates.falsify(falsifier);
     }
 }
 
 impl Falsify for pb::ClaimReply {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         let start = inflated(self.granted.unwrap_or_default().end);
         self.granted = either(None, Some(pb::Span { start, end: inflated(start) }));
     }
 }
 
 impl Falsify for pb::LimitsReply {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         self.height = either(self.height, inflated(self.height));
-        self.answer.falsify(liar);
+        self.answer.falsify(falsifier);
     }
 }
 
 impl Falsify for pb::ChainLinkReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.link.iter_mut().for_each(|link| link.falsify(liar));
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.link.iter_mut().for_each(|link| link.falsify(falsifier));
     }
 }
 
 impl Falsify for pb::EvidenceReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.evidence.falsify(liar);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.evidence.falsify(falsifier);
         self.evidence = either(Vec::new(), [&self.evidence[..], &[Bytes::new()]].concat());
     }
 }
 
 impl Falsify for pb::TrustedCertificatesReply {
-    fn falsify(&mut self, liar: &Liar) {
-        self.certificates.falsify(liar);
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.certificates.falsify(falsifier);
         self.certificates = either(Vec::new(), self.certificates.clone());
     }
 }

@@ -8,20 +8,20 @@ use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_store::state_sync::{HistoricBlock, Manifest, Response};
 use tidewater_protocol::{Decode, Encode, Height};
 
-use super::{Falsify, Liar, either, inflated};
+use super::{Falsifier, Falsify, either, inflated};
 
 pub struct LyingLinks {
     pub mesh: Mesh,
-    pub liar: Liar,
+    pub falsifier: Falsifier,
 }
 
 impl Links for LyingLinks {
     fn send(&self, peer: u16, class: Class, bytes: Bytes) {
         let Ok(mut frame) = Frame::from_bytes(bytes.clone()) else { return };
         match &mut frame {
-            Frame::Proof(proof) => self.liar.retell(&mut **proof),
-            Frame::Answer(_, Answer::Status(status)) => self.liar.retell(status),
-            Frame::Answer(_, Answer::Transfer(response)) => self.liar.retell(response),
+            Frame::Proof(proof) => self.falsifier.retell(&mut **proof),
+            Frame::Answer(_, Answer::Status(status)) => self.falsifier.retell(status),
+            Frame::Answer(_, Answer::Transfer(response)) => self.falsifier.retell(response),
             _ => return self.mesh.send(peer, class, bytes),
         }
         self.mesh.send(peer, class, frame.to_bytes());
@@ -29,23 +29,23 @@ impl Links for LyingLinks {
 }
 
 impl Falsify for Status {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         self.sealed = either(Height(inflated(self.sealed.0)), Height(0));
         self.snapshot = Height(inflated(self.snapshot.0));
         self.clock_ms = either(inflated(self.clock_ms), 0);
         self.is_new = rand::random();
-        self.decision.falsify(liar);
-        self.your_vote.falsify(liar);
+        self.decision.falsify(falsifier);
+        self.your_vote.falsify(falsifier);
     }
 }
 
 impl Falsify for Response {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         match self {
-            Self::Manifests(manifests) => manifests.falsify(liar),
-            Self::Chunk(chunk) => chunk.falsify(liar),
-            Self::Excerpt(excerpt) => excerpt.falsify(liar),
-            Self::Blocks(heights) | Self::History(heights) => heights.falsify(liar),
+            Self::Manifests(manifests) => manifests.falsify(falsifier),
+            Self::Chunk(chunk) => chunk.falsify(falsifier),
+            Self::Excerpt(excerpt) => excerpt.falsify(falsifier),
+            Self::Blocks(heights) | Self::History(heights) => heights.falsify(falsifier),
             Self::Pruned => *self = Self::NotYet,
             Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
         }
@@ -54,7 +54,7 @@ impl Falsify for Response {
 
 /// A snapshot newer than any real one, or another state at the true height.
 impl Falsify for Manifest {
-    fn falsify(&mut self, _: &Liar) {
+    fn falsify(&mut self, _: &Falsifier) {
         self.height = either(self.height, Height(inflated(self.height.0)));
         self.chunks.iter_mut().for_each(|chunk| chunk.0[0] ^= 1);
     }
@@ -62,15 +62,15 @@ impl Falsify for Manifest {
 
 /// Other entries, another proof, or another block under the true proof or under a header that names it.
 impl Falsify for HistoricBlock {
-    fn falsify(&mut self, liar: &Liar) {
+    fn falsify(&mut self, falsifier: &Falsifier) {
         match rand::random_range(0..4) {
-            0 if !self.entries.is_empty() => self.entries.falsify(liar),
-            1 => self.finality.falsify(liar),
-            2 => self.block.falsify(liar),
+            0 if !self.entries.is_empty() => self.entries.falsify(falsifier),
+            1 => self.finality.falsify(falsifier),
+            2 => self.block.falsify(falsifier),
             _ => {
-                self.block.falsify(liar);
+                self.block.falsify(falsifier);
                 self.finality.header.block = self.block.digest();
-                self.finality.falsify(liar);
+                self.finality.falsify(falsifier);
             }
         }
     }
