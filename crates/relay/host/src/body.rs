@@ -1,12 +1,15 @@
-//! What a message says. A body is read in place, without allocating, and any bytes at all may
-//! arrive as one: a committee that has been bought can certify anything.
+//! The message body and its encoding (ledger.md, "Messages").
+//!
+//! A body is parsed in place, without allocating. The parser must accept or reject any bytes at
+//! all, because a compromised committee can certify anything.
 
 use tidewater_protocol::{Announcement, Budget, Encode, MAX_BODY, Sequence};
 
 use crate::budget::{MessageCost, Response};
 use crate::{AccountId, Asset};
 
-/// The longest memo, notice or call input that any ledger may take: 1 MiB. With its fields, such a body is deliverable.
+/// The longest memo, notice or call input: 1 MiB. With its fixed fields, such a body fits in
+/// [`MAX_BODY`].
 pub const MAX_DATA: usize = MAX_BODY - 64;
 
 /// The most fuel that one call may have. A unit is about one instruction.
@@ -15,36 +18,37 @@ pub const MAX_FUEL: u32 = 1_000_000;
 /// A message between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Body<'a> {
-    /// The sender, on the lane's source, which has checked its signature.
+    /// The sender's account on the source, which has authenticated the sender.
     pub from: AccountId,
     /// The recipient, on the lane's destination.
     pub to: AccountId,
     /// The last block time at which the message may take effect.
     pub expires_ms: Option<u64>,
-    /// What it does.
+    /// The message's kind and contents.
     pub content: Content<'a>,
 }
 
-/// What a message does.
+/// The kinds of message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's line explains its fields")]
 pub enum Content<'a> {
-    /// Mints `amount`, which the source has burned.
+    /// A transfer of `amount`, which the source has burned and the destination mints.
     Transfer { asset: Asset, amount: u64, memo: &'a [u8] },
-    /// Is kept for the recipient to read.
+    /// A text that is stored for the recipient to read.
     Notice { text: &'a [u8] },
-    /// Runs a contract. At most `hops` further messages may follow from this one, in a chain.
+    /// A contract call. It may cause a chain of at most `hops` further messages.
     Call { fuel: u32, hops: u8, input: &'a [u8] },
-    /// Returns the value of message `of` on the reverse lane, a transfer that was refused.
+    /// The refund of a failed transfer, which was message `of` on the reverse lane.
     Refund { of: Sequence, asset: Asset, amount: u64 },
-    /// Answers message `of` on the reverse lane. It is a notice, and to a contract also a call.
+    /// The reply to call `of` on the reverse lane. It is stored as a notice, and also runs a
+    /// recipient that is a contract.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
-    /// Announces a limit that its sender's governors have set on the reverse lane.
+    /// The announcement of a limit that the source's governors have set on the reverse lane.
     Announcement(Announcement),
 }
 
 impl<'a> Body<'a> {
-    /// The message that carries an announcement. It is from and to no account.
+    /// The body of an announcement. It has no sender or recipient.
     pub fn announcing(announcement: Announcement) -> Self {
         let (nobody, content) = (AccountId(u64::MAX), Content::Announcement(announcement));
         Self { from: nobody, to: nobody, expires_ms: None, content }
@@ -57,7 +61,7 @@ impl<'a> Body<'a> {
         Some(Body { from: self.to, to: self.from, expires_ms: None, content })
     }
 
-    /// Reads a body. `None` if the bytes are not one.
+    /// Parses a body. `None` if the bytes are malformed.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let mut fields = Fields(bytes);
@@ -89,12 +93,12 @@ impl Encode for Body<'_> {
 }
 
 impl<'a> Content<'a> {
-    /// Whether it is listed among its recipient's notices, once it has taken effect.
+    /// Whether the message is stored among its recipient's notices once it has taken effect.
     pub fn is_notice(&self) -> bool {
         matches!(self, Self::Notice { .. } | Self::Reply { .. })
     }
 
-    /// What it counts for against its lane's budget, at both ends.
+    /// The message's cost against its lane's budget. Source and destination compute the same.
     #[inline]
     pub fn cost(&self) -> MessageCost {
         let response = match self {
@@ -105,7 +109,7 @@ impl<'a> Content<'a> {
         MessageCost::new(self.data().len() as u64, self.fuel().into(), response)
     }
 
-    /// The most fuel that it can burn.
+    /// The most fuel that the message can burn.
     #[inline]
     pub fn fuel(&self) -> u32 {
         match *self {

@@ -1,5 +1,6 @@
-//! The outcomes of a block. Its header commits to them, so each can be proved by a receipt.
-//! What changed nothing leaves no entry: a used nonce, a bad signature, a stale delivery.
+//! The events of a block. The header holds their Merkle root, so a receipt can prove each one.
+//!
+//! An input that changes nothing, such as a stale delivery, causes no event.
 
 use std::ops::Range;
 
@@ -10,7 +11,7 @@ use tidewater_protocol::{
 
 use crate::MessageError;
 
-/// One outcome.
+/// An event in a block. `T` is the embedding ledger's record of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<T> {
     /// The result of a transaction, in the form that the ledger defines.
@@ -21,19 +22,19 @@ pub enum Event<T> {
     HandedOver {
         /// The epoch that begins with the next block.
         epoch: Epoch,
-        /// The digest of its committee.
+        /// The digest of that epoch's committee.
         committee: Digest,
     },
-    /// This ledger followed another's handover, or adopted its recovery.
+    /// This ledger followed another ledger's handover, or adopted its recovery.
     HandoverFollowed {
         /// The other ledger.
         source: LedgerId,
-        /// The epoch that it is now known to be in.
+        /// The other ledger's new epoch.
         epoch: Epoch,
     },
-    /// Evidence was put on record.
+    /// Evidence was added to the evidence log.
     EvidenceRecorded {
-        /// The ledger whose checkpoints or headers it is about.
+        /// The ledger whose checkpoints or headers conflict.
         source: LedgerId,
         /// The evidence's id.
         evidence: Digest,
@@ -43,22 +44,22 @@ pub enum Event<T> {
         /// The ledger from which nothing more is applied.
         source: LedgerId,
     },
-    /// A certificate said that more of the lane to `source` has been applied, so that may be pruned.
+    /// A certificate acknowledged more of the lane to `source`, so those messages may be pruned.
     Acknowledged {
-        /// The ledger that is said to have applied them.
+        /// The ledger that is certified to have applied the messages.
         source: LedgerId,
-        /// The height of its checkpoint.
+        /// The height of the certified checkpoint.
         certified: Height,
-        /// How many messages, in all.
+        /// The total number of acknowledged messages.
         count: u64,
     },
     /// This ledger's governors changed its limits on the lane from `source`.
     LimitsChanged {
         /// The ledger that sends on the lane.
         source: LedgerId,
-        /// The number of their order.
+        /// The number of the governors' order.
         number: u64,
-        /// What it did.
+        /// The change that the order made.
         change: LimitChange,
     },
 }
@@ -74,32 +75,33 @@ canonical!(enum Event<T> {
     7 => LimitsChanged { source, number, change },
 });
 
-/// The numbers that a transaction's messages to one destination got, in the order given.
+/// The sequence numbers of a transaction's messages to one destination, in the transaction's order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SequenceRange {
     /// The destination.
     pub destination: LedgerId,
-    /// The numbers.
+    /// The sequence numbers.
     pub sequences: Range<Sequence>,
 }
 
 canonical!(struct SequenceRange { destination, sequences });
 
-/// What became of consecutive inbound messages. All that are not refused succeeded.
+/// The outcomes of consecutive inbound messages. Each one succeeded unless it is listed in
+/// `failures`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Applied {
-    /// The ledger that sent them.
+    /// The ledger that sent the messages.
     pub source: LedgerId,
-    /// Their numbers. A delivery's last entry ends at the new cursor, and so is empty if its last
-    /// message had been applied before an adoption.
+    /// Their sequence numbers. A delivery's last event ends at the new cursor, so the range is
+    /// empty if the delivery's last message had been applied before an adoption.
     pub sequences: Range<Sequence>,
-    /// The height of the checkpoint that they came under.
+    /// The height of the checkpoint that the messages were proved against.
     pub certified: Height,
     /// The lane's head in that checkpoint.
     pub head: TreeHead,
-    /// Those that had no effect, in ascending order.
+    /// The messages that failed, in ascending order.
     pub failures: Vec<MessageFailure>,
-    /// Each call that made its contract send a message, and that message, in ascending order.
+    /// Each call whose contract sent a message, with that message's id, in ascending order.
     pub replies: Vec<(Sequence, MessageId)>,
     /// Each call that succeeded, and the fuel that it burned, in ascending order.
     pub burned: Vec<(Sequence, u32)>,
@@ -108,8 +110,8 @@ pub struct Applied {
 canonical!(struct Applied { source, sequences, certified, head, failures, replies, burned });
 
 impl Applied {
-    /// Whether `delivery`, if it proves itself, holds these very messages to `destination`.
-    /// It may still be a copy under false signatures, which execution skipped.
+    /// Whether `delivery` holds these messages to `destination`, given that its range proof is
+    /// valid. Its certificate may still be a copy with invalid signatures, which execution skipped.
     pub fn is_carried_by(&self, delivery: &Delivery, destination: LedgerId) -> bool {
         let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
         delivery.lane() == Lane { source: self.source, destination }
@@ -119,12 +121,12 @@ impl Applied {
             && self.sequences.end <= range.end
     }
 
-    /// The outcome of message `sequence`, which is one of these.
+    /// The outcome of message `sequence`, which must be within `sequences`.
     pub fn outcome(&self, sequence: Sequence) -> Outcome {
         self.failure(sequence).map_or(Outcome::Delivered, |failure| Outcome::Failed(*failure))
     }
 
-    /// Why message `sequence` was refused, if it was.
+    /// The failure of message `sequence`, if it failed.
     pub fn failure(&self, sequence: Sequence) -> Option<&MessageFailure> {
         let found = self.failures.binary_search_by_key(&sequence, |failure| failure.sequence);
         self.failures.get(found.ok()?)
@@ -137,36 +139,36 @@ impl Applied {
     }
 }
 
-/// A message that took its number and had no effect.
+/// A message that failed on its destination. It used its sequence number and had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MessageFailure {
-    /// Its number.
+    /// The message's sequence number.
     pub sequence: Sequence,
-    /// Why.
+    /// The reason for the failure.
     pub reason: MessageError,
-    /// For a transfer, the number of the refund on the reverse lane.
+    /// For a transfer, the sequence number of its refund on the reverse lane.
     pub refund: Option<Sequence>,
 }
 
 canonical!(struct MessageFailure { sequence, reason, refund });
 
-/// What a destination did with a message.
+/// The outcome of a message on its destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// It had its effect.
+    /// The message took effect.
     Delivered,
-    /// It had no effect.
+    /// The message had no effect.
     Failed(MessageFailure),
 }
 
-/// The head of the tree over a block's entries, as its header has it.
+/// The head of the Merkle tree over a block's events, which the header holds.
 pub fn events_head<T: Encode>(events: &[Event<T>]) -> TreeHead {
     let mut frontier = Frontier::new();
     event_leaves(events).for_each(|leaf| frontier.append(leaf));
     frontier.head()
 }
 
-/// The leaves of the tree over a block's entries.
+/// The leaf hashes of the Merkle tree over a block's events.
 pub fn event_leaves<T: Encode>(events: &[Event<T>]) -> impl Iterator<Item = Digest> {
     let mut bytes = Vec::new();
     events.iter().map(move |event| {

@@ -1,14 +1,14 @@
-//! The numbers that name accounts and assets.
+//! The identifiers of accounts and assets.
 
 use std::{fmt, num::ParseIntError, str::FromStr};
 
 use tidewater_protocol::canonical;
 
-/// An account or a contract, numbered within its ledger in the order of creation.
+/// The number of an account or a contract within its ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct AccountId(pub u64);
 
-/// A kind of value. It has the same number on every ledger.
+/// The number of an asset, which is the same on every ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Asset(pub u16);
 
@@ -17,7 +17,7 @@ macro_rules! number {
         canonical!(struct $name(_));
 
         impl $name {
-            /// Its place in a list of its kind.
+            /// The number as an index.
             pub fn index(self) -> usize {
                 self.0 as usize
             }

@@ -2,6 +2,9 @@
 //!
 //! The host decides order, trimming, expiry, caps, refunds and budgets. The ledger supplies only
 //! the effects. Every method must be deterministic, and one that fails must change nothing.
+//!
+//! The methods are synchronous. A ledger that learns of failures only when it commits a batch can
+//! execute the block on a clone of the host, and execute it again with those failures.
 
 use bytes::Bytes;
 use tidewater_protocol::{Bodies, LedgerId, LimitChange, MessageId, VerifyError};

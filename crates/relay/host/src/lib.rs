@@ -11,6 +11,8 @@
 //! 5. stores those and its own changes atomically, and only then signs the header. It also stores
 //!    a [`HostSnapshot`], unless it can replay the block.
 //!
+//! `examples/memory_ledger` is a complete embedding, and the tests run on it.
+//!
 //! The rules are in `docs/protocol.md` (sections 6 to 8), `docs/limits.md` and `docs/ledger.md`.
 
 mod body;

@@ -1,4 +1,5 @@
-//! What an account asks its ledger to send. The ledger adds the sender, so nobody can name another.
+//! A request to send a message. The ledger adds the sender, so a request cannot impersonate another
+//! account.
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
@@ -6,19 +7,20 @@ use tidewater_protocol::{LedgerId, canonical};
 
 use crate::{AccountId, Asset, Body, Content, budget::Cost};
 
-/// How many messages may follow from one call, as contracts answer and call each other.
+/// The longest chain of messages that one call can cause, as contracts reply to and call each
+/// other.
 pub const MAX_HOPS: u8 = 4;
 
 /// One message to be sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SendRequest {
-    /// Any ledger but the sender's own.
+    /// The destination, which is any ledger but the sender's own.
     pub destination: LedgerId,
-    /// The recipient there.
+    /// The recipient on the destination.
     pub to: AccountId,
     /// The last block time on the destination at which the message may take effect.
     pub expires_ms: Option<u64>,
-    /// What it does.
+    /// The message's kind and contents.
     pub payload: Payload,
 }
 
@@ -52,7 +54,7 @@ impl Payload {
 }
 
 impl SendRequest {
-    /// The message that this order becomes when `from` gives it.
+    /// The body of the message when `from` sends this request.
     pub fn body(&self, from: AccountId) -> Body<'_> {
         let content = match self.payload {
             Payload::Transfer { asset, amount, ref memo } => {

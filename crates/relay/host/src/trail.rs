@@ -1,8 +1,9 @@
-//! The ledger's lane to itself, which holds the block digest of each of its checkpoints.
+//! The trail: the ledger's lane to itself, which holds the block digest of each checkpoint
+//! (protocol.md, section 4).
 //!
-//! Promises that one checkpoint's trail extends another's only if its block descends from the other's.
-//! So a validator, which checks that every lane extends what it signed, keeps to one branch of a fork.
-//! Nothing on it is ever delivered, and so it counts as acknowledged at once.
+//! One checkpoint's trail extends another's only if its block descends from the other's. A
+//! validator checks that every lane extends what it has signed, so it stays on one branch of a
+//! fork. Nothing on the trail is ever delivered.
 
 use tidewater_protocol::{
     Frontier, Header, Lane, MessageBatch, MessageBatchBuilder, MessageId, Sequence,

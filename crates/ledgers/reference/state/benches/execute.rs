@@ -1,5 +1,5 @@
-//! What the books cost on one core, with a third of a million accounts and the cryptography of
-//! deliveries already done, as it is by the time that a replica executes a block.
+//! The time that execution takes on one core, with a third of a million accounts. Deliveries are
+//! already verified, as they are when a replica executes a block.
 
 use criterion::{BatchSize, Criterion, Throughput};
 use tidewater_ledger_state::*;

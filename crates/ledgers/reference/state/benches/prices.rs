@@ -15,13 +15,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SOURCE: LedgerId = LedgerId(0);
 const HERE: LedgerId = LedgerId(1);
-/// It follows the one account and the example contract.
+/// The contract under test, which is numbered after the one account and the example contract.
 const CONTRACT: AccountId = AccountId(2);
-/// Tells a child process which module to weigh.
+/// The variable that tells a child process which module's memory to measure.
 const WEIGH: &str = "TIDEWATER_WEIGH_MODULE";
 const LIMIT: f64 = 3.0;
 
-/// Has the answers ready, as a replica does when it executes a block.
+/// A verifier with cached results, as a replica has when it executes a block.
 struct Checked(Option<(VerifiedCertificate, ProvenDelivery)>);
 
 impl TransactionVerifier for Checked {
@@ -61,7 +61,7 @@ fn memory_kept(index: usize) -> f64 {
     String::from_utf8_lossy(&output.stdout).parse().expect("a number")
 }
 
-/// The least time of several executions of a block, and the books and entries after it.
+/// The shortest time of several executions of a block, and the state and events after it.
 fn time(
     state: &LedgerState,
     block: &Block,
@@ -113,7 +113,8 @@ impl Bench {
         (ns / applied.sequences.end.0 as f64, is_starved)
     }
 
-    /// The least fuel with which a call ends by itself, or all that it may have; and its time.
+    /// The least fuel with which a call completes (or the maximum, if it never does), and the
+    /// call's time.
     fn run(&self, module: &CostlyModule) -> (u32, f64) {
         let (_, state) = self.deploy(module, 1);
         assert!(

@@ -1,5 +1,7 @@
-//! Balances, keys and nonces. Value appears only by `mint` and vanishes only by `burn`, and both
-//! are counted, so that over a network: held + burned - minted = opening, for every asset.
+//! The accounts: balances, keys and nonces.
+//!
+//! Value is created only by `mint` and destroyed only by `burn`. Both are counted, so for every
+//! asset `held + burned = opening + minted`.
 
 use std::ops::Range;
 
@@ -8,24 +10,24 @@ use tidewater_protocol::{DecodeError, Encode, Reader, VerifyingKey};
 use crate::quotas::ACCOUNT_BYTES;
 use crate::{AccountId, Asset, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
 
-/// Where all of one asset on one ledger came from and went.
+/// The totals of one asset on one ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Totals {
     /// The sum of the balances at genesis.
     pub opening: u128,
     /// The sum of the balances now.
     pub held: u128,
-    /// All that transfers have taken away.
+    /// The total debited by outbound transfers.
     pub burned: u128,
-    /// All that transfers and refunds have brought.
+    /// The total credited by inbound transfers and refunds.
     pub minted: u128,
 }
 
 #[derive(Clone)]
 pub(crate) struct Accounts {
-    /// How many have their key in the charter.
+    /// The number of accounts whose keys are in the configuration.
     genesis_accounts: usize,
-    /// The keys of the others. A contract has none.
+    /// The keys of the accounts created since genesis. A contract has none.
     created: Paged<Option<VerifyingKey>>,
     nonces: Paged<Nonces>,
     assets: Vec<Holdings>,
@@ -54,7 +56,8 @@ impl Accounts {
         self.nonces.len()
     }
 
-    /// Creates an account with `key`, or a contract's without. The quotas bound their number.
+    /// Creates an account with `key`, or a contract's account if that is `None`. The quotas bound
+    /// their number.
     pub fn create(&mut self, key: Option<VerifyingKey>) -> AccountId {
         let account = AccountId(self.len() as u64);
         self.created.push(key);
@@ -67,7 +70,8 @@ impl Accounts {
         config.key(account).or_else(|| self.created_key(account))
     }
 
-    /// Whether the account exists and is no contract. For a founder this reads no memory.
+    /// Whether the account exists and is not a contract. For a genesis account this needs no
+    /// lookup.
     pub fn has_key(&self, account: AccountId) -> bool {
         account.index() < self.genesis_accounts || self.created_key(account).is_some()
     }
@@ -84,7 +88,8 @@ impl Accounts {
         self.nonces(account).map_or(0, Nonces::gaps)
     }
 
-    /// Assumes that the nonce is unused. Beyond `max_gaps`, the lowest gap counts as used.
+    /// Marks an unused nonce as used. If that leaves more than `max_gaps` gaps, the lowest is
+    /// retired.
     pub fn use_nonce(&mut self, account: AccountId, nonce: u64, max_gaps: usize, time_ms: u64) {
         if let Some(nonces) = self.nonces.get_mut(account.index()) {
             nonces.mark(nonce..nonce + 1, max_gaps, time_ms);
@@ -95,14 +100,15 @@ impl Accounts {
         self.assets.get(asset.index())?.balances.get(account.index()).copied()
     }
 
-    /// Assumes that the account holds `amount`.
+    /// Debits `amount`, which the account must hold.
     pub fn burn(&mut self, account: AccountId, asset: Asset, amount: u64) {
         let holdings = &mut self.assets[asset.index()];
         *holdings.balances.get_mut(account.index()).expect("the balance was checked") -= amount;
         holdings.burned += u128::from(amount);
     }
 
-    /// `None`, and no change, if there is no such balance or it would overflow.
+    /// Credits `amount`. Returns `None` and changes nothing if the balance does not exist or would
+    /// overflow.
     #[inline]
     pub fn mint(&mut self, account: AccountId, asset: Asset, amount: u64) -> Option<()> {
         let holdings = self.assets.get_mut(asset.index())?;
@@ -121,7 +127,7 @@ impl Accounts {
         totals.collect()
     }
 
-    /// Writes what differs from genesis.
+    /// Encodes what differs from genesis.
     pub fn save(&self, config: &LedgerConfig, out: &mut Vec<u8>) {
         Vec::from_iter(self.created.iter()).encode(out);
         let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {

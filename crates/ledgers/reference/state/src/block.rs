@@ -1,24 +1,27 @@
-//! What the replicas agree to execute. A block may hold anything: execution skips what is invalid.
-//! Its digest covers a delivery's bodies only through their proof, so a replica must prove every
-//! delivery in a block before it takes that block for the one that the digest names.
+//! The block: what the replicas agree to execute (ledger.md, "Blocks").
+//!
+//! A block may hold invalid items, which execution skips. Its digest covers a delivery's bodies
+//! only through their range proof, so a replica must verify every delivery's proof before it
+//! accepts a block as matching a digest.
 
 use tidewater_protocol::{Delivery, Digest, Encode, Height, MAX_MEMBERS, Submission, canonical};
 
 use crate::Transaction;
 
-/// One thing to execute.
+/// One item of a block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
-    /// An account's instruction.
+    /// An account's signed transaction.
     Transaction(Transaction),
-    /// Something that proves itself. It is a hundred times the size of the other variant.
+    /// A submission to the relay, which carries its own proof. It is boxed because it is a hundred
+    /// times larger than a transaction.
     Submission(Box<Submission>),
 }
 
 canonical!(enum Item { 0 => Transaction(transaction), 1 => Submission(submission) });
 
 impl Item {
-    /// The item's name in a block's digest. It never hashes a delivery's bodies.
+    /// The item's id in a block's digest. Computing it does not hash a delivery's bodies.
     pub fn id(&self) -> Digest {
         match self {
             Self::Transaction(transaction) => transaction.id(),
@@ -26,7 +29,7 @@ impl Item {
         }
     }
 
-    /// The delivery, if this is one.
+    /// The delivery, if this item is one.
     pub fn delivery(&self) -> Option<&Delivery> {
         let Self::Submission(submission) = self else { return None };
         let Submission::Delivery(delivery) = &**submission else { return None };
@@ -46,29 +49,30 @@ impl From<Submission> for Item {
     }
 }
 
-/// Items in the order of their execution.
+/// A block of the reference ledger.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
-    /// The digest of the block before.
+    /// The digest of the previous block.
     pub parent: Digest,
-    /// One more than the block before.
+    /// The previous block's height plus one.
     pub height: Height,
-    /// The engine's view in which it was proposed.
+    /// The consensus view in which the block was proposed.
     pub view: u64,
-    /// The proposer's clock, in milliseconds of Unix time. The books never let it run backwards.
+    /// The proposer's clock, in Unix milliseconds. Execution never lets time run backwards.
     pub time_ms: u64,
     /// Whether to make a checkpoint, if a lane has moved since the last one.
     pub checkpoint_requested: bool,
-    /// Random numbers by which replicas that have just started know this block to be recent.
+    /// Random nonces from replicas that have just started. A replica that finds its own knows that
+    /// the block is recent.
     pub recovery_nonces: Vec<u64>,
-    /// What to execute.
+    /// The items, in the order of their execution.
     pub items: Vec<Item>,
 }
 
 canonical!(struct Block { parent, height, view, time_ms, checkpoint_requested, recovery_nonces <= MAX_MEMBERS, items });
 
 impl Block {
-    /// A digest of the fields, with each item's kind and id in its place.
+    /// The block's digest, which covers its fields and each item's kind and id.
     pub fn digest(&self) -> Digest {
         let mut bytes = Vec::with_capacity(128 + 33 * self.items.len());
         (
@@ -86,7 +90,7 @@ impl Block {
         Digest::tagged("tidewater/block/1", &bytes)
     }
 
-    /// Its deliveries, whether or not they are valid.
+    /// The block's deliveries, whether or not they are valid.
     pub fn deliveries(&self) -> impl Iterator<Item = &Delivery> {
         self.items.iter().filter_map(Item::delivery)
     }

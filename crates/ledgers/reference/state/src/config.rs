@@ -1,4 +1,5 @@
-//! All that a ledger starts from. Every replica of a ledger must hold the same charter.
+//! The genesis configuration of a reference ledger. Every replica of a ledger must use the same
+//! one.
 
 use bytes::Bytes;
 use tidewater_host::HostConfig;
@@ -6,46 +7,46 @@ use tidewater_protocol::{Genesis, LedgerId, VerifyingKey};
 
 use crate::{AccountId, MAX_DATA, cost::MAX_LOCAL_COST, limits::LimitsConfig, netting};
 
-/// One ledger's genesis and its rules.
+/// One ledger's genesis state and parameters.
 #[derive(Clone, Debug)]
 pub struct LedgerConfig {
     /// The network's root of trust.
     pub genesis: Genesis,
-    /// Which of its ledgers this is.
+    /// This ledger.
     pub ledger: LedgerId,
-    /// The keys of the first accounts, 32 bytes each.
+    /// The keys of the genesis accounts, 32 bytes each.
     pub keys: Bytes,
-    /// The code of the contracts that take the numbers after those accounts.
+    /// The code of the genesis contracts, which are numbered after the genesis accounts.
     pub contracts: Vec<Bytes>,
-    /// How many assets there are.
+    /// The number of assets.
     pub assets: u16,
-    /// What each of the first accounts holds of each asset.
+    /// Each genesis account's balance of each asset.
     pub opening_balance: u64,
-    /// How many unacknowledged messages a lane may hold. Only refunds go beyond it.
+    /// The most unacknowledged messages on an outbound lane. Refunds and announcements are exempt.
     pub lane_limit: u64,
-    /// The limits with which every inbound lane starts, here and on the other ledgers.
+    /// The initial cap and budget of every lane. All ledgers of a network start with the same.
     pub limits: LimitsConfig,
-    /// The longest memo, text or input that each ledger takes, by destination.
+    /// The longest memo, notice or call input that each destination accepts.
     pub max_payloads: Vec<usize>,
-    /// The bytes of lasting state that the ledger holds beyond its genesis.
+    /// The most bytes of state that the ledger may add to its genesis state.
     pub state_bytes: u64,
-    /// The most of them that a genesis account and all that it creates may hold without a grant.
+    /// The most bytes of state that one sponsor may hold without a grant from the governors.
     pub state_quota: u64,
-    /// The time between checkpoints that leaders aim at. Execution does not depend on it.
+    /// The checkpoint interval that leaders aim for. Execution does not depend on it.
     pub checkpoint_ms: u64,
-    /// When snapshots are taken.
+    /// The interval between snapshots.
     pub snapshots: SnapshotInterval,
 }
 
-/// A snapshot is due once `ms` and `work` have both passed since the last one, or else `blocks`.
-/// All three are counted on the chain, so that every replica takes the same snapshots.
+/// The interval between snapshots. One is due after both `ms` and `work`, or else after `blocks`.
+/// All three are counted from the blocks alone, so every replica takes the same snapshots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SnapshotInterval {
     /// Milliseconds of block time.
     pub ms: u64,
     /// Items executed, plus messages sent and applied, plus one for each 512 bytes of them.
     pub work: u64,
-    /// Blocks.
+    /// The number of blocks.
     pub blocks: u64,
 }
 
@@ -56,7 +57,7 @@ impl Default for SnapshotInterval {
 }
 
 impl LedgerConfig {
-    /// A charter with the usual rules, and [`netting`] as its one contract.
+    /// The default configuration, with [`netting`] as the only genesis contract.
     pub fn new(genesis: Genesis, ledger: LedgerId, keys: Bytes) -> Self {
         Self {
             max_payloads: vec![MAX_DATA; genesis.ledgers.len()],
@@ -88,12 +89,12 @@ impl LedgerConfig {
         }
     }
 
-    /// How many accounts have a key at genesis. It is also the first contract's number.
+    /// The number of genesis accounts, which is also the first contract's number.
     pub fn accounts(&self) -> u64 {
         (self.keys.len() / size_of::<VerifyingKey>()) as u64
     }
 
-    /// The key of one of those accounts.
+    /// The key of a genesis account.
     pub fn key(&self, account: AccountId) -> Option<VerifyingKey> {
         self.keys.as_chunks().0.get(account.index()).copied().map(VerifyingKey)
     }

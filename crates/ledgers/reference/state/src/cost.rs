@@ -1,5 +1,5 @@
-//! What a transaction costs: on each lane the sum of its messages' costs, and on its own ledger
-//! its length and the fuel of a deployment. It follows from the transaction alone.
+//! The cost of a transaction: on each lane, the sum of its messages' costs; on its own ledger, its
+//! length and the fuel of a deployment. The cost depends only on the transaction.
 
 use tidewater_host::{Costs, send_costs};
 use tidewater_protocol::LedgerId;
@@ -10,13 +10,13 @@ use crate::{Action, MAX_TRANSACTION};
 
 /// The most fuel that one transaction's calls may have together.
 pub const MAX_TRANSACTION_FUEL: u64 = Cost::LARGEST.fuel;
-/// What a transaction's receipt counts for.
+/// The bytes charged for a transaction's receipt.
 const RECEIPT_BYTES: u64 = 64;
 /// The most that one transaction costs its own ledger.
 pub(crate) const MAX_LOCAL_COST: Cost =
     Cost { bytes: MAX_TRANSACTION as u64 + RECEIPT_BYTES, fuel: MAX_TRANSACTION_FUEL };
 
-/// What a transaction of so many bytes costs its own ledger, unless it deploys a contract.
+/// The cost to its own ledger of a transaction of this `length` that deploys no contract.
 pub fn local_cost(length: u64) -> Cost {
     Cost { bytes: length + RECEIPT_BYTES, fuel: 0 }
 }

@@ -1,11 +1,11 @@
-//! The three ways to hear no: at the door, in the source's books, and in the destination's.
+//! The reasons why a transaction is invalid, or fails when it is executed.
 
 use tidewater_host::{InvalidSend, SendError};
 use tidewater_protocol::{LedgerId, canonical};
 
 use crate::{AccountId, Asset, budget::OverLimit};
 
-/// Why a transaction cannot enter a block. Its nonce stays as it was, and no entry is made.
+/// Why a transaction cannot be executed. Its nonce stays unused, and it causes no event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum InvalidTransaction {
@@ -25,12 +25,12 @@ pub enum InvalidTransaction {
     CodeTooLarge { found: usize, limit: usize },
     #[error("a transaction's calls may have {limit} fuel together, not {found}: split it")]
     TooMuchTotalFuel { found: u64, limit: u64 },
-    /// Unlike the others, this passes with time.
+    /// A temporary limit. Unlike after the other errors, the same transaction may be retried.
     #[error(transparent)]
     OverLimit(#[from] OverLimit),
 }
 
-/// Why a transaction in a final block did nothing but use up its nonce.
+/// Why a transaction failed on the source. It used its nonce and had no other effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum ExecutionError {

@@ -23,18 +23,18 @@ pub struct TransactionEvent {
 
 canonical!(struct TransactionEvent { account, nonce, id, result });
 
-/// How a transaction ended.
+/// The result of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum TransactionResult {
-    /// All its messages were sent: one span for each destination used, in ascending order.
+    /// All its messages were sent. There is one range for each destination, in ascending order.
     Accepted(Vec<SequenceRange>),
-    /// The contract has this number.
+    /// A contract was deployed with this number.
     Deployed(AccountId),
-    /// The account has this number.
+    /// An account was opened with this number.
     Opened(AccountId),
-    /// The contract with this number is gone.
+    /// The contract with this number was removed.
     Removed(AccountId),
-    /// Nothing was done, and under this nonce nothing ever will be.
+    /// The transaction had no effect, and its nonce cannot be used again.
     Failed(ExecutionError),
 }
 
@@ -44,7 +44,7 @@ canonical!(enum TransactionResult {
 });
 
 impl TransactionResult {
-    /// The name of each order's message, if this is the verdict that accepted `transaction`.
+    /// The id of each request's message, if this is the result that accepted `transaction`.
     pub fn messages(&self, transaction: &Transaction) -> Vec<MessageId> {
         let Self::Accepted(spans) = self else { return Vec::new() };
         let mut spans = spans.clone();

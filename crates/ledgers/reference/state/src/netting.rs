@@ -13,12 +13,12 @@ pub fn code() -> Bytes {
     crate::assemble(SOURCE.as_bytes()).expect("the example is well formed")
 }
 
-/// Adds `amount` to what the caller's ledger owes. The contract ignores `reference`.
+/// The input that adds `amount` to what the caller's ledger owes. The contract ignores `reference`.
 pub fn declare(amount: u64, reference: &[u8]) -> Bytes {
     [&[1], &amount.to_be_bytes()[..], reference].concat().into()
 }
 
-/// Asks for a reply with the count and the total of the declarations from the caller's ledger.
+/// The input that asks for the count and the total of the declarations from the caller's ledger.
 pub fn report() -> Bytes {
     Bytes::from_static(&[2])
 }

@@ -1,19 +1,22 @@
-//! The nonces that one account has used. A nonce is used at most once, and they may come in any
-//! order. Beyond a limit of at most [`MAX_GAPS`] gaps, the lowest is retired: its nonces count as used for ever.
-//! The ledger lets that happen only to a gap that is [`GAP_LIFETIME_MS`] old.
+//! The set of nonces that one account has used, stored as ranges.
+//!
+//! Each nonce is used at most once, in any order. When an account has too many gaps (at most
+//! [`MAX_GAPS`]), the lowest is retired: its nonces count as used for ever. The ledger retires only
+//! a gap that is at least [`GAP_LIFETIME_MS`] old.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-/// How many separate stretches of unused nonces an account may leave behind it.
+/// The most ranges of unused nonces that an account may have below its greatest used nonce.
 pub const MAX_GAPS: usize = 16_384;
-/// A gap is not retired sooner, since its transactions may only be waiting for a budget.
+/// The minimum age at which a gap is retired. Until then its transactions may only be waiting for a
+/// budget.
 pub const GAP_LIFETIME_MS: u64 = 600_000;
 
 /// A range of used nonces with a gap below it.
 #[derive(Clone, Copy, Debug)]
 struct UsedRange {
     end: u64,
-    /// When its first nonce was used.
+    /// The time at which the range's first nonce was used.
     since_ms: u64,
 }
 
@@ -21,12 +24,13 @@ struct UsedRange {
 pub(crate) struct Nonces {
     /// Every nonce below this one is used.
     floor: u64,
-    /// The used ranges above the floor, by their start. No two touch. Most accounts have none.
+    /// The used ranges above the floor, by their start. No two are adjacent. Most accounts have
+    /// none.
     ranges: Option<Arc<BTreeMap<u64, UsedRange>>>,
 }
 
 impl Nonces {
-    /// The greatest nonce counts as used from the start, so that every range has an end.
+    /// Whether `nonce` is used. `u64::MAX` always is, so that every range's end fits in 64 bits.
     pub fn is_used(&self, nonce: u64) -> bool {
         let below = self.ranges.as_ref().and_then(|ranges| ranges.range(..=nonce).next_back());
         nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, it)| nonce < it.end)
@@ -40,7 +44,7 @@ impl Nonces {
             .map_or(self.floor, |it| it.end)
     }
 
-    /// How many stretches of unused nonces lie below the greatest used one.
+    /// The number of ranges of unused nonces below the greatest used one.
     pub fn gaps(&self) -> usize {
         self.ranges.as_ref().map_or(0, |ranges| ranges.len())
     }
@@ -52,7 +56,7 @@ impl Nonces {
         nonce > self.floor && !self.is_used(nonce - 1) && !precedes_range()
     }
 
-    /// Since when each gap has been as it is at its upper end, lowest first.
+    /// The time at which each gap was opened, lowest gap first.
     pub fn gap_times_ms(&self) -> impl Iterator<Item = u64> {
         self.ranges.iter().flat_map(|ranges| ranges.values()).map(|it| it.since_ms)
     }

@@ -13,13 +13,13 @@ use crate::{Body, LedgerEvent, MessageError, Outcome, Receipt};
 
 const VERSION: u8 = 2;
 
-/// Why a proof of an outcome proves nothing.
+/// Why an outcome proof is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OutcomeError {
     /// A signature or a Merkle proof does not verify.
     #[error(transparent)]
     Invalid(#[from] VerifyError),
-    /// The receipt is of something else.
+    /// The receipt is for other messages, or another kind of event.
     #[error("the receipt does not cover message {0}")]
     WrongEntry(MessageId),
     /// The refund does not return this message's value to its sender.
@@ -32,25 +32,26 @@ pub enum OutcomeError {
 pub struct BoundReceipt {
     /// The message, with its inclusion proof under the lane head in the receipt.
     pub batch: BatchWithProof,
-    /// The receipt of the block that applied its number.
+    /// The receipt of the block that applied the message's sequence number.
     pub receipt: Receipt,
 }
 
 canonical!(struct BoundReceipt { batch, receipt });
 
 impl BoundReceipt {
-    /// The message, and what its destination did with it.
+    /// Verifies the receipt and the inclusion proof. Returns the message and its outcome.
     pub fn verify(&self, genesis: &Genesis) -> Result<(Message, Outcome), OutcomeError> {
         self.receipt.verify(genesis)?;
         self.outcome()
     }
 
-    /// The same, for a caller that has verified the receipt itself.
+    /// Like [`verify`](Self::verify), for a caller that has already verified the receipt.
     pub fn outcome(&self) -> Result<(Message, Outcome), OutcomeError> {
         let message = self.batch.only_message().map_err(VerifyError::from)?;
         let id @ MessageId { lane, sequence } = message.id;
 
-        // The receipt is the destination's, and covers the message's number.
+        // ledger.md, "Outcome proofs": the receipt is the destination's, and covers the message's
+        // number.
         let LedgerEvent::Applied(applied) = &self.receipt.event else {
             return Err(OutcomeError::WrongEntry(id));
         };
@@ -58,26 +59,28 @@ impl BoundReceipt {
         if self.receipt.signed_header.header.ledger != lane.destination || !covers {
             return Err(OutcomeError::WrongEntry(id));
         }
-        // These bytes had that number in the tree from which the destination applied it.
+        // ledger.md, "Outcome proofs": the message is a leaf of the tree from which the destination
+        // applied it.
         self.batch.verify(&applied.head)?;
         Ok((message, applied.outcome(sequence)))
     }
 }
 
-/// What a proof shows to have become of a message.
+/// The outcome of a message, as far as a proof shows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProvenOutcome {
-    /// It took effect on its destination.
+    /// The message took effect on its destination.
     Delivered,
-    /// It had no effect, and its value is back with its sender.
+    /// The message failed, and its value is back with its sender.
     Refunded(MessageError),
-    /// It had no effect, and its refund went to the source's suspense account.
+    /// The message failed, and its refund went to the source's suspense account.
     RefundSuspended(MessageError),
-    /// It had no effect, and its refund was sent. The proof does not show that it arrived.
+    /// The message failed, and its refund was sent. The proof does not show that the refund
+    /// arrived.
     RefundNotShown(MessageError),
-    /// It had no effect, and carried no value.
+    /// The message failed, and carried no value.
     Failed(MessageError),
-    /// It was sent. The proof shows nothing more.
+    /// The message was sent. The proof shows nothing more.
     Sent,
 }
 
@@ -145,14 +148,14 @@ pub enum Attester {
 pub struct VerifiedOutcome {
     /// The message.
     pub message: Message,
-    /// What became of it.
+    /// The message's outcome.
     pub outcome: ProvenOutcome,
-    /// Who attests that it was sent.
+    /// Who attests that the message was sent.
     pub attester: Attester,
 }
 
 impl OutcomeProof {
-    /// Checks every part, and that all are about the same bytes.
+    /// Verifies every part of the proof, and that all parts are about the same message.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedOutcome, OutcomeError> {
         match self {
             Self::Sent { signed_header, batch } => {
@@ -196,8 +199,8 @@ fn with_refund(
     let (returned, arrival) = refund.verify(genesis)?;
     let wrong = OutcomeError::WrongRefund(returned.id);
     let Outcome::Failed(failure) = outcome else { return Err(wrong) };
-    // The refund has the number that the destination gave it, and the bytes that return this
-    // message's value to its sender.
+    // ledger.md, "Outcome proofs": the refund has the number that the destination gave it, and
+    // returns this message's value to its sender.
     let due = Body::parse(&message.body).and_then(|body| body.refund(message.id.sequence));
     let is_due = returned.id.lane == message.id.lane.reverse()
         && failure.refund == Some(returned.id.sequence)

@@ -1,5 +1,5 @@
-//! A flat array whose clones share every page that neither has written to, so that taking a copy
-//! of two million accounts for a snapshot does not hold up a block.
+//! A paged copy-on-write array. Clones share unchanged pages, so copying two million accounts for a
+//! snapshot does not delay a block.
 
 use std::sync::Arc;
 

@@ -1,9 +1,10 @@
-//! How much lasting state each sponsor holds: accounts, contracts, their storage, and nonce gaps.
-//! The weights are upper bounds on what each takes in memory and in a snapshot.
+//! The quotas on each sponsor's state: accounts, contracts, their storage, and nonce gaps
+//! (ledger.md, "Lasting state"). The sizes are upper bounds on what each takes in memory and in a
+//! snapshot.
 //!
-//! A quota is a promise, so the quotas never add up to more than the ledger holds. Up to half of
-//! that is divided equally among the sponsors. An eighth is promised to nobody: a sponsor may borrow
-//! from it for as long as there is any. The governors grant the rest.
+//! The quotas never add up to more than the ledger can hold. Up to half of its capacity is divided
+//! equally among the sponsors. An eighth is a shared pool, from which any sponsor may borrow while
+//! it lasts. The governors grant the rest.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -11,9 +12,10 @@ use tidewater_protocol::{DecodeError, Encode, Reader};
 
 use crate::{AccountId, ExecutionError, LedgerConfig};
 
-/// An account or a contract's number, with its first [`FREE_GAPS`] gaps. A number is never reused.
+/// The size of an account or a contract's account, including its first [`FREE_GAPS`] gaps. Account
+/// numbers are never reused.
 pub(crate) const ACCOUNT_BYTES: u64 = 512;
-/// Each further gap in an account's nonces.
+/// The size of each further gap in an account's nonces.
 pub(crate) const GAP_BYTES: u64 = 64;
 /// The gaps that an account may leave even when its sponsor's quota is used up.
 pub(crate) const FREE_GAPS: usize = 8;
@@ -24,14 +26,14 @@ pub(crate) struct Quotas {
     equal: u64,
     /// The most that a sponsor may hold by borrowing.
     most: u64,
-    /// What may be borrowed in all, and what is.
+    /// The size of the shared pool, and below, how much of it is borrowed.
     spare: u64,
     borrowed: u64,
     /// What the governors may grant beyond the equal quotas.
     grantable: u64,
-    /// The quotas that were set, none below `equal`.
+    /// The quotas that the governors have set. None is below `equal`.
     granted: Arc<BTreeMap<AccountId, u64>>,
-    /// By sponsor, for those who hold anything.
+    /// The bytes in use, by sponsor. Sponsors that use none are absent.
     used: Arc<BTreeMap<AccountId, u64>>,
 }
 
@@ -43,7 +45,7 @@ impl Quotas {
         let grantable = config.state_bytes - spare - equal * sponsors;
         let (granted, used) = Default::default();
         let mut quotas = Self { equal, most, spare, borrowed: 0, grantable, granted, used };
-        // The charter's contracts serve everybody, so they do not depend on borrowing.
+        // The genesis contracts serve everybody, so they get a grant and need not borrow.
         let each = most.min(equal + grantable / config.contracts.len().max(1) as u64);
         (config.accounts()..sponsors).for_each(|contract| quotas.grant(AccountId(contract), each));
         quotas
@@ -53,7 +55,7 @@ impl Quotas {
         self.used.get(&sponsor).copied().unwrap_or(0)
     }
 
-    /// What the sponsor may hold whatever others do.
+    /// The bytes that the sponsor may hold regardless of other sponsors.
     pub fn quota(&self, sponsor: AccountId) -> u64 {
         self.granted.get(&sponsor).copied().unwrap_or(self.equal)
     }
@@ -62,20 +64,20 @@ impl Quotas {
         self.used(sponsor).saturating_sub(self.quota(sponsor))
     }
 
-    /// How much more the sponsor may hold now.
+    /// The bytes that the sponsor may still add, including what it can borrow.
     pub fn free(&self, sponsor: AccountId) -> u64 {
         let (used, quota) = (self.used(sponsor), self.quota(sponsor));
         let lendable = self.most.saturating_sub(used.max(quota));
         quota.saturating_sub(used) + lendable.min(self.spare.saturating_sub(self.borrowed))
     }
 
-    /// Whether the sponsor has room for `needed` more bytes.
+    /// Checks that the sponsor has room for `needed` more bytes.
     pub fn check(&self, sponsor: AccountId, needed: u64) -> Result<(), ExecutionError> {
         let free = self.free(sponsor);
         if needed > free { Err(ExecutionError::OverQuota { needed, free }) } else { Ok(()) }
     }
 
-    /// Records that something of the sponsor's has gone from `before` to `after` bytes.
+    /// Records that an item of the sponsor's state has changed from `before` to `after` bytes.
     pub fn resize(&mut self, sponsor: AccountId, before: u64, after: u64) {
         if before != after {
             self.borrowed -= self.borrowed_by(sponsor);
@@ -97,7 +99,7 @@ impl Quotas {
         self.borrowed += self.borrowed_by(sponsor);
     }
 
-    /// By how much the quotas, and what is held beyond them, exceed their parts of the ledger.
+    /// The bytes by which the grants and the borrowing exceed their parts of the ledger's capacity.
     pub fn excess(&self) -> u64 {
         let granted = self.granted.values().map(|quota| quota - self.equal);
         let granted = granted.fold(0, u64::saturating_add).saturating_sub(self.grantable);

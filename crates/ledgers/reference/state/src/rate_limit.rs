@@ -1,11 +1,12 @@
-//! The ledger's [`Limiter`], with each account's sponsor, on block time.
+//! A copy of the host's [`Limiter`] that checks whole transactions, by their accounts' sponsors.
 //!
-//! Execution holds the one that decides. A replica runs copies ahead of it, to refuse early.
+//! The mempool runs such copies ahead of execution, to reject transactions early. They are
+//! advisory: the host's own limiter decides.
 
 use crate::budget::{Limiter, OverLimit};
 use crate::{Transaction, sponsors::Sponsors};
 
-/// One ledger's budgets as a source, and how much of them is in use.
+/// A copy of a ledger's budgets, their use, and its accounts' sponsors.
 #[derive(Clone)]
 pub struct RateLimiter {
     pub(crate) budgets: Limiter,
@@ -18,12 +19,12 @@ impl RateLimiter {
         self.budgets.begin_block(parent_time_ms, time_ms);
     }
 
-    /// Lets time pass.
+    /// Advances the time by `ms`.
     pub fn advance(&mut self, ms: u64) {
         self.budgets.advance(ms);
     }
 
-    /// Learns of the accounts, budgets and weights that have changed since this copy was made.
+    /// Copies the sponsors, budgets and weights of `from`, and keeps this limiter's record of use.
     pub fn copy_settings(&mut self, from: &Self) {
         self.sponsors = from.sponsors.clone();
         self.budgets.copy_settings(&from.budgets);
@@ -34,18 +35,19 @@ impl RateLimiter {
         &self.budgets
     }
 
-    /// Whose share each account uses.
+    /// Each account's sponsor.
     pub fn sponsors(&self) -> &Sponsors {
         &self.sponsors
     }
 
-    /// Whether the transaction is within its sponsor's shares now. This reads a few numbers and
-    /// changes nothing, so it is safe to call before the signature is checked.
+    /// Checks that the transaction is within its sponsor's shares. This is cheap and changes
+    /// nothing, so it is safe to call before the signature is verified.
     pub fn check(&self, transaction: &Transaction) -> Result<(), OverLimit> {
         self.budgets.check(self.sponsors.of(transaction.account()).0, transaction.costs())
     }
 
-    /// Counts the transaction if it is within them. Assumes that its account has signed it.
+    /// Charges the transaction if it is within its sponsor's shares. Its signature must have been
+    /// verified.
     pub fn admit(&mut self, transaction: &Transaction) -> Result<(), OverLimit> {
         self.budgets.admit(self.sponsors.of(transaction.account()).0, transaction.costs())
     }

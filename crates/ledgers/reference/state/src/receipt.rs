@@ -1,5 +1,8 @@
-//! Proof of one entry, for someone who holds the genesis file and believes no replica.
-//! Assumes that fewer than a third of the ledger's replicas lie.
+//! The receipt: a Merkle proof of one event under a signed header (ledger.md, "Entries and
+//! receipts").
+//!
+//! Verifying it needs only the genesis file. It assumes that fewer than a third of the ledger's
+//! replicas are Byzantine.
 
 use tidewater_protocol::{
     Encode, Genesis, MemoryTree, RangeProof, SignedHeader, VerifiedHeader, VerifyError, canonical,
@@ -8,23 +11,24 @@ use tidewater_protocol::{
 
 use crate::{LedgerEvent, event_leaves};
 
-/// A claim that an entry is in a final block.
+/// An unverified proof that an event is in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
     /// The block's header, and the replicas' signatures.
     pub signed_header: SignedHeader,
-    /// The entry's place in the block.
+    /// The event's index in the block.
     pub index: u64,
-    /// The entry.
+    /// The event.
     pub event: LedgerEvent,
-    /// From the entry to the header's root.
+    /// The Merkle proof from the event to the header's root.
     pub path: RangeProof,
 }
 
 canonical!(struct Receipt { signed_header, index, event, path });
 
 impl Receipt {
-    /// Proves the entry at `index` of a block's `entries`. `None` if there is no such entry.
+    /// Builds the receipt for the event at `index` of a block's `events`. `None` if there is no
+    /// such event.
     pub fn build(
         signed_header: &SignedHeader,
         events: &[LedgerEvent],
@@ -33,7 +37,7 @@ impl Receipt {
         Self::from_tree(signed_header, events, &event_leaves(events).collect(), index)
     }
 
-    /// Like [`build`](Self::build), for one who keeps the tree of the [`event_leaves`].
+    /// Like [`build`](Self::build), for a caller that already has the tree of the [`event_leaves`].
     pub fn from_tree(
         signed_header: &SignedHeader,
         events: &[LedgerEvent],
@@ -46,12 +50,13 @@ impl Receipt {
         Some(Self { signed_header: signed_header.clone(), index, event, path })
     }
 
-    /// Checks the signatures and the path. The header says on which ledger the entry was made.
+    /// Verifies the signatures and the Merkle proof. The caller must check which ledger the header
+    /// names.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedReceipt, VerifyError> {
         self.verify_under(self.signed_header.verify(genesis)?)
     }
 
-    /// Checks the path against a header whose signatures have been checked before.
+    /// Verifies the Merkle proof against a header that is already verified.
     pub fn verify_under(
         &self,
         signed_header: VerifiedHeader,
@@ -63,7 +68,7 @@ impl Receipt {
     }
 }
 
-/// An entry that is known to be in a final block.
+/// An event that is proved to be in a final block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedReceipt {
     signed_header: VerifiedHeader,
@@ -71,12 +76,12 @@ pub struct VerifiedReceipt {
 }
 
 impl VerifiedReceipt {
-    /// The block that holds the entry.
+    /// The header of the block that holds the event.
     pub fn signed_header(&self) -> &VerifiedHeader {
         &self.signed_header
     }
 
-    /// The entry.
+    /// The event.
     pub fn event(&self) -> &LedgerEvent {
         &self.event
     }

@@ -1,8 +1,9 @@
-//! Makes and checks many transactions' signatures, which are most of what a transaction costs.
+//! Fast Ed25519 signing and batch verification of transactions. Signatures are most of a
+//! transaction's cost.
 //!
-//! Promises the verdicts of [`Transaction::verify`]. Where the processor has AVX-512 it asks a second
-//! library, which works on eight signatures at once. Assumes that both keep to ZIP-215, and trusts
-//! the second with nothing but the stand-in's accounts. See journal/throughput.md.
+//! The results are always those of [`Transaction::verify`]. With AVX-512 this uses a second
+//! library, which handles eight signatures at once. Both libraries must follow ZIP-215. The second
+//! is used only for the reference ledger's accounts. See journal/throughput.md.
 
 use commonware_codec::{Copying, DecodeExt, EncodeFixed};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
@@ -15,14 +16,14 @@ use tidewater_protocol::{self as proof, Digest, NetworkId, SigningKey, verify_ba
 use crate::Transaction;
 use crate::transaction::framed;
 
-/// The library puts a namespace's length before what is signed: that is the leading zero byte.
+/// The library prefixes the message with the namespace's length, which gives the leading zero byte.
 const NAMESPACE: &[u8] = b"";
-/// Fewer signatures are checked sooner one by one.
+/// The smallest batch that is faster than verifying its signatures one by one.
 const MIN_BATCH: usize = 6;
 
 /// An account's secret key.
 pub trait AccountKey {
-    /// The public half.
+    /// The public key.
     fn public(&self) -> proof::VerifyingKey;
     /// Signs a zero byte and the digest.
     fn sign_transaction(&self, digest: Digest) -> proof::Signature;
@@ -38,7 +39,8 @@ impl AccountKey for SigningKey {
     }
 }
 
-/// Makes the same signatures as the [`SigningKey`] of its seed, in half the time with AVX-512.
+/// A key that makes the same signatures as the [`SigningKey`] of its seed, in half the time with
+/// AVX-512.
 #[derive(Clone)]
 pub struct FastSigningKey(signing::SigningKey);
 
@@ -59,7 +61,7 @@ impl AccountKey for FastSigningKey {
     }
 }
 
-/// That a key signed a digest.
+/// A key, a digest and an unverified signature.
 struct SignedDigest {
     key: VerifyingKey,
     digest: Digest,
@@ -87,7 +89,8 @@ impl SignedDigest {
 }
 
 impl Transaction {
-    /// Says of each transaction whether [`verify`](Self::verify) accepts it, in much less time.
+    /// Whether [`verify`](Self::verify) accepts each transaction. This is much faster than calling
+    /// it for each.
     pub fn verify_batch(network: NetworkId, transactions: &[Self]) -> Vec<bool> {
         if !has_avx512() {
             let claims = transactions.iter().map(|each| each.claim(network));
@@ -104,7 +107,7 @@ impl Transaction {
     }
 }
 
-/// Without it the second library is the slower.
+/// Whether the processor has the AVX-512 extensions without which the second library is slower.
 fn has_avx512() -> bool {
     #[cfg(target_arch = "x86_64")]
     return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
@@ -112,7 +115,8 @@ fn has_avx512() -> bool {
     false
 }
 
-/// They come from every byte of the batch, so a forger must fix it before learning them.
+/// The batch's random weights. They are derived from all its bytes, so a forger must fix the batch
+/// before learning them.
 fn weights(network: NetworkId, transactions: &[Transaction]) -> ChaCha20Rng {
     let ids = transactions.iter().flat_map(|transaction| transaction.id().0);
     let transcript = Vec::from_iter(network.0.0.into_iter().chain(ids));

@@ -1,6 +1,7 @@
-//! The books as bytes, leaving out whatever is as it was at genesis. Equal books give equal bytes,
-//! and every replica takes them at the same heights, so peers can vouch for a snapshot by its hash.
-//! Restoring checks a snapshot's shape, not its truth.
+//! The snapshot: the encoding of a ledger's state, which omits whatever is unchanged since genesis.
+//!
+//! Equal states have equal encodings, and every replica takes snapshots at the same heights, so
+//! peers can vouch for one by its hash. Restoring checks a snapshot's shape, not its authenticity.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::{accounts::Accounts, application::Application, contracts::Contracts, 
 pub const SNAPSHOT_VERSION: u8 = 4;
 
 impl LedgerState {
-    /// The whole state. This reads every account, so take it from a clone.
+    /// Encodes the whole state. This reads every account, so call it on a clone.
     pub fn snapshot(&self) -> Bytes {
         let HostSnapshot { tip, lanes, history, limits, limiter } = self.host.snapshot();
         let Application { config, accounts, contracts, sponsors, quotas, .. } = &self.application;
@@ -28,7 +29,7 @@ impl LedgerState {
         out.into()
     }
 
-    /// The books that made `snapshot`.
+    /// The state from which `snapshot` was taken.
     pub fn restore(
         config: impl Into<Arc<LedgerConfig>>,
         snapshot: Bytes,

@@ -4,7 +4,7 @@ use tidewater_protocol::{Header, canonical};
 
 use crate::{Block, Item, SnapshotInterval};
 
-/// What has passed since the last snapshot.
+/// The time, work and blocks since the last snapshot.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SinceSnapshot {
     ms: u64,
@@ -14,11 +14,11 @@ pub(crate) struct SinceSnapshot {
 
 canonical!(struct SinceSnapshot { ms, work, blocks });
 
-/// Nothing after the newest snapshot can be pruned, so large messages must bring one on as many small ones do.
+/// Nothing after the newest snapshot can be pruned, so the size of messages counts as work too.
 const BYTES_PER_WORK: u64 = 512;
 
 impl SinceSnapshot {
-    /// Counts the block that led from one header to the next, and says whether a snapshot is due.
+    /// Counts the block between two headers. Returns whether a snapshot is due.
     pub fn count(
         &mut self,
         before: &Header,
@@ -29,7 +29,7 @@ impl SinceSnapshot {
         let messages = |header: &Header| -> u64 {
             header.lanes().map(|(_, head)| head.size).chain(header.applied.iter().copied()).sum()
         };
-        // The first block's time is no time passed.
+        // The genesis header has no time, so the first block counts for none.
         self.ms += if before.time_ms == 0 { 0 } else { after.time_ms - before.time_ms };
         self.work += block.items.len() as u64 + messages(after).saturating_sub(messages(before));
         let size = |item: &Item| match item {

@@ -1,6 +1,6 @@
-//! Which genesis account each account and contract descends from.
+//! Sponsors: the genesis account from which each account and contract descends.
 //!
-//! Shares of the budgets and quotas of state belong to that sponsor, so opening accounts gains none of either.
+//! Budget shares and state quotas belong to the sponsor, so opening more accounts gains neither.
 
 use crate::{AccountId, paged::Paged};
 
@@ -8,7 +8,7 @@ use crate::{AccountId, paged::Paged};
 #[derive(Clone)]
 pub struct Sponsors {
     genesis_accounts: usize,
-    /// The sponsors of the accounts after those, in order.
+    /// The sponsors of the accounts created since genesis, in order.
     created: Paged<AccountId>,
 }
 
@@ -24,7 +24,8 @@ impl Sponsors {
         Self { genesis_accounts, created: Paged::filled(AccountId(0), 0) }
     }
 
-    /// A genesis account is its own sponsor, and so is a number that is not in use yet.
+    /// The sponsor of `account`. A genesis account, or a number that is not in use, is its own
+    /// sponsor.
     pub fn of(&self, account: AccountId) -> AccountId {
         let index = account.index().checked_sub(self.genesis_accounts);
         index.and_then(|index| self.created.get(index)).copied().unwrap_or(account)

@@ -1,5 +1,7 @@
-//! One ledger's whole state. It is a function of the charter and the blocks, and of nothing else.
-//! Assumes that the caller gives it each final block once, in order.
+//! [`LedgerState`]: the whole state of one reference ledger, and the execution of its blocks.
+//!
+//! The state is a function of the configuration and the blocks alone. The caller must execute each
+//! final block once, in order.
 
 use std::sync::Arc;
 
@@ -24,18 +26,18 @@ pub struct LedgerState {
     pub(crate) since_snapshot: SinceSnapshot,
 }
 
-/// All that executing one block produced.
+/// The result of executing one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExecutedBlock {
-    /// What the replicas sign.
+    /// The header that the replicas sign.
     pub header: Header,
-    /// The outcomes, in order.
+    /// The events, in order.
     pub events: Vec<LedgerEvent>,
-    /// The new outbound messages: one run for each lane that grew. At a checkpoint, the trail's is last.
+    /// One batch for each outbound lane that grew. At a checkpoint, the trail's batch is last.
     pub sent: Vec<MessageBatch>,
     /// Each notice or reply that an account received.
     pub notices: Vec<(AccountId, MessageId)>,
-    /// How many messages each destination is known to have applied.
+    /// By destination, the number of messages that are acknowledged and may be pruned.
     pub acknowledged: Vec<u64>,
     /// Whether every replica takes a snapshot at this height.
     pub snapshot_due: bool,
@@ -43,22 +45,23 @@ pub struct ExecutedBlock {
 
 canonical!(struct ExecutedBlock { header, events, sent, notices, acknowledged, snapshot_due });
 
-/// An account as it stands.
+/// The current state of an account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Account {
-    /// The key that signs for it. A contract has none.
+    /// The account's public key. A contract has none.
     pub key: Option<VerifyingKey>,
-    /// What it holds, by asset.
+    /// The balances, by asset.
     pub balances: Vec<u64>,
-    /// The nonce after the greatest that it has used.
+    /// The nonce after the greatest used one.
     pub next_nonce: u64,
 }
 
 impl LedgerState {
-    /// The books at height 0.
+    /// The state at height 0.
     ///
     /// # Panics
-    /// If one of the charter's contracts is invalid: [`assemble`](crate::assemble) tells beforehand.
+    ///
+    /// If a genesis contract is invalid. [`assemble`](crate::assemble) checks one beforehand.
     pub fn new(config: impl Into<Arc<LedgerConfig>>) -> Self {
         let application = Application::new(config.into());
         let host = Host::new(application.config.host());
@@ -104,13 +107,14 @@ impl LedgerState {
         &self.host
     }
 
-    /// Whether an empty block with `cut` set might still make a checkpoint or a handover.
+    /// Whether an empty block with `checkpoint_requested` might still be a checkpoint or a
+    /// handover.
     pub fn is_dirty(&self) -> bool {
         self.host.is_dirty()
     }
 
-    /// Whether `transaction`, if it is properly signed, would make an entry in the next block.
-    /// This is cheap, and is meant to be asked before the signature is checked.
+    /// Checks that the next block would execute `transaction`, if its signature is valid. This is
+    /// cheap, so call it before verifying the signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
         self.host.check_backlogs(transaction.costs())?;
@@ -119,7 +123,7 @@ impl LedgerState {
         Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs())?)
     }
 
-    /// The budgets under which this ledger sends, as the last block left them.
+    /// A copy of the budgets under which this ledger sends, as the last block left them.
     pub fn rate_limiter(&self) -> RateLimiter {
         RateLimiter {
             budgets: self.host.limiter().clone(),
@@ -132,7 +136,7 @@ impl LedgerState {
         self.application.quotas.used(self.application.sponsors.of(account))
     }
 
-    /// What the ledger started from.
+    /// The genesis configuration.
     pub fn config(&self) -> &LedgerConfig {
         &self.application.config
     }
@@ -152,27 +156,27 @@ impl LedgerState {
         self.host.limits()
     }
 
-    /// Whether the next block would execute `order`. False if it is the one last executed.
+    /// See [`Host::check_limit_order`].
     pub fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
         self.host.check_limit_order(order, &self.application)
     }
 
-    /// Why the lane from `source` is paused, if it is.
+    /// See [`Host::pause`].
     pub fn pause(&self, source: LedgerId) -> Option<Pause> {
         self.host.pause(source)
     }
 
-    /// The state of the limits on each inbound lane, and last of those on the ledger's own users.
+    /// See [`Host::limit_summaries`].
     pub fn limit_summaries(&self) -> Vec<LaneSummary> {
         self.host.limit_summaries()
     }
 
-    /// As [`RelayState::light_client`].
+    /// See [`RelayState::light_client`].
     pub fn light_client(&self, source: LedgerId) -> Option<&LightClient> {
         self.host.relay_state().light_client(source)
     }
 
-    /// As [`RelayState::light_clients`].
+    /// See [`RelayState::light_clients`].
     pub fn light_clients(&self) -> &[LightClient] {
         self.host.relay_state().light_clients()
     }

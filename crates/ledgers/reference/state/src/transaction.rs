@@ -1,5 +1,7 @@
-//! An account's signed instruction. It takes effect whole or not at all, and at most once.
-//! Decoding checks only its shape: the signature and the books have their own say.
+//! The transaction and its encoding (ledger.md, "Transactions").
+//!
+//! A transaction takes effect completely or not at all, and at most once. Decoding checks only its
+//! shape. The signature and the account are checked separately.
 
 use std::sync::Arc;
 
@@ -13,8 +15,8 @@ use tidewater_protocol::{
 use crate::cost::costs;
 use crate::{AccountId, AccountKey, SendRequest, budget::Cost};
 
-/// The size of the largest transaction. It has room for the largest message and little more, since
-/// a transaction is not split and the payments behind it on its lanes wait for it.
+/// The size of the largest transaction, which fits the largest message and little more. A
+/// transaction is never split, so the payments behind it on its lanes wait for all of it.
 pub const MAX_TRANSACTION: usize = 1280 << 10;
 /// The most messages that one transaction may send.
 pub const MAX_SEND_REQUESTS: usize = 8192;
@@ -38,7 +40,7 @@ pub enum Action {
     },
     /// Removes a contract that this account deployed, with its storage, and frees their quota.
     Remove {
-        /// The contract.
+        /// The contract to remove.
         contract: AccountId,
     },
 }
@@ -70,7 +72,7 @@ impl Decode for Action {
 #[derive(Clone, Debug)]
 pub struct Transaction(Arc<Fields>);
 
-/// Those that the mempool reads come first, so that they share two cache lines.
+/// The fields that the mempool reads come first, so that they share two cache lines.
 #[derive(Debug)]
 #[repr(C)]
 struct Fields {
@@ -99,7 +101,7 @@ impl Transaction {
         Self::sign_with_deadline(network, ledger, account, nonce, None, action, key)
     }
 
-    /// The same, with a [deadline](Self::deadline_ms).
+    /// Like [`sign`](Self::sign), with a [deadline](Self::deadline_ms).
     pub fn sign_with_deadline(
         network: NetworkId,
         ledger: LedgerId,
@@ -126,7 +128,7 @@ impl Transaction {
         (self.0.key, signed_digest(network, unsigned), Signature(*signature))
     }
 
-    /// The SHA-256 of all its bytes.
+    /// The SHA-256 of the transaction's bytes.
     pub fn id(&self) -> Digest {
         self.0.id
     }
@@ -136,33 +138,34 @@ impl Transaction {
         self.0.ledger
     }
 
-    /// The account that acts.
+    /// The sending account.
     pub fn account(&self) -> AccountId {
         self.0.account
     }
 
-    /// The number that the account uses up.
+    /// The nonce that the transaction uses.
     pub fn nonce(&self) -> u64 {
         self.0.nonce
     }
 
-    /// The key that is said to have signed. It travels along so that checking needs no state.
+    /// The signer's claimed key. It is included so that verifying the signature needs no state.
     pub fn key(&self) -> &VerifyingKey {
         &self.0.key
     }
 
-    /// The last block time, in Unix milliseconds, at which it can take effect. A later block rejects
-    /// it, so sending it again then gets a receipt that proves whether it ever took effect.
+    /// The last block time, in Unix milliseconds, at which the transaction can take effect. In a
+    /// later block it fails, so resending it then yields a receipt that proves whether it ever took
+    /// effect.
     pub fn deadline_ms(&self) -> Option<u64> {
         self.0.deadline_ms
     }
 
-    /// What it does.
+    /// The transaction's action.
     pub fn action(&self) -> &Action {
         &self.0.action
     }
 
-    /// The messages that it sends, if any.
+    /// The messages that the transaction sends, if any.
     pub fn requests(&self) -> &[SendRequest] {
         match &self.0.action {
             Action::Send(requests) => requests,
@@ -170,12 +173,12 @@ impl Transaction {
         }
     }
 
-    /// What it counts for against the budget of each destination, and of its own ledger.
+    /// The transaction's cost against each destination's budget, and against its own ledger's.
     pub fn costs(&self) -> &[(LedgerId, Cost)] {
         &self.0.costs
     }
 
-    /// Its canonical bytes.
+    /// The transaction's canonical encoding.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
     }
@@ -186,7 +189,7 @@ fn signed_digest(network: NetworkId, unsigned: &[u8]) -> Digest {
     Digest::of_parts(&[&[TAG.len() as u8], TAG, &network.0.0, unsigned])
 }
 
-/// What Ed25519 is given: a zero byte and the digest, which is the form that a batch can check.
+/// The message that Ed25519 signs: a zero byte and the digest. The batch verifier needs this form.
 pub(crate) fn framed(digest: Digest) -> [u8; 33] {
     let mut message = [0; 33];
     message[1..].copy_from_slice(&digest.0);

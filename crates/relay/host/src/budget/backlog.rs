@@ -1,4 +1,4 @@
-//! The cost of what a source has sent on one lane, and its destination has not acknowledged.
+//! The backlog of an outbound lane: the cost of the messages that are not yet acknowledged.
 
 use std::collections::VecDeque;
 
@@ -6,14 +6,15 @@ use tidewater_protocol::{Budget, canonical};
 
 use super::Cost;
 
-/// A lane queues so many seconds of its whole budget, so no user can fill it in a shorter outage.
+/// A lane's backlog holds this many seconds of its budget, so no user can fill it in a shorter
+/// outage.
 pub const BACKLOG_S: u64 = 2048;
-/// The count is kept in chunks of about so many seconds of the budget.
+/// The backlog is counted in chunks of about this many seconds of the budget.
 const CHUNK_S: u64 = 8;
-/// Twice the chunks of a full backlog. Refunds go on beyond that, and then join the last chunk.
+/// Twice the chunks of a full backlog. Further refunds are added to the last chunk.
 const MAX_CHUNKS: usize = 2 * (BACKLOG_S / CHUNK_S) as usize;
 
-/// An upper bound on that cost, which is exact to within a chunk.
+/// An upper bound on a lane's backlog, accurate to within one chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
     /// The lane's size at the end of each chunk, and the chunk's cost. Oldest first.
@@ -24,13 +25,13 @@ pub struct Backlog {
 canonical!(struct Backlog { chunks, is_full });
 
 impl Backlog {
-    /// Whether the source must send nothing but refunds and announcements for now.
+    /// Whether the source may currently send only refunds and announcements.
     pub fn is_full(&self) -> bool {
         self.is_full
     }
 
-    /// Records that new messages of this `cost` have brought the lane to `size`, of which so many
-    /// are `acknowledged`.
+    /// Records that new messages of this `cost` have brought the lane to `size` messages, of which
+    /// `acknowledged` are acknowledged.
     pub fn update(&mut self, cost: Cost, size: u64, acknowledged: u64, budget: Budget) {
         if cost != Cost::default() {
             let chunk = Cost::of_seconds(budget, CHUNK_S);

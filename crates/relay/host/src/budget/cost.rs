@@ -1,12 +1,13 @@
-//! What a message costs. Its source and its destination use this one function.
+//! The cost of a message, in bytes and fuel. Source and destination use this same function.
 
 use std::ops::{Add, AddAssign};
 
 use tidewater_protocol::{Budget, canonical};
 
-/// What a message counts for beside its data: its fields, its place in a tree and its receipt.
+/// A message's fixed overhead: its fields, its Merkle leaf and its receipt.
 const MESSAGE_BYTES: u64 = 192;
-/// The fuel that a destination must charge for each byte of a reply, so that a call bounds its reply.
+/// The fuel that a destination must charge for each byte of a reply, so that a call's fuel bounds
+/// its reply's size.
 pub const REPLY_BYTE_FUEL: u64 = 16;
 
 /// An amount of work.
@@ -21,15 +22,16 @@ pub struct Cost {
 canonical!(struct Cost { bytes, fuel });
 
 impl Cost {
-    /// The most that one indivisible send may cost on one lane. Every budget lets so much out at once.
+    /// The most that one transaction may cost on one lane. Every budget admits a burst of this
+    /// size.
     pub const LARGEST: Self = Self { bytes: 6 << 20, fuel: 16_000_000 };
 
-    /// What `budget` allows in so many seconds.
+    /// The cost that `budget` allows in this many seconds.
     pub fn of_seconds(budget: Budget, seconds: u64) -> Self {
         Self { bytes: budget.bytes_per_s * seconds, fuel: budget.fuel_per_s * seconds }
     }
 
-    /// Whether either part is above that of `limit`.
+    /// Whether the bytes or the fuel exceed those of `limit`.
     pub fn exceeds(self, limit: Self) -> bool {
         self.bytes > limit.bytes || self.fuel > limit.fuel
     }
@@ -50,28 +52,29 @@ impl AddAssign for Cost {
     }
 }
 
-/// The one message that a destination may send back without a budget of its own.
+/// The one message that a destination may send back free of charge, because the original paid for
+/// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// There is none.
+    /// No response.
     None,
     /// A refund, which has no data.
     Refund,
-    /// A reply, whose data is paid for with the call's fuel, and which has the fuel that is left.
+    /// A reply. The call's fuel pays for its data, and it inherits the fuel that is left.
     Reply,
 }
 
-/// What a message costs.
+/// The cost of a message and of its possible response.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MessageCost {
-    /// What counts against its lane's budget. It includes the answer.
+    /// The charge against the lane's budget, including the response.
     pub total: Cost,
-    /// The most that the answer can cost on the reverse lane.
+    /// The most that the response can cost on the reverse lane.
     pub response: Cost,
 }
 
 impl MessageCost {
-    /// The cost of a message with `data` bytes of the sender's choice, which grants `fuel`.
+    /// The cost of a message that carries `data` bytes and grants `fuel`.
     #[inline]
     pub fn new(data: u64, fuel: u64, response: Response) -> Self {
         let response = match response {

@@ -1,27 +1,30 @@
-//! One rate, shared among sponsors by weighted max-min fairness. Callers wait outside, and retry.
+//! A weighted max-min fair share of one rate among sponsors. Nothing is queued: a refused caller
+//! retries.
 //!
 //! A leaky bucket bounds the total. Its level is counted in *steps*, and gives the *fair rate*, as
 //! in core-stateless fair queueing (Stoica, Shenker and Zhang, 1998): up to [`FREE_STEPS`] anything
-//! is admitted, and each further step halves the rate. Every sponsor has a token bucket with its
-//! weight times that rate, and a depth of [`BURST_S`] seconds. Greedy sponsors thus raise the level
-//! until their rates add up to the whole, and a sponsor below its share still fits.
+//! is admitted, and each further step halves the fair rate. Every sponsor has a token bucket whose
+//! rate is its weight times the fair rate, and whose depth is [`BURST_S`] seconds. Greedy sponsors
+//! raise the level until their rates add up to the total, and a sponsor below its share is still
+//! admitted.
 //!
-//! Nothing is admitted above the last step, so the bound holds however many sponsors ask. While the
-//! level is within the free steps, no sponsor's use is recorded.
+//! Nothing is admitted above the last step, so the bound holds for any number of sponsors. While
+//! the level is within the free steps, no sponsor's use is recorded.
 
 use hashbrown::HashMap;
 use tidewater_protocol::{Decode, DecodeError, Encode, Reader};
 
-/// A step is so many milliseconds of the rate, or more if the largest amount needs that.
+/// A step is this many milliseconds of the rate, or more if the largest amount requires it.
 const STEP_MS: u64 = 64;
-/// The largest amount fits in these, so a sponsor who is alone gets the whole rate.
+/// The steps in which anything is admitted. The largest amount fits in them, so a lone sponsor gets
+/// the whole rate.
 const FREE_STEPS: u64 = 8;
 const LAST_STEP: u64 = 28;
-/// The peak falls so many times more slowly than the level.
+/// The peak falls this many times more slowly than the level.
 const PEAK_LAG: u64 = 16;
-/// A sponsor may take so many seconds of its share at once.
+/// A sponsor may take this many seconds of its share at once.
 const BURST_S: u64 = 64;
-/// Debts are divided by weights, and kept with so many binary places.
+/// Debts are divided by weights, and stored in fixed point with this many fractional bits.
 const FRACTION_BITS: u32 = 16;
 
 /// The most that a queue with this rate and largest amount admits at once.
@@ -35,15 +38,16 @@ fn step(per_s: u64, largest: u64) -> u64 {
 
 #[derive(Clone)]
 pub(super) struct FairQueue {
-    /// At least 1, and at most `Budget::MAX_PER_S`.
+    /// The rate: at least 1, and at most `Budget::MAX_PER_S`.
     pub per_s: u64,
     largest: u64,
-    /// What was admitted, and the rate has yet to pay for, in thousandths.
+    /// The leaky bucket's level, in thousandths: what was admitted and has not yet drained.
     level: u64,
-    /// The highest recent level, which sets the fair rate. The level itself falls far between two
-    /// large amounts, and would forgive their senders before the next could be told from them.
+    /// The highest recent level, which sets the fair rate. The level itself falls too far between
+    /// two large amounts, and would clear their senders' debts too quickly.
     peak: u64,
-    /// By sponsor: what its fair rate has yet to pay for, divided by its weight. Nothing depends on the order.
+    /// By sponsor: the amount admitted beyond its fair rate, divided by its weight. No result
+    /// depends on the map's order.
     debts: HashMap<u64, u64>,
 }
 
@@ -52,7 +56,7 @@ impl FairQueue {
         Self { per_s, largest, level: 0, peak: 0, debts: HashMap::new() }
     }
 
-    /// In thousandths, as the level is.
+    /// The size of a step, in thousandths like the level.
     fn step(&self) -> u64 {
         1000 * step(self.per_s, self.largest)
     }
@@ -75,7 +79,7 @@ impl FairQueue {
         self.debts.get(&sponsor).map_or(share, |debt| debt.saturating_add(share))
     }
 
-    /// Lets `ms` pass.
+    /// Advances the time by `ms`.
     pub fn advance(&mut self, ms: u64) {
         let drained = self.per_s.saturating_mul(ms);
         self.peak = self.peak.max(self.level).saturating_sub(drained / PEAK_LAG);
@@ -98,21 +102,23 @@ impl FairQueue {
         if self.is_free(amount) {
             return 0;
         }
-        // This is the level after admission, so whoever is admitted leaves room for all with less debt.
+        // The level after admission is compared, so each admission leaves room for every sponsor
+        // with less debt.
         let ceiling = self.ceiling(self.debt_with(sponsor, weight(), amount));
         self.level_with(amount).saturating_sub(ceiling).div_ceil(self.per_s)
     }
 
-    /// The highest level at which a sponsor's bucket is deep enough for `debt`, which is not 0.
+    /// The highest level at which a sponsor's bucket is deep enough for `debt`, which must not be
+    /// 0.
     fn ceiling(&self, debt: u64) -> u64 {
         let (deepest, step) = (self.deepest(), self.step());
         let Some(halvings) = (deepest / debt).checked_ilog2() else { return FREE_STEPS * step };
-        // Between two halvings, the logarithm is a straight line.
+        // The logarithm is interpolated linearly between two halvings.
         let rest = u128::from((deepest >> halvings) - debt) * u128::from(step) / u128::from(debt);
         ((FREE_STEPS + u64::from(halvings)) * step + rest as u64).min(LAST_STEP * step)
     }
 
-    /// Counts `amount`. Assumes that it need not wait.
+    /// Charges `amount`, for which [`wait_ms`](Self::wait_ms) must be 0.
     #[inline]
     pub fn charge(&mut self, sponsor: u64, weight: impl FnOnce() -> u16, amount: u64) {
         if !self.is_free(amount) {
@@ -158,7 +164,8 @@ mod tests {
         is_admitted
     }
 
-    /// What each greedy sponsor, given as its weight and its amount, gets in a second after ten minutes.
+    /// The rate that each greedy sponsor (a weight and an amount) gets, after ten minutes of
+    /// warm-up.
     fn shares(sponsors: &[(u16, u64)]) -> Vec<u64> {
         let (mut queue, mut got) = (FairQueue::new(RATE, LARGEST), vec![0; sponsors.len()]);
         for tick in 0..24_000 {

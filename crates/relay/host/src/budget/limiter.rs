@@ -1,7 +1,7 @@
-//! How a source keeps within its destinations' budgets, and within its own.
+//! The source's rate limiter, which keeps it within its destinations' budgets and its own.
 //!
-//! There is a budget for each ledger: that of the lane to it, and in the source's own place that
-//! of the work which its users cause at home. Each has a fair queue for bytes and one for fuel.
+//! There is one budget for each destination. The entry for the source itself limits the local work
+//! that its users cause. Each budget has one fair queue for bytes and one for fuel.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,14 +9,14 @@ use tidewater_protocol::{Budget, Decode, DecodeError, Encode, LedgerId, Reader};
 
 use super::{Cost, fair_queue::FairQueue};
 
-/// The most time that is paid back after block time has stood still. No leader can date a block so
-/// far ahead, and a ledger whose clocks were corrected by hours does not wait for as long again.
+/// The most borrowed time that must be repaid. No leader can date a block this far ahead, and
+/// without this bound a ledger whose clocks were set back by hours would wait for hours.
 const MAX_BORROWED_MS: u64 = 2000;
 
 /// The retry delay for a limit whose end cannot be predicted.
 const DEFAULT_RETRY_MS: u64 = 1000;
 
-/// A limit that passes with time.
+/// A limit that a sender can wait out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Limit {
@@ -31,13 +31,13 @@ pub enum Limit {
     Ledger(&'static str),
 }
 
-/// A send must wait. Nothing was counted, and it may be tried again.
+/// The error for a send that must wait. Nothing was charged, and the sender may retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("it exceeds {limit}: try again in {retry_after_ms} ms")]
 pub struct OverLimit {
-    /// The limit that was met.
+    /// The limit that was reached.
     pub limit: Limit,
-    /// When it would be admitted, if nobody else sent anything.
+    /// The wait after which the send would be admitted, if nobody else sent anything.
     pub retry_after_ms: u64,
 }
 
@@ -48,20 +48,20 @@ impl OverLimit {
     }
 }
 
-/// A source's budgets, and how much of them is in use.
+/// A source's budgets and their current use.
 #[derive(Clone)]
 pub struct Limiter {
-    /// Bytes and fuel, by ledger.
+    /// The queues for bytes and for fuel, by ledger.
     queues: Vec<(FairQueue, FairQueue)>,
     /// The sponsors whose weight is not 1.
     weights: Arc<BTreeMap<u64, u16>>,
-    /// The time that blocks have counted for while block time stood still.
+    /// The time credited to blocks while block time stood still, which later blocks must repay.
     borrowed_ms: u64,
 }
 
 impl Limiter {
-    /// A limiter for `source`, one of `ledgers`, all of which start with `budget`.
-    /// One send costs the source itself at most `max_local_cost`.
+    /// A limiter for `source` in a network of this many `ledgers`, each of which starts with
+    /// `budget`. One transaction costs the source itself at most `max_local_cost`.
     pub fn new(source: LedgerId, ledgers: usize, budget: Budget, max_local_cost: Cost) -> Self {
         let queues = (0..ledgers).map(|ledger| {
             let largest = if ledger == source.index() { max_local_cost } else { Cost::LARGEST };
@@ -71,23 +71,26 @@ impl Limiter {
         Self { queues: queues.collect(), weights: Arc::default(), borrowed_ms: 0 }
     }
 
-    /// How many ledgers it has budgets for.
+    /// The number of ledgers.
     pub fn ledgers(&self) -> usize {
         self.queues.len()
     }
 
-    /// What `ledger` takes from this source, as it last announced.
+    /// The budget that `ledger` last announced to this source.
     ///
     /// # Panics
+    ///
     /// If there is no such ledger.
     pub fn budget(&self, ledger: LedgerId) -> Budget {
         let (bytes, fuel) = &self.queues[ledger.index()];
         Budget { bytes_per_s: bytes.per_s, fuel_per_s: fuel.per_s }
     }
 
-    /// The budget of which the lane to `ledger` may queue [`BACKLOG_S`](super::BACKLOG_S) seconds.
-    /// The backlog is on the disk of `source`, so an announcement cannot raise it above both the
-    /// budget in `genesis` and the one that the source's governors have set for its own users.
+    /// The budget that bounds the backlog of the lane to `ledger` (see
+    /// [`BACKLOG_S`](super::BACKLOG_S)).
+    ///
+    /// The backlog is on the disk of `source`, so a destination's announcement cannot raise this
+    /// above the larger of the `genesis` budget and the source's own.
     pub fn backlog_budget(&self, source: LedgerId, ledger: LedgerId, genesis: Budget) -> Budget {
         let (announced, own) = (self.budget(ledger), self.budget(source));
         Budget {
@@ -96,19 +99,19 @@ impl Limiter {
         }
     }
 
-    /// Takes note of a new budget. `None` if it is invalid, or there is no such ledger.
+    /// Sets a ledger's budget. `None` if the budget is invalid, or there is no such ledger.
     pub fn set_budget(&mut self, ledger: LedgerId, budget: Budget) -> Option<()> {
         let (bytes, fuel) = self.queues.get_mut(ledger.index()).filter(|_| budget.is_valid())?;
         (bytes.per_s, fuel.per_s) = (budget.bytes_per_s, budget.fuel_per_s);
         Some(())
     }
 
-    /// How many shares of a contended budget `sponsor` gets.
+    /// The number of shares that `sponsor` gets of a contended budget.
     pub fn weight(&self, sponsor: u64) -> u16 {
         weight(&self.weights, sponsor)
     }
 
-    /// Sets that weight.
+    /// Sets a sponsor's weight.
     pub fn set_weight(&mut self, sponsor: u64, weight: u16) {
         match weight {
             ..=1 => Arc::make_mut(&mut self.weights).remove(&sponsor),
@@ -116,7 +119,7 @@ impl Limiter {
         };
     }
 
-    /// Takes the budgets and weights of `other`, and keeps its own counts.
+    /// Copies the budgets and weights of `other`, and keeps this limiter's record of use.
     pub fn copy_settings(&mut self, other: &Self) {
         self.weights = other.weights.clone();
         for (own, other) in self.queues.iter_mut().zip(&other.queues) {
@@ -124,14 +127,15 @@ impl Limiter {
         }
     }
 
-    /// The time that a block counts for. While the ledger's time stands still, as it does after fast
-    /// clocks were corrected, blocks still count for something, so that the ledger goes on.
+    /// The time credited to a block. Block time stands still after fast clocks are corrected. Each
+    /// block is then credited 10 ms, so that the budgets still refill.
     pub fn block_duration_ms(parent_time_ms: u64, time_ms: u64) -> u64 {
         if time_ms > parent_time_ms { time_ms - parent_time_ms } else { 10 }
     }
 
-    /// Lets a block's time pass. What a block counts for while time stands still is taken from the
-    /// next advance, or a leader who dates its blocks ahead would have the same time counted twice.
+    /// Advances the time by one block. Time that is credited while block time stands still is
+    /// deducted from the next advance. Otherwise a leader could count it twice by dating its blocks
+    /// ahead.
     pub fn begin_block(&mut self, parent_time_ms: u64, time_ms: u64) {
         let ms = Self::block_duration_ms(parent_time_ms, time_ms);
         if time_ms > parent_time_ms {
@@ -143,7 +147,7 @@ impl Limiter {
         }
     }
 
-    /// Lets `ms` pass.
+    /// Advances the time by `ms`.
     pub fn advance(&mut self, ms: u64) {
         for (bytes, fuel) in &mut self.queues {
             bytes.advance(ms);
@@ -151,8 +155,8 @@ impl Limiter {
         }
     }
 
-    /// Whether `sponsor` may spend all of `costs` now. They name each ledger once at most, and
-    /// those that do not exist are ignored. This reads a few numbers, and changes nothing.
+    /// Checks that `sponsor` may spend all of `costs` now, and changes nothing. `costs` must name
+    /// each ledger at most once. Unknown ledgers are ignored.
     pub fn check(&self, sponsor: u64, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
         let (weight, mut longest) = (|| self.weight(sponsor), None::<OverLimit>);
         for &(ledger, cost) in costs {
@@ -182,7 +186,7 @@ impl Limiter {
         })
     }
 
-    /// Counts `costs` if [`check`](Self::check) allows them.
+    /// Charges `costs` if [`check`](Self::check) allows them.
     pub fn admit(&mut self, sponsor: u64, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
         self.check(sponsor, costs)?;
         let weight = || weight(&self.weights, sponsor);

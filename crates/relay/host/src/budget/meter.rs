@@ -1,23 +1,24 @@
-//! How a destination holds one source to its budget: a token bucket for bytes, and one for fuel.
+//! The destination's check that a source stays within its budget: one token bucket for bytes, and
+//! one for fuel.
 //!
-//! The buckets fill at the budget's rate, and with the answers that this ledger's own messages have
-//! paid for. They hold more than a full backlog in each direction, so an honest source never
-//! empties them, and its backlog is applied as fast as the destination can.
+//! The buckets refill at the budget's rate, and with the refunds and replies that this ledger's own
+//! messages have paid for. They hold more than a full backlog in each direction, so an honest
+//! source never empties them, and its backlog is applied at full speed.
 
 use tidewater_protocol::{Budget, canonical};
 
 use super::{BACKLOG_S, Cost, fair_queue::burst};
 
-/// The slack for clocks that differ, and for an announcement on its way, in seconds of the budget.
+/// The allowance for clock skew and for an announcement in flight, in seconds of the budget.
 const SLACK_S: u64 = 256;
-/// A lane that has overdrawn waits so many seconds longer, so that it does not flap.
+/// An overdrawn lane waits this many extra seconds, so that it does not flap.
 const PENALTY_S: u64 = 2;
 
-/// What one source may still have applied.
+/// The remaining allowance of one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Meter {
     budget: Budget,
-    /// In thousandths, and below zero while the lane is paused.
+    /// The tokens, in thousandths. The lane is paused while either count is negative.
     bytes: i128,
     fuel: i128,
 }
@@ -32,12 +33,12 @@ impl Meter {
         meter
     }
 
-    /// What this ledger takes from the source.
+    /// The budget that this ledger grants the source.
     pub fn budget(&self) -> Budget {
         self.budget
     }
 
-    /// Changes that. Assumes that `budget` is valid.
+    /// Sets the budget, which must be valid.
     pub fn set_budget(&mut self, budget: Budget) {
         self.budget = budget;
     }
@@ -47,8 +48,8 @@ impl Meter {
         self.bytes < 0 || self.fuel < 0
     }
 
-    /// Lets `ms` pass, in which this ledger has paid for these `answers` from the source.
-    /// `reverse` is the budget that bounds its backlog there.
+    /// Refills the buckets for `ms` of time, and for the `responses` that this ledger has paid for.
+    /// `reverse` is the budget that bounds the backlog of the reverse lane.
     pub fn refill(&mut self, ms: u64, responses: Cost, reverse: Budget) {
         let fill = |tokens: &mut i128, per_s: u64, reverse_per_s: u64, paid: u64, largest| {
             let most = per_s * (BACKLOG_S + SLACK_S)
@@ -62,8 +63,8 @@ impl Meter {
         fill(&mut self.fuel, own.fuel_per_s, reverse.fuel_per_s, responses.fuel, largest.fuel);
     }
 
-    /// Counts messages that were applied: their bytes as they cost, and their fuel as it was burned.
-    /// Assumes that the meter is not overdrawn.
+    /// Charges for applied messages: the bytes of their cost, and the fuel that they really burned.
+    /// The meter must not be overdrawn.
     pub fn record(&mut self, cost: Cost) {
         let penalty = Cost::of_seconds(self.budget, PENALTY_S);
         let take = |tokens: &mut i128, amount: u64, penalty: u64| {

@@ -1,12 +1,11 @@
-//! One cost for a message, and one budget for a lane (docs/ledger.md, "Budgets").
+//! Message costs and lane budgets (ledger.md, "Budgets").
 //!
 //! A destination's governors set the [`Budget`] of each source. Both ends price a message with
-//! [`MessageCost::new`]. The source keeps within the budget with a [`Limiter`], which shares it
-//! among sponsors, and stops at a full [`Backlog`]. The destination checks that with a [`Meter`],
-//! which allows all that those two can let through. So only a dishonest source is ever paused.
+//! [`MessageCost::new`]. The source stays within the budget with a [`Limiter`], which shares it
+//! among sponsors, and stops at a full [`Backlog`]. The destination checks this with a [`Meter`],
+//! which allows everything that those two can admit. So only a dishonest source is ever paused.
 //!
-//! The module knows no accounts, contracts or blocks, does no I/O and reads no clock. A sponsor is
-//! any number by which the embedding ledger groups its senders.
+//! A sponsor is any number by which the embedding ledger groups its senders.
 
 mod backlog;
 mod cost;

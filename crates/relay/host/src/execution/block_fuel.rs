@@ -1,30 +1,32 @@
-//! How much fuel one block's inbound calls may burn, so that no block takes long to execute.
+//! The limit on the fuel that one block's inbound calls may burn, which bounds the block's
+//! execution time.
 //!
-//! It is no rate: a backlog takes as many blocks as it needs, as fast as they can be made. A leader
-//! counts fuel as granted, and proposes only what fits. Execution counts it as burned, so it stops
-//! within a delivery only in a faulty leader's block.
+//! This is not a rate limit: a backlog takes as many blocks as it needs, as fast as they can be
+//! made. A leader counts the fuel granted, and proposes only what fits. Execution counts the fuel
+//! burned, so it stops within a delivery only in a faulty leader's block.
 
 use tidewater_protocol::LedgerId;
 
-/// For all sources together. The worst contract burns it in about 0.15 s, and a block that is full
+/// The fuel for all sources together. The worst contract burns it in about 0.15 s, and a block full
 /// of ordinary messages grants less.
 const SHARED_FUEL: u64 = 48_000_000;
-/// What each source may burn whatever the others have, so that a costly lane holds up no other.
+/// The fuel that each source may burn regardless of the others, so that a costly lane delays no
+/// other.
 const RESERVED_FUEL: u64 = 4_000_000;
 
-/// The fuel of one block so far.
+/// The fuel used so far in one block.
 pub struct BlockFuel {
     by_source: Vec<u64>,
     total: u64,
 }
 
 impl BlockFuel {
-    /// An empty block, on one of so many ledgers.
+    /// The count for an empty block, in a network of this many ledgers.
     pub fn new(ledgers: usize) -> Self {
         Self { by_source: vec![0; ledgers], total: 0 }
     }
 
-    /// How much more `source` may have. `None` if it has had more than that already.
+    /// The fuel that `source` may still use. `None` if it has already exceeded its limit.
     #[inline]
     pub fn room(&self, source: LedgerId) -> Option<u64> {
         RESERVED_FUEL
@@ -32,7 +34,7 @@ impl BlockFuel {
             .max(SHARED_FUEL.checked_sub(self.total))
     }
 
-    /// Counts fuel from `source`.
+    /// Records fuel used by `source`.
     pub fn add(&mut self, source: LedgerId, fuel: u64) {
         self.by_source[source.index()] += fuel;
         self.total += fuel;

@@ -1,12 +1,12 @@
-//! What a ledger has at stake with one other ledger in one asset: the position, the cap that bounds
-//! it, the suspense account, and the other ledger's cap, from which the room for sending follows.
+//! A ledger's exposure to one other ledger in one asset (limits.md, "The rules"): the position, its
+//! cap, the suspense account, and the other ledger's cap.
 
 use tidewater_protocol::{MAX_CAP, canonical};
 
 /// The limits for one other ledger and one asset.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AssetLimits {
-    /// All that was credited from the other ledger, less all that was debited here and sent to it.
+    /// The total credited from the other ledger, less the total debited here and sent to it.
     pub position: i128,
     /// The highest position that a transfer or refund may lead to.
     pub cap: u128,
@@ -33,10 +33,10 @@ impl AssetLimits {
         self.position.saturating_add(amount.into()) <= self.cap as i128
     }
 
-    /// How much more this ledger may send without passing the other's cap: that cap, less what it
-    /// sent and did not get back, plus the transfers from there that it credited.
+    /// The amount that this ledger may still send within the other ledger's cap: that cap, less
+    /// what this ledger sent and did not get back, plus the transfers that it credited from there.
     ///
-    /// A refund in suspense has come back too, though it is not in the position.
+    /// A suspended refund has come back too, although it is not part of the position.
     #[inline]
     pub fn room(&self) -> u128 {
         self.announced_cap.saturating_add(self.suspense).saturating_add_signed(self.position)
@@ -48,14 +48,14 @@ impl AssetLimits {
         self.position = self.position.saturating_add(amount.into());
     }
 
-    /// Records that `amount` was debited from an account here and sent to the other ledger.
-    /// Nothing else lowers a position: in particular, returning a refused transfer does not.
+    /// Records that `amount` was debited from an account here and sent to the other ledger. Nothing
+    /// else lowers a position. In particular, refunding a failed transfer does not.
     #[inline]
     pub fn record_debit(&mut self, amount: u128) {
         self.position = self.position.saturating_sub_unsigned(amount);
     }
 
-    /// Records a refund that no account was credited with.
+    /// Adds a refund that could not be credited to the suspense account.
     pub fn suspend(&mut self, amount: u64) {
         self.suspense = self.suspense.saturating_add(amount.into());
     }

@@ -45,12 +45,12 @@ impl InboundLimits {
         self.next_order
     }
 
-    /// The digest of their last order, or zeros.
+    /// The digest of the governors' last order, or zeros if there was none.
     pub fn last_order(&self) -> Digest {
         self.last_order
     }
 
-    /// Executes an order that has been checked.
+    /// Executes an order that has been checked. `order` is its digest.
     pub(super) fn execute(&mut self, change: &LimitChange, order: Digest) {
         (self.next_order, self.last_order) = (self.next_order + 1, order);
         match *change {
@@ -59,8 +59,8 @@ impl InboundLimits {
             LimitChange::SetShares { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
-            // It is a credit like any other. Left out of the position, it would let the source
-            // credit the same value once more.
+            // limits.md, "Position": a pay-out is a credit. Otherwise the source could credit the
+            // same value again.
             LimitChange::PayOut { asset, amount, .. } => {
                 let limits = &mut self.assets[usize::from(asset)];
                 limits.suspense -= u128::from(amount);

@@ -1,8 +1,7 @@
-//! Limits on the value that each other ledger can create here (docs/limits.md).
+//! The limits on the value that each other ledger can create on this one (limits.md).
 //!
-//! For each source and asset there is a position with a cap. A transfer that would exceed it is
-//! refused, and such a refund goes to a suspense account. The ledger that embeds this module moves
-//! the balances: the module knows no accounts, does no I/O and reads no clock.
+//! For each source and asset there is a position with a cap. A transfer that would exceed the cap
+//! fails and is refunded. A refund that would exceed it goes to a suspense account.
 
 mod asset;
 mod inbound;
@@ -24,7 +23,7 @@ use crate::budget::{Backlog, Limiter};
 pub struct LimitsConfig {
     /// The highest position that a credit may lead to.
     pub cap: u128,
-    /// What a ledger takes from each source, and from its own users.
+    /// The budget that a ledger grants each source, and its own users.
     pub budget: Budget,
 }
 
@@ -38,16 +37,17 @@ impl Default for LimitsConfig {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
     ledger: LedgerId,
-    /// By source. In the ledger's own place, only the budget and the count of orders are used.
+    /// The inbound limits, by source. This ledger's own entry uses only the budget and the order
+    /// number.
     inbound: Vec<InboundLimits>,
-    /// By destination.
+    /// The backlog of each outbound lane, by destination.
     pub(crate) backlogs: Vec<Backlog>,
 }
 
 canonical!(struct Limits { ledger, inbound, backlogs });
 
 impl Limits {
-    /// The limits at genesis of `ledger`, one of `ledgers`.
+    /// The genesis limits of `ledger`, in a network of this many `ledgers`.
     pub fn new(config: LimitsConfig, ledger: LedgerId, ledgers: usize, assets: u16) -> Self {
         Self {
             ledger,
@@ -56,7 +56,7 @@ impl Limits {
         }
     }
 
-    /// Whether decoded limits are for so many ledgers and assets, with caps and budgets that are valid.
+    /// Whether decoded limits cover this many ledgers and assets, and have valid caps and budgets.
     pub fn is_well_formed(&self, ledgers: usize, assets: u16) -> bool {
         let inbound = |lane: &InboundLimits| {
             lane.assets().len() == assets.into()
@@ -72,25 +72,27 @@ impl Limits {
         self.inbound.get(source.index()).filter(|_| source != self.ledger)
     }
 
-    /// The same, to change them.
+    /// The limits on the lane from `source`, for changing.
     ///
     /// # Panics
+    ///
     /// If there is no such ledger.
     #[inline]
     pub fn inbound_mut(&mut self, source: LedgerId) -> &mut InboundLimits {
         &mut self.inbound[source.index()]
     }
 
-    /// What is at stake with the ledger `other` in `asset`.
+    /// The exposure to the ledger `other` in `asset`.
     ///
     /// # Panics
+    ///
     /// If there is no such ledger or asset.
     #[inline]
     pub fn asset_mut(&mut self, other: LedgerId, asset: u16) -> &mut AssetLimits {
         &mut self.inbound[other.index()].assets[usize::from(asset)]
     }
 
-    /// Takes note of a limit that `destination` has announced. `None` if it cannot be one.
+    /// Records a limit that `destination` has announced. `None` if the announcement is invalid.
     pub fn on_announcement(
         &mut self,
         destination: LedgerId,
@@ -106,7 +108,7 @@ impl Limits {
         }
     }
 
-    /// The limits on `source`, which may be the ledger itself, as it reports them.
+    /// A summary of the limits on `source`, which may be this ledger itself.
     pub(crate) fn summary(&self, source: LedgerId, pause: Option<Pause>) -> LaneSummary {
         let lane = &self.inbound[source.index()];
         let assets = self.inbound(source).map_or_else(Vec::new, |lane| lane.assets().to_vec());
@@ -114,9 +116,10 @@ impl Limits {
         LaneSummary { source, pause, next_order, budget, assets }
     }
 
-    /// Whether `order` is the next for its lane, and valid. False if it is the one last executed.
+    /// Verifies `order` (limits.md, "Orders"). Returns false if it is the order last executed.
     pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, VerifyError> {
         let Lane { source, destination } = order.lane;
+        // Shares apply only to the ledger's own users, and caps and pauses only to other ledgers.
         let suits_lane = match order.change {
             LimitChange::SetBudget(_) => true,
             LimitChange::SetShares { .. } => source == destination,
@@ -128,7 +131,7 @@ impl Limits {
         if lane.last_order() == order.digest(genesis.network) {
             return Ok(false);
         }
-        // An order works only under the lane's next number, so none can be replayed.
+        // An order is valid only with the lane's next number, so none can be replayed.
         if order.number != lane.next_order() {
             return Err(VerifyError::OrderNumber {
                 found: order.number,
@@ -157,11 +160,12 @@ impl Limits {
             }
             LimitChange::Pause | LimitChange::Resume => {}
         }
+        // A quorum of this ledger's governors approved the order.
         order.verify(genesis).map(|()| true)
     }
 
-    /// Executes an order that [`check_order`](Self::check_order) has just allowed. The ledger
-    /// credits a pay-out's account, gives sponsors their shares, and sends the change's announcement.
+    /// Records an order that [`check_order`](Self::check_order) has just accepted. The caller
+    /// credits a pay-out, sets the shares, and sends the announcement.
     pub fn execute_order(&mut self, order: &LimitOrder, genesis: &Genesis) {
         self.inbound_mut(order.lane.source).execute(&order.change, order.digest(genesis.network));
     }

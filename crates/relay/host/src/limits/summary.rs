@@ -1,4 +1,4 @@
-//! One lane's limits as a ledger reports them.
+//! A summary of one lane's limits, as a ledger reports it to clients.
 
 use tidewater_protocol::{Budget, LedgerId, Pause, canonical};
 
@@ -7,15 +7,15 @@ use super::AssetLimits;
 /// The state of the limits on one inbound lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LaneSummary {
-    /// The ledger that sends on it.
+    /// The lane's source.
     pub source: LedgerId,
-    /// Why it is paused, if it is.
+    /// Why the lane is paused, if it is.
     pub pause: Option<Pause>,
     /// The number that the governors' next order must have.
     pub next_order: u64,
-    /// What the ledger takes from that source.
+    /// The budget that the ledger grants the source.
     pub budget: Budget,
-    /// By asset. There are none if the source is the ledger itself.
+    /// The limits by asset. Empty if the source is the ledger itself.
     pub assets: Vec<AssetLimits>,
 }
 

@@ -1,6 +1,7 @@
-//! This ledger's own eras and epochs: which committee answers for it, and every one that ever did.
-//! A block ends at most one epoch. Each handover and recovery is kept for ever with what proves it,
-//! since that cannot be made again.
+//! This ledger's own eras and epochs, and the committee of each (protocol.md, section 6).
+//!
+//! A block ends at most one epoch. Every handover and recovery is kept for ever with its proof,
+//! because the proof cannot be made again.
 
 use tidewater_protocol::{
     Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Epoch, Era, Genesis,
@@ -10,13 +11,14 @@ use tidewater_protocol::{
 
 use crate::Verifier;
 
-/// How many seats the committees that a ledger takes on in one day may have between them: some 400
-/// changes among 40 validators. Each is kept for ever, here and at every destination. A guilty quorum
-/// can make true changes without end, which freezes nothing, so this bounds how fast those states grow.
+/// The most members that one day's new committees may have in total, which allows about 400 changes
+/// among 40 validators. Every committee is kept for ever, here and at every destination. A
+/// Byzantine quorum can make valid changes without end, so this bounds how fast that state grows.
 const MEMBERS_PER_DAY: usize = 16 * MAX_MEMBERS;
 const DAY_MS: u64 = 86_400_000;
 
-/// The end of one of this ledger's epochs, and as much of its proof as has come back in blocks.
+/// The end of one of this ledger's epochs, with the parts of its proof that have been submitted so
+/// far.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochChange {
     /// The epoch's last header.
@@ -41,7 +43,7 @@ impl EpochChange {
         self.certificate.is_none()
     }
 
-    /// The handover for others to follow, once it is complete.
+    /// The handover for other ledgers to follow, once its certificate is stored.
     pub fn handover(&self) -> Option<Handover> {
         Some(Handover::certified(self.certificate.clone()?, self.next().clone()))
     }
@@ -50,7 +52,7 @@ impl EpochChange {
 /// The beginning of one of this ledger's eras.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EraStart {
-    /// The governors' order.
+    /// The recovery that the governors signed.
     pub recovery: Recovery,
     /// The era's first header.
     pub header: Header,
@@ -64,22 +66,23 @@ canonical!(struct EraStart { recovery, header, signed_header });
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct PendingRecovery {
     recovery: Recovery,
-    /// The block time from which it takes effect. Unset only within the block that accepts it.
+    /// The block time from which the recovery takes effect. `None` only within the block that
+    /// accepts it.
     due_ms: Option<u64>,
 }
 
 canonical!(struct PendingRecovery { recovery, due_ms });
 
-/// What a ledger shows everybody of its pending recovery.
+/// The public summary of a pending recovery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScheduledRecovery {
-    /// The era that it will begin.
+    /// The era that the recovery will begin.
     pub era: Era,
     /// That era's first epoch.
     pub epoch: Epoch,
     /// The digest of that epoch's committee.
     pub committee: Digest,
-    /// The block time from which it takes effect.
+    /// The block time from which the recovery takes effect.
     pub due_ms: u64,
 }
 
@@ -87,12 +90,12 @@ canonical!(struct ScheduledRecovery { era, epoch, committee, due_ms });
 
 #[derive(Clone, Default)]
 pub(super) struct Epochs {
-    /// Of all eras, oldest first.
+    /// The epoch changes of all eras, oldest first.
     pub epoch_changes: Vec<EpochChange>,
-    /// Oldest first.
+    /// The start of each era after the first, oldest first.
     pub recoveries: Vec<EraStart>,
     pending: Option<PendingRecovery>,
-    /// The change by which the block in hand ends the epoch.
+    /// The committee change with which the current block ends the epoch.
     decided: Option<CommitteeChange>,
     /// Whether evidence has frozen this ledger's outbound lanes in this era.
     pub outbound_frozen: bool,
@@ -118,7 +121,7 @@ impl Epochs {
         })
     }
 
-    /// The endings of the current era.
+    /// The epoch changes of the current era.
     fn current_changes(&self) -> &[EpochChange] {
         &self.epoch_changes[self
             .epoch_changes
@@ -141,7 +144,8 @@ impl Epochs {
         begun_by.map_or(first, EpochChange::next)
     }
 
-    /// Whether the committee that `checkpoint` names has answered for this ledger in that era and epoch.
+    /// Whether the committee that `checkpoint` names was this ledger's committee in that era and
+    /// epoch.
     pub fn has_committee(&self, checkpoint: &Checkpoint, genesis: &Genesis) -> bool {
         let recoveries = self.recoveries.iter().map(|it| &it.header);
         let recovered = recoveries.map(|it| (it.era, it.epoch, it.committee));
@@ -177,7 +181,7 @@ impl Epochs {
             .handover()
     }
 
-    /// Where the members of the sitting committee listen.
+    /// The network addresses of the current committee's members.
     pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
         let first = self.recoveries.last().map_or(&genesis.addresses, |it| &it.recovery.addresses);
         self.current_changes()
@@ -185,13 +189,15 @@ impl Epochs {
             .map_or(first, |epoch_change| &epoch_change.change.proposal.addresses)
     }
 
-    /// Takes note of a conviction about this ledger, and says whether it is the first to freeze.
+    /// Applies evidence about this ledger. Returns whether it is the first of this era to freeze
+    /// the outbound lanes.
     pub fn freeze_outbound(&mut self, verified: &VerifiedEvidence) -> bool {
         let is_current = verified.era() == self.era();
         verified.freezes() && is_current && !std::mem::replace(&mut self.outbound_frozen, true)
     }
 
-    /// Checks that a block at `now_ms` may end `epoch`. A recovery starts a new count.
+    /// Checks that a block at `now_ms` may end `epoch` (ledger.md, "Committees and evidence"). A
+    /// recovery resets the count.
     pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), VerifyError> {
         let is_recent = |it: &&EpochChange| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
         let recent = self.current_changes().iter().rev().take_while(is_recent);
@@ -200,26 +206,29 @@ impl Epochs {
         may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { members: seats })
     }
 
-    /// Has the block in hand end the epoch by `change`. Says whether that epoch was still to end.
+    /// Makes the current block end the epoch with `change`. Returns false if the epoch has already
+    /// ended.
     pub fn change(
         &mut self,
         change: &CommitteeChange,
         genesis: &Genesis,
     ) -> Result<bool, VerifyError> {
         let (found, current) = (change.proposal.epoch, self.epoch());
+        // Section 6, "Changing the committee": changes apply in order, one to a block.
         if found > current {
             return Err(VerifyError::EpochAhead { found, current });
         }
         if found < current || self.decided.is_some() {
             return Ok(false);
         }
+        // Section 6, "Changing the committee": a quorum of the current committee decided on it.
         change.verify(genesis, self.committee(current, genesis))?;
         self.decided = Some(change.clone());
         Ok(true)
     }
 
-    /// Makes `recovery` the pending one, and says whether that changed anything. An order for a
-    /// greater era replaces a pending one, and has a delay of its own.
+    /// Makes `recovery` the pending one, and returns whether that changed anything. A recovery for
+    /// a later era replaces the pending one, and starts a new delay.
     pub fn recover(
         &mut self,
         recovery: &Recovery,
@@ -228,13 +237,15 @@ impl Epochs {
     ) -> Result<bool, VerifyError> {
         let pending = self.pending.as_ref().map(|pending| pending.recovery.era);
         let is_waiting = pending == Some(recovery.era) && lost.is_none();
-        // Eras only rise, so no order can be replayed.
+        // Section 6, "Recovery": the era must rise, so no recovery can be replayed.
         if recovery.era <= self.era() || Some(recovery.era) < pending || is_waiting {
             return Ok(false);
         }
+        // Section 6: a quorum of the governors, and at least two, approved the recovery.
         recovery.verify(genesis)?;
         if let Some(lost @ SignedHeader { header, .. }) = lost {
-            // No block can hold a header that comes after it, unless the ledger has been set back.
+            // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
+            // only if history was lost.
             let is_ahead = (header.era, header.height) > (self.era(), self.height);
             if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
                 return Err(VerifyError::NothingLost { found: header.height });
@@ -247,10 +258,11 @@ impl Epochs {
     }
 
     /// Makes `header` the first of a new era if a recovery is due, or else a handover if the block
-    /// chose one.
+    /// holds a committee change.
     pub fn apply_transitions(&mut self, header: &mut Header, genesis: &Genesis) {
         let delayed_ms = header.time_ms.saturating_add(genesis.recovery_delay_ms);
-        // A committee that still works is replaced only after a delay in which others can see that.
+        // Section 6, "Recovery": a working committee is replaced only after a delay in which others
+        // can see the recovery.
         let is_due = |pending: &mut PendingRecovery| {
             *pending.due_ms.get_or_insert(delayed_ms) <= header.time_ms || self.outbound_frozen
         };
@@ -267,7 +279,7 @@ impl Epochs {
         header.next = self.decided.as_ref().map(|change| change.proposal.next.digest());
     }
 
-    /// Keeps the finished `header`, if it begins an era or ends an epoch.
+    /// Stores the finished `header`, if it begins an era or ends an epoch.
     pub fn record(&mut self, header: &Header) {
         self.height = header.height;
         if let Some(start) = self.recoveries.last_mut()
@@ -286,7 +298,7 @@ impl Epochs {
         }
     }
 
-    /// Keeps the certificate of one of our handovers, and says whether it was missing.
+    /// Stores the certificate of one of this ledger's handovers. Returns whether it was missing.
     pub fn store_certificate(
         &mut self,
         certificate: &Certificate,
@@ -301,7 +313,8 @@ impl Epochs {
         let ends = |it: &EpochChange| (it.header.era, it.header.epoch) == (checkpoint.era, found);
         let index = self.epoch_changes.iter().rposition(ends);
         let index = index.ok_or(VerifyError::EpochAhead { found, current })?;
-        // No light client follows a batch certificate, and the one that is kept is never replaced.
+        // Section 6: only an aggregate certificate of the handover's checkpoint can be followed. A
+        // stored one is never replaced.
         if self.epoch_changes[index].header.checkpoint() != *checkpoint
             || !certificate.is_aggregate()
         {
@@ -310,12 +323,14 @@ impl Epochs {
         if !self.epoch_changes[index].awaits_certificate() {
             return Ok(false);
         }
+        // Section 5: a quorum of the outgoing committee signed it.
         verifier.verify_certificate(certificate, self.committee(found, genesis))?;
         self.epoch_changes[index].certificate = Some(certificate.clone());
         Ok(true)
     }
 
-    /// Keeps the finality proof of one of our handovers or recoveries, and says whether it was missing.
+    /// Stores the finality proof of one of this ledger's handovers or recoveries. Returns whether
+    /// it was missing.
     pub fn store_signed_header(
         &mut self,
         signed_header: &SignedHeader,
@@ -336,6 +351,7 @@ impl Epochs {
         if kept.is_some() {
             return Ok(false);
         }
+        // Section 4: a quorum of this ledger's replicas signed it.
         signed_header.verify(genesis)?;
         *kept = Some(signed_header.clone());
         Ok(true)

@@ -1,8 +1,9 @@
-//! The evidence that a ledger has recorded.
+//! The evidence log: a ledger's deduplicated record of verified evidence (ledger.md, "Committees
+//! and evidence").
 //!
-//! A piece is kept only if it proves something that no earlier piece did, so a validator that
-//! equivocates at every height takes one place for each source. Each source has its own budget of
-//! bytes, so evidence about one never crowds out evidence about another.
+//! Evidence is kept only if it proves something new, so a validator that equivocates at every
+//! height takes one entry for each source. Each source has its own size limit, so evidence about
+//! one cannot displace evidence about another.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -23,9 +24,9 @@ pub(super) struct EvidenceLog {
 canonical!(struct EvidenceLog { evidence, bytes, findings });
 
 impl EvidenceLog {
-    /// Keeps `evidence` if it proves something new and fits, and says whether it did.
+    /// Stores `evidence` if it proves something new and fits. Returns whether it was stored.
     ///
-    /// Essential evidence is kept regardless. The caller must bound how often that happens.
+    /// Essential evidence is stored regardless. The caller must bound how often that happens.
     pub fn record(
         self: &mut Arc<Self>,
         evidence: &Evidence,
@@ -47,7 +48,7 @@ impl EvidenceLog {
         true
     }
 
-    /// Whether the log shows the same offence of the same committee already.
+    /// Whether the log already shows the same offence by the same committee.
     pub fn has_offence(&self, verified: &VerifiedEvidence) -> bool {
         self.findings.contains(&verified.summary())
     }

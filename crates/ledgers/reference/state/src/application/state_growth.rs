@@ -1,4 +1,5 @@
-//! What a transaction leaves in the state. All of it counts against its sponsor's quota.
+//! The actions that add to the ledger's state: nonce gaps, new accounts and contracts. All of it
+//! counts against the sponsor's quota (ledger.md, "Lasting state").
 
 use tidewater_protocol::VerifyingKey;
 
@@ -28,8 +29,8 @@ impl Application {
         if must_wait { Err(OverLimit::indefinitely(NONCE_GAPS)) } else { Ok(()) }
     }
 
-    /// Uses a nonce. If that leaves a gap which the quota cannot hold, the lowest gap counts as used.
-    /// Assumes that [`check_gaps`](Self::check_gaps) has passed.
+    /// Uses a nonce that has passed [`check_gaps`](Self::check_gaps). If that leaves a gap which
+    /// the quota cannot hold, the lowest gap is retired.
     pub(super) fn use_nonce(&mut self, account: AccountId, nonce: u64, time_ms: u64) {
         let (sponsor, before) = (self.sponsors.of(account), self.accounts.gaps(account));
         let may_grow = self.has_room_for_gap(sponsor, before);
@@ -38,7 +39,8 @@ impl Application {
         self.quotas.resize(sponsor, bytes(before), bytes(self.accounts.gaps(account)));
     }
 
-    /// Gives out the next number, to an account with `key` or to a contract of `code_bytes`.
+    /// Allocates the next account number, for an account with `key` or for a contract of
+    /// `code_bytes`.
     pub(super) fn create(
         &mut self,
         creator: AccountId,

@@ -1,20 +1,20 @@
-//! Tells a failure of this machine from a verdict on a contract.
+//! Distinguishes a failure of this machine from a contract's deterministic failure.
 //!
-//! Every replica must reach the same verdict, and an allocation can fail on one and succeed on
+//! Every replica must reach the same result, but an allocation can fail on one and succeed on
 //! another. Rust aborts when its own allocations fail. The interpreter returns an error instead, or
-//! makes `memory.grow` answer -1. Here each of those stops the process too, before anything that the
-//! block did is stored or signed. After a restart the block is executed again.
+//! makes `memory.grow` return -1. This module stops the process in those cases too, before the
+//! block's effects are stored or signed. After a restart the block is executed again.
 
 use wasmi::errors::{ErrorKind, InstantiationError, MemoryError, TableError};
 use wasmi::{Error, ResourceLimiter, TrapCode};
 use wasmi_core::LimiterError;
 
-/// The bytes of memory that a call may have.
+/// The most bytes of memory that a call may use.
 const MAX_MEMORY: usize = 2 << 20;
-/// The elements of its one table.
+/// The most elements in a contract's table.
 const MAX_TABLE: usize = 1024;
 
-/// Returns `error` if every replica would meet it too, and stops the process otherwise.
+/// Returns `error` if every replica would get it too, and stops the process otherwise.
 pub(super) fn deterministic(error: Error) -> Error {
     let is_out_of_memory = match error.kind() {
         ErrorKind::TrapCode(TrapCode::OutOfSystemMemory)
@@ -38,7 +38,7 @@ pub(super) fn deterministic(error: Error) -> Error {
 fn stop() -> ! {
     tracing::error!(
         "memory allocation failed while compiling or running a contract: stopping, because that is \
-         no verdict on the contract. Give this process more memory"
+         not the contract's fault. Give this process more memory"
     );
     std::process::abort()
 }

@@ -1,5 +1,7 @@
-//! All that a contract can see and do. Nothing here touches the books: writes and the outgoing
-//! message are collected, and take effect only if the call returns.
+//! The functions that a contract can import (contracts.md, "Writing one").
+//!
+//! None of them changes the ledger's state. The writes and the outgoing message are collected, and
+//! take effect only if the call succeeds.
 
 use super::engine_failure::InstanceLimits;
 use super::prices;
@@ -10,7 +12,7 @@ use tidewater_host::Outgoing;
 use tidewater_protocol::LedgerId;
 use wasmi::{Caller, Engine, Error, Linker, Memory, TrapCode};
 
-/// The longest message that a contract may send. Every ledger takes one so long.
+/// The longest message that a contract may send. Every ledger accepts this length.
 const MAX_SENT: usize = 60 << 10;
 
 pub(crate) struct CallContext {
@@ -55,7 +57,7 @@ pub(super) fn linker(engine: &Engine) -> Result<Linker<CallContext>, Error> {
     Ok(linker)
 }
 
-/// A host function that only returns a number.
+/// An imported function that only returns a number.
 fn query<T>(answer: fn(&CallContext) -> T) -> impl Fn(Context) -> Result<T, Error> {
     move |mut context| {
         burn(&mut context, prices::HOST_CALL)?;
@@ -121,7 +123,7 @@ fn write(context: &mut Context, at: u32, room: u32, bytes: &[u8]) -> Result<(), 
     Ok(pay(context, bytes.len())?.write(context, at as usize, bytes)?)
 }
 
-/// Charges for moving `len` bytes, and gives access to the memory in return.
+/// Charges for copying `len` bytes, and returns the contract's memory.
 fn pay(context: &mut Context, len: usize) -> Result<Memory, Error> {
     burn(context, prices::BUFFER + len as u64 / prices::BUFFER_BYTES_PER_FUEL)?;
     context.data().memory.ok_or_else(|| Error::new("no memory"))

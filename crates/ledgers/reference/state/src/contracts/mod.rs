@@ -1,6 +1,7 @@
-//! WebAssembly contracts; `docs/contracts.md` tells their authors what they may do.
-//! A contract reaches its own storage and one outgoing message, and no balance, cursor or
-//! committee. Its time, memory and storage are bounded, and a failed call changes nothing.
+//! WebAssembly contracts (contracts.md).
+//!
+//! A contract can use its own storage and send one message. It has no access to any balance, cursor
+//! or committee. Its time, memory and storage are bounded, and a failed call changes nothing.
 
 mod engine_failure;
 mod imports;
@@ -26,24 +27,24 @@ use crate::AccountId;
 /// A deployed contract.
 #[derive(Clone)]
 pub struct Contract {
-    /// The account that deployed it, and that alone may remove it.
+    /// The account that deployed the contract. Only this account may remove it.
     pub(crate) owner: AccountId,
     pub(crate) program: Arc<Program>,
     pub(crate) storage: Storage,
 }
 
 impl Contract {
-    /// Its WebAssembly module.
+    /// The contract's WebAssembly module.
     pub fn code(&self) -> &Bytes {
         &self.program.code
     }
 
-    /// What it takes of its sponsor's quota.
+    /// The bytes that the contract takes of its sponsor's quota.
     pub(crate) fn state_bytes(&self) -> u64 {
         self.program.memory_bytes + self.storage.size()
     }
 
-    /// What it has stored under `key`.
+    /// The value that the contract has stored under `key`.
     pub fn get(&self, key: &[u8]) -> Option<&Bytes> {
         self.storage.get(key)
     }
@@ -58,7 +59,7 @@ impl Contracts {
         self.0.insert(account, Contract { owner, program, storage });
     }
 
-    /// Removes a contract, if it is `owner`'s.
+    /// Removes a contract, if `owner` deployed it.
     pub fn remove(&mut self, account: AccountId, owner: AccountId) -> Option<Contract> {
         self.get(account).filter(|contract| contract.owner == owner)?;
         self.0.remove(&account)
@@ -85,7 +86,8 @@ impl Contracts {
             reader.read::<Vec<(_, _, Bytes, Vec<(Bytes, Bytes)>)>>()?
         {
             let program = Program::compile(&code).map_err(|_| DecodeError::Invalid("contract"))?;
-            // Copies, so that one small value does not keep the whole snapshot in memory.
+            // The bytes are copied, so that one small value does not keep the whole snapshot in
+            // memory.
             let copy = |bytes: Bytes| Bytes::copy_from_slice(&bytes);
             let storage = pairs.into_iter().map(|(key, value)| (copy(key), copy(value))).collect();
             contracts.insert(account, Contract { owner, program: Arc::new(program), storage });

@@ -1,7 +1,7 @@
-//! What a contract's work costs in fuel. These prices are part of the ledger's rules.
+//! The fuel prices of a contract's operations. They are part of the ledger's rules.
 //!
-//! Each is set so that its worst known case takes less than three times as long, for its fuel, as a
-//! plain loop. `benches/prices.rs` measures that.
+//! Each price is set so that its worst known case takes less than three times as long per unit of
+//! fuel as a plain loop. `benches/prices.rs` measures this.
 
 use wasmi::{CustomFuelCosts, OperatorCost};
 
@@ -11,33 +11,34 @@ pub(super) const START: u64 = 600;
 pub(super) const START_ITEM: u64 = 40;
 /// Each table element, and each operator of a constant expression.
 pub(super) const START_ELEMENT: u64 = 8;
-/// Copying, filling or zeroing so many bytes costs one unit.
+/// Copying, filling or zeroing this many bytes costs one unit.
 pub(super) const BYTES_PER_FUEL: u64 = 64;
 
 /// Calling a host function. The prices of `get`, `set` and sending include it.
 pub(super) const HOST_CALL: u64 = 24;
 /// Each buffer that a host function reads or writes, before its bytes.
 pub(super) const BUFFER: u64 = 20;
-/// So many bytes of such a buffer cost one unit.
+/// This many bytes of a buffer cost one unit.
 pub(super) const BUFFER_BYTES_PER_FUEL: u64 = 8;
 /// Looking a key up in storage.
 pub(super) const GET: u64 = 100;
-/// Writing a pair, before its bytes.
+/// Writing a key and its value, before their bytes.
 pub(super) const SET: u64 = 400;
 /// Each byte of a key that is looked up or written, for the comparisons.
 pub(super) const KEY_BYTE: u64 = 1;
-/// Each byte of a message that a contract sends. The price is far above the time that it takes, so
-/// that a source can bound the bytes of the replies by the fuel that it lets out.
+/// Each byte of a message that a contract sends. The price is far above the time taken, so that a
+/// call's fuel bounds the size of its reply.
 pub(super) const SENT_BYTE: u64 = crate::budget::REPLY_BYTE_FUEL;
-/// The fields of such a message, and hashing it into its lane.
+/// The fixed fields of a sent message, and hashing it into its lane.
 pub(super) const SEND: u64 = 48 * SENT_BYTE;
 
-/// Validating, compiling and starting a module, in the worst case for its length.
+/// The fuel for validating, compiling and starting a module, in the worst case for its length.
 pub fn deploy_fuel(code_bytes: usize) -> u64 {
     100_000 + 60 * code_bytes as u64
 }
 
-/// Instructions that are not listed cost one unit, or nothing if they only give structure.
+/// The prices of instructions. One that is not listed costs one unit, or nothing if it is only
+/// structural.
 pub(super) fn operators() -> OperatorCost {
     let mut cost = OperatorCost::default();
     macro_rules! price {
@@ -55,7 +56,7 @@ pub(super) fn operators() -> OperatorCost {
         4 => i32_div_s i32_div_u i32_rem_s i32_rem_u i64_div_s i64_div_u i64_rem_s i64_rem_u;
         4 => f32_add f32_sub f32_min f32_max f32_ceil f32_floor f32_trunc f32_nearest
             f64_add f64_sub f64_min f64_max f64_ceil f64_floor f64_trunc f64_nearest;
-        // An operator with one operand can be chained, with no other instruction to pay beside it.
+        // Unary operators can be chained, with no other instruction between them to share the cost.
         4 => i32_eqz i64_eqz i32_wrap_i64 i64_extend_i32_s i64_extend_i32_u
             i32_extend8_s i32_extend16_s i64_extend8_s i64_extend16_s i64_extend32_s;
         2 => f32_neg f32_abs f32_copysign f64_neg f64_abs f64_copysign

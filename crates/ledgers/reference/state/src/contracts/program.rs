@@ -1,5 +1,5 @@
-//! A compiled contract. Every call gets a fresh instance, so only its storage outlives a call.
-//! What a call costs and how it ends depend on nothing but the code, the storage and the call.
+//! A compiled contract. Every call gets a fresh instance, so only the contract's storage outlives a
+//! call. A call's cost and result depend only on the code, the storage and the call.
 
 use super::engine_failure::deterministic;
 use super::imports::{self, CallContext};
@@ -11,7 +11,7 @@ use wasmi::{CompilationMode, Config, EnforcedLimits, Engine, Linker, Module, Sto
 /// The size of the largest module.
 pub const MAX_CODE: usize = 256 << 10;
 
-/// Why some bytes are not a contract.
+/// Why a module is not a valid contract.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("not a valid contract: {0}")]
 pub struct InvalidContract(String);
@@ -20,7 +20,7 @@ pub(super) fn invalid(why: impl ToString) -> InvalidContract {
     InvalidContract(why.to_string())
 }
 
-/// Turns WebAssembly, as text or binary, into a module that a ledger would deploy.
+/// Converts WebAssembly text or binary into a module, and checks that a ledger would deploy it.
 pub fn assemble(source: &[u8]) -> Result<Bytes, InvalidContract> {
     let code = Bytes::from(wat::parse_bytes(source).map_err(invalid)?.into_owned());
     Ok(Program::compile(&code)?.code)
@@ -31,7 +31,7 @@ pub(crate) struct Program {
     module: Module,
     linker: Linker<CallContext>,
     start_fuel: u64,
-    /// An upper bound on the memory that this keeps.
+    /// An upper bound on the memory that the compiled contract uses.
     pub memory_bytes: u64,
 }
 
@@ -40,9 +40,11 @@ impl Program {
         if code.len() > MAX_CODE {
             return Err(invalid(format!("{} bytes, and at most {MAX_CODE} fit", code.len())));
         }
-        // All of it first: wasmi's translator otherwise meets an operator before its validator does.
+        // The whole module is validated first. Otherwise wasmi's translator sees an operator before
+        // its validator does.
         let measures = validation::validate(code)?;
-        // An engine never frees code, so each program has its own and a refused one leaves nothing.
+        // An engine never frees code, so each program has its own, and a rejected one leaks
+        // nothing.
         let engine = Engine::new(&rules());
         let module = Module::new(&engine, code).map_err(deterministic).map_err(invalid)?;
         let memory = module.get_export("memory").and_then(|export| export.memory().copied());
@@ -59,7 +61,8 @@ impl Program {
         Ok(program)
     }
 
-    /// Runs one call. Returns the fuel that it burned, and the host with what the call left in it.
+    /// Runs one call. Returns the fuel burned and, on success, the context with the call's writes
+    /// and message.
     pub fn run(&self, context: CallContext, fuel: u64) -> (u64, Result<CallContext, MessageError>) {
         let Some(left) = fuel.checked_sub(self.start_fuel) else {
             return (0, Err(MessageError::OutOfFuel));
@@ -97,7 +100,7 @@ fn rules() -> Config {
         .consume_fuel(true)
         .operator_cost(prices::operators())
         .fuel_cost(prices::bulk())
-        // Lazy compilation charges the first caller, and a restarted replica has another first caller.
+        // Lazy compilation charges the first caller, which would differ on a restarted replica.
         .compilation_mode(CompilationMode::Eager)
         .enforced_limits(EnforcedLimits::strict())
         .allow_start_fn(false)

@@ -1,15 +1,15 @@
-//! A contract's bounded key-value storage, and a draft of changes to it that can be thrown away.
-//! An empty value and a missing one are the same thing.
+//! A contract's bounded key-value storage, and a draft of uncommitted writes to it. An empty value
+//! is the same as a missing one.
 
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(super) const MAX_KEY: usize = 256;
 pub(super) const MAX_VALUE: usize = 16 << 10;
-/// What a pair weighs besides its bytes, so that tiny pairs are bounded too.
+/// The fixed overhead of a key-value pair, which bounds the number of tiny pairs.
 const OVERHEAD: usize = 192;
 
-/// Its bytes count twice, because snapshots hold them too.
+/// The quota that a pair uses. Its bytes count twice, because snapshots hold them too.
 fn weight(key: &[u8], value: &[u8]) -> u64 {
     if value.is_empty() { 0 } else { (OVERHEAD + 2 * (key.len() + value.len())) as u64 }
 }
@@ -42,7 +42,7 @@ impl Storage {
     pub fn commit(&mut self, draft: Draft) {
         let Draft { base, writes, .. } = draft;
         self.size = base.size;
-        // With the draft's share gone, the pairs change in place.
+        // Dropping the draft's reference lets the map be changed in place.
         drop(base);
         for (key, value) in writes {
             let pairs = Arc::make_mut(&mut self.pairs);
@@ -75,7 +75,7 @@ impl Draft {
         self.writes.get(key).or_else(|| self.base.get(key)).cloned().unwrap_or_default()
     }
 
-    /// Returns false, and writes nothing, if the storage would outgrow its bound.
+    /// Writes a value. Returns false and writes nothing if the storage would exceed its limit.
     pub fn set(&mut self, key: Bytes, value: Bytes) -> bool {
         let size = self.base.size - weight(&key, &self.get(&key)) + weight(&key, &value);
         if size <= self.limit {

@@ -1,7 +1,7 @@
-//! Validates a module, and measures what it will cost to start and to keep.
+//! Validates a module, and measures its start-up fuel and its memory.
 //!
-//! The bounds here make the time and memory of compiling linear in the code's length. They are checked
-//! operator by operator, before the compiler sees anything.
+//! The bounds here make the time and memory of compiling linear in the code's length. They are
+//! checked operator by operator, before the compiler runs.
 
 use wasmparser::{
     ConstExpr, ElementItems, ElementKind, FuncValidator, FunctionBody, Operator, Parser, Payload,
@@ -11,7 +11,7 @@ use wasmparser::{
 use super::prices;
 use super::program::{InvalidContract, invalid};
 
-/// Without multiple results, no branch, call or block moves more than one value out.
+/// The allowed features. Without multi-value, no branch, call or block yields more than one value.
 const FEATURES: WasmFeatures = WasmFeatures::WASM2
     .union(WasmFeatures::TAIL_CALL)
     .difference(WasmFeatures::MULTI_VALUE)
@@ -25,13 +25,13 @@ const MAX_LOCALS: u32 = 256;
 const MAX_OPERANDS: u32 = 64;
 const MAX_NESTING: u32 = 1024;
 
-/// What an engine, a linker and their cached stacks take, whatever the module.
+/// The memory of an engine, a linker and their cached stacks, whatever the module.
 const BASE_BYTES: u64 = 256 << 10;
-/// The most that an operator, a branch target or a table element takes once compiled.
+/// The most memory that an operator, a branch target or a table element takes once compiled.
 const OPERATOR_BYTES: u64 = 32;
-/// What the compiler keeps of its buffers, for each operator of the longest function.
+/// The memory that the compiler's buffers retain, for each operator of the longest function.
 const BUFFER_BYTES: u64 = 96;
-/// What a function, a global or a segment takes.
+/// The memory of a function, a global or a segment.
 const ITEM_BYTES: u64 = 256;
 
 /// The parts of a module that its costs depend on.
@@ -47,7 +47,7 @@ pub(super) struct Measures {
 }
 
 impl Measures {
-    /// What every call pays before its first instruction.
+    /// The fuel that every call pays before its first instruction.
     pub fn start_fuel(&self) -> u64 {
         prices::START
             + self.items * prices::START_ITEM
@@ -74,7 +74,7 @@ impl Measures {
             Payload::ImportSection(it) => self.items += 2 * u64::from(it.count()),
             Payload::ExportSection(it) => {
                 self.items += u64::from(it.count());
-                // An instance copies the names, and compares them.
+                // Each instance copies and compares the names.
                 self.initialized_bytes += 2 * it.range().len() as u64;
             }
             Payload::FunctionSection(it) => self.items += u64::from(it.count()),
@@ -160,7 +160,7 @@ pub(super) fn validate(code: &[u8]) -> Result<Measures, InvalidContract> {
     parser.set_features(FEATURES);
     for payload in parser.parse_all(code) {
         let payload = payload?;
-        // Before validating, which is slow for these.
+        // These bounds are checked before validation, which is slow for large sections.
         match &payload {
             Payload::TypeSection(it) => at_most(it.count(), MAX_TYPES, "types")?,
             Payload::ImportSection(it) => at_most(it.count(), MAX_IMPORTS, "imports")?,

@@ -1,0 +1,222 @@
+//! The verification and application of each kind of submission. Sections are those of protocol.md.
+
+use tidewater_protocol::{
+    Adoption, Certificate, Checkpoint, Delivery, Era, Evidence, Handover, LedgerId, LightClient,
+    Offence, ProvenDelivery, RangeStatus, Sequence, Submission, VerifiedCertificate, VerifyError,
+};
+
+use super::RelayState;
+use crate::{Event, HostConfig, Verifier};
+
+impl RelayState {
+    /// Applies a submission, except that a delivery is only verified. Returns whether it was new.
+    pub(crate) fn apply<T>(
+        &mut self,
+        submission: &Submission,
+        verifier: &mut impl Verifier,
+        events: &mut Vec<Event<T>>,
+    ) -> Result<bool, VerifyError> {
+        let config = self.config.clone();
+        let HostConfig { genesis, ledger, .. } = &*config;
+        match submission {
+            Submission::Delivery(delivery) => Ok(self.check(delivery, verifier)?.is_some()),
+            Submission::Acknowledgement(certificate) => {
+                self.acknowledge(certificate, verifier, events)
+            }
+            Submission::Handover(handover) if handover.source() != *ledger => {
+                self.follow(handover, events)
+            }
+            Submission::Handover(Handover { certificate, .. }) => {
+                self.epochs.store_certificate(certificate, genesis, verifier)
+            }
+            Submission::Header(signed_header) => {
+                self.epochs.store_signed_header(signed_header, genesis)
+            }
+            Submission::Evidence(evidence) => self.apply_evidence(evidence, events),
+            Submission::CommitteeChange(change) => self.epochs.change(change, genesis),
+            Submission::Recovery { recovery, lost } => {
+                // Section 6, "Recovery": only this ledger's own governors can recover it.
+                expect_ledger(recovery.source, *ledger)?;
+                self.epochs.recover(recovery, lost.as_ref(), genesis)
+            }
+            Submission::EraEnded(proof) => {
+                self.client(proof.recovery.source)?.end_era(proof, genesis)
+            }
+            Submission::Adoption(adoption) => self.adopt(adoption, events),
+            // A limit order does not change this state. `Limits::check_order` verifies it.
+            Submission::LimitOrder(_) => Ok(false),
+        }
+    }
+
+    /// Verifies a delivery (protocol.md, section 7). Returns `None`, before any cryptography,
+    /// unless it holds the message at the cursor.
+    pub(crate) fn check(
+        &self,
+        delivery: &Delivery,
+        verifier: &mut impl Verifier,
+    ) -> Result<Option<(ProvenDelivery, VerifiedCertificate)>, VerifyError> {
+        let lane = delivery.lane();
+        // Section 7, "delivery": the lane is one of this ledger's inbound lanes.
+        let client = self.light_client(lane.source).filter(|client| client.lane() == lane);
+        let client = client.ok_or(VerifyError::WrongLane { found: lane })?;
+        // Section 7, "delivery": a gap or an applied range is no error, and changes nothing.
+        let RangeStatus::Fresh(_) = client.classify_range(delivery.range()) else {
+            return Ok(None);
+        };
+        // Section 7: the lane is not frozen, and the certificate is from its current committee.
+        let committee = client.committee_for(&delivery.certificate.checkpoint)?;
+        let certified = verifier.verify_certificate(&delivery.certificate, committee)?;
+        // Section 7, "delivery": the range proof holds, and extends what was already applied.
+        let proven = verifier.verify_delivery(delivery)?;
+        client.check(&proven, &certified)?;
+        Ok(Some((proven, certified)))
+    }
+
+    /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
+    /// Returns an event if the delivery's certificate acknowledges more messages.
+    pub(crate) fn advance<T>(
+        &mut self,
+        end: Sequence,
+        proven: &ProvenDelivery,
+        certified: &VerifiedCertificate,
+    ) -> Option<Event<T>> {
+        let source = proven.messages().lane().source.index();
+        let client = &mut self.clients[source];
+        client.accept_delivery_before(end, proven, certified).expect("the delivery was checked");
+        // An invalid acknowledgement is ignored here, so that it cannot block the inbound lane.
+        acknowledge(client, certified, self.epochs.era(), self.sent[source]).ok()?
+    }
+
+    fn acknowledge<T>(
+        &mut self,
+        certificate: &Certificate,
+        verifier: &mut impl Verifier,
+        events: &mut Vec<Event<T>>,
+    ) -> Result<bool, VerifyError> {
+        let checkpoint = &certificate.checkpoint;
+        let applied = checkpoint.applied.get(self.config.ledger.index());
+        let sent = self.sent.get(checkpoint.source.index()).copied().unwrap_or(0);
+        let era = self.era();
+        let is_of_another_era =
+            checkpoint.adopted.get(self.config.ledger.index()).is_some_and(|it| *it != era);
+        let client = self.client(checkpoint.source)?;
+        // Section 7, "acknowledgement": a count refers to this ledger's era, and only rises.
+        if is_of_another_era || applied.is_some_and(|applied| *applied <= client.acknowledged()) {
+            return Ok(false);
+        }
+        let certified =
+            verifier.verify_certificate(certificate, client.committee_for(checkpoint)?)?;
+        Ok(acknowledge(client, &certified, era, sent)?.map(|event| events.push(event)).is_some())
+    }
+
+    fn follow<T>(
+        &mut self,
+        handover: &Handover,
+        events: &mut Vec<Event<T>>,
+    ) -> Result<bool, VerifyError> {
+        let source = handover.source();
+        let client = self.client(source)?;
+        // Section 6: a handover that was already followed is stale. Any other must be the next.
+        if (handover.era(), handover.epoch()) < (client.era(), client.epoch()) {
+            return Ok(false);
+        }
+        client.apply_handover(handover)?;
+        events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
+        Ok(true)
+    }
+
+    fn adopt<T>(
+        &mut self,
+        adoption: &Adoption,
+        events: &mut Vec<Event<T>>,
+    ) -> Result<bool, VerifyError> {
+        let (config, source) = (self.config.clone(), adoption.proof.recovery.source);
+        let client = self.client(source)?;
+        // Section 7, "adoption": each page is applied once.
+        if !client.needs(adoption) {
+            return Ok(false);
+        }
+        client.adopt(adoption, &config.genesis)?;
+        if !adoption.resumption.is_last_page() {
+            return Ok(true);
+        }
+        events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
+        // Section 7, "evidence": a fork of the new era that was recorded before the adoption
+        // freezes the lane now.
+        let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);
+        let mut recorded = (self.evidence_log.evidence.iter())
+            .filter(|it| it.is_fork() && it.source() == source && it.first.checkpoint().era == era)
+            .filter_map(|evidence| evidence.verify(&config.genesis).ok());
+        events.extend(recorded.any(|it| client.freeze(&it)).then_some(Event::Frozen { source }));
+        Ok(true)
+    }
+
+    fn apply_evidence<T>(
+        &mut self,
+        evidence: &Evidence,
+        events: &mut Vec<Event<T>>,
+    ) -> Result<bool, VerifyError> {
+        // Section 7, "evidence": the committee is one that this ledger has followed.
+        if !self.check_evidence(evidence)? {
+            return Ok(false);
+        }
+        // Section 8: the attestations are valid and conflict.
+        let verified = evidence.verify(&self.config.genesis)?;
+        let source = verified.source();
+        let froze = self.client(source).is_ok_and(|client| client.freeze(&verified));
+        let froze_outbound = source == self.config.ledger && self.epochs.freeze_outbound(&verified);
+        // A dispute may have frozen the lane first, but governors still need the offenders' names.
+        // This adds at most one entry for each committee that this ledger has followed.
+        let convicts = verified.offence() == Offence::GuiltyCommittee
+            && !self.evidence_log.has_offence(&verified);
+        let convicts_ours = convicts
+            && verified.committee() == self.committee().digest()
+            && self.light_client(source).map_or(self.era(), LightClient::era) == verified.era();
+        let is_essential = froze || froze_outbound || convicts;
+        let is_recorded = self.evidence_log.record(evidence, &verified, is_essential);
+        // Evidence that another ledger can produce alone must not extend this ledger's retention.
+        self.extends_retention |= froze_outbound || convicts_ours;
+        events.extend(
+            is_recorded.then(|| Event::EvidenceRecorded { source, evidence: evidence.id() }),
+        );
+        events.extend(froze.then_some(Event::Frozen { source }));
+        Ok(is_recorded || froze || froze_outbound)
+    }
+
+    /// Like [`LightClient::check_evidence`], but for evidence about this ledger itself it knows the
+    /// committees of every era.
+    fn check_evidence(&self, evidence: &Evidence) -> Result<bool, VerifyError> {
+        let subject @ Checkpoint { source, era, epoch, .. } = evidence.subject();
+        match self.light_client(source) {
+            Some(client) => client.check_evidence(evidence),
+            None if source != self.config.ledger => {
+                Err(VerifyError::UnknownLedger { ledger: source })
+            }
+            None if evidence.is_fork() => Ok(true),
+            None if self.epochs.has_committee(&subject, &self.config.genesis) => Ok(true),
+            None => Err(VerifyError::UnknownCommittee { era, epoch }),
+        }
+    }
+
+    fn client(&mut self, source: LedgerId) -> Result<&mut LightClient, VerifyError> {
+        let client = self.clients.get_mut(source.index()).filter(|_| source != self.config.ledger);
+        client.ok_or(VerifyError::UnknownLedger { ledger: source })
+    }
+}
+
+/// Applies an acknowledgement (section 7). The event lets a monitor later compare the count with
+/// what the other ledger finalized.
+fn acknowledge<T>(
+    client: &mut LightClient,
+    by: &VerifiedCertificate,
+    era: Era,
+    sent: u64,
+) -> Result<Option<Event<T>>, VerifyError> {
+    let is_new = client.acknowledge(by, era, sent)?;
+    let (source, certified) = (client.lane().source, by.checkpoint().height);
+    Ok(is_new.then(|| Event::Acknowledged { source, certified, count: client.acknowledged() }))
+}
+
+fn expect_ledger(found: LedgerId, expected: LedgerId) -> Result<(), VerifyError> {
+    (found == expected).then_some(()).ok_or(VerifyError::WrongLedger { found, expected })
+}
