@@ -63,19 +63,19 @@ fn delivery(bodies: impl Iterator<Item = Bytes>) -> Item {
     Submission::Delivery(source.delivery(&checkpoint, HERE, 0..count)).into()
 }
 
-struct Credulous;
+struct AcceptAllSignatures;
 
-impl TransactionVerifier for Credulous {
+impl TransactionVerifier for AcceptAllSignatures {
     fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
         true
     }
 }
 
-impl Verifier for Credulous {}
+impl Verifier for AcceptAllSignatures {}
 
 fn execute(block: &Block) -> LedgerState {
     let mut books = BOOKS.clone();
-    books.execute(block, &mut Credulous);
+    books.execute(block, &mut AcceptAllSignatures);
     assert!(books.totals().iter().all(|it| it.opening + it.minted == it.held + it.burned));
     let restored = LedgerState::restore(CHARTER.clone(), books.snapshot()).unwrap();
     assert_eq!(restored.snapshot(), books.snapshot());

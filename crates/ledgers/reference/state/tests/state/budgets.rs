@@ -1,4 +1,4 @@
-//! Governors set budgets and shares. An honest source keeps to them, and only another is paused.
+//! Budgets and shares as the reference ledger's transactions and contracts meet them.
 
 use tidewater_ledger_state::budget::{BACKLOG_S, Limit};
 use tidewater_ledger_state::*;
@@ -6,10 +6,8 @@ use tidewater_protocol::*;
 
 use crate::contracts::deploy;
 use crate::fair_shares::{next, notice};
-use crate::limits::signed;
+use crate::limit_orders::signed;
 use crate::network::*;
-
-const SMALL: Budget = Budget { bytes_per_s: 10_000, fuel_per_s: 10_000 };
 
 impl Network {
     /// The next order of the governors of `destination`, about its lane from `source`.
@@ -44,61 +42,6 @@ impl Network {
         assert_eq!(executed.events.len(), usize::from(checked.is_ok()));
         checked
     }
-
-    fn budget(&self, source: LedgerId, destination: LedgerId) -> Budget {
-        self.of(source).rate_limiter().budgets().budget(destination)
-    }
-}
-
-#[test]
-fn a_budget_is_announced_to_its_source_alone_and_a_ledgers_own_to_nobody() {
-    let mut net = Network::new();
-    net.set_budget(A, B, SMALL);
-    net.set_budget(C, C, SMALL);
-    assert_eq!((net.budget(A, B), net.sent(B, A), net.sent(B, C)), (Budget::default(), 1, 0));
-    assert_eq!(reasons(&net.carry(B, A)), []);
-    let budgets =
-        [(A, B), (A, C), (A, A), (B, A), (C, C)].map(|(from, to)| net.budget(from, to) == SMALL);
-    assert_eq!(budgets, [true, false, false, false, true]);
-    assert_eq!((net.sent(A, B), net.sent(C, A), net.sent(C, B)), (0, 0, 0));
-}
-
-#[test]
-fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing() {
-    let mut net = Network::new();
-    let zero = Budget { bytes_per_s: 0, ..SMALL };
-    let shares = LimitChange::SetShares { shares: Vec::new() };
-    for (source, change) in
-        [(A, shares), (B, LimitChange::Pause), (A, LimitChange::SetBudget(zero))]
-    {
-        let order = net.next_order(source, B, change);
-        assert_eq!(net.execute(B, Submission::LimitOrder(order)).events, []);
-    }
-    let bodies = [zero, Budget { fuel_per_s: u64::MAX, ..SMALL }].map(|budget| {
-        let content = Content::Announcement(Announcement::Budget(budget));
-        Body { from: NOBODY, to: NOBODY, expires_ms: None, content }.to_bytes()
-    });
-    let forged = Submission::Delivery(net.forge(&bodies));
-    assert_eq!(reasons(&net.execute(B, forged)), [MessageError::Malformed; 2]);
-}
-
-#[test]
-fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
-    let mut net = Network::with(|config| config.limits.budget.bytes_per_s = 1000);
-    let flood = net.forge(&vec![notice(MAX_DATA).body(ALICE).to_bytes(); 100]);
-    let head = flood.certificate.checkpoint.outbound[B.index()];
-    let prover = InclusionProver::new(&flood.batch, head).unwrap();
-    let mut offer_next = |ms| {
-        net.time_ms += ms;
-        let batch = prover.prove(Sequence(net.cursor(A, B))).unwrap();
-        net.execute(B, Submission::Delivery(Delivery { batch, ..flood.clone() }));
-        (net.cursor(A, B), net.of(B).pause(A))
-    };
-    // Two backlogs are 4 MB at this rate, and the bursts that an honest source may have are 84 MiB.
-    let stood = std::iter::repeat_with(|| offer_next(0)).nth(95);
-    assert_eq!(stood, Some((89, Some(Pause::OverBudget))));
-    assert_eq!(offer_next(1_050_000), (90, Some(Pause::OverBudget)));
-    assert_eq!(offer_next(1000), (90, Some(Pause::OverBudget)));
 }
 
 #[test]
@@ -120,13 +63,13 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
     let replier = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 58000))");
     net.set_budget(A, B, Budget { bytes_per_s: 20_000, ..Budget::default() });
     net.set_budget(B, A, Budget { bytes_per_s: 1000, ..Budget::default() });
-    _ = (net.carry(B, A), net.carry(A, B));
+    _ = (net.deliver_all(B, A), net.deliver_all(A, B));
     for _ in 0..4 {
         let (start_ms, calls) =
             (net.time_ms, Action::Send(vec![call(B, replier, MAX_FUEL, ""); 16]));
         let told = loop {
             net.time_ms += 50_000;
-            net.send(B, [order(A, BOB, notice(50_000).payload)]);
+            net.send(B, [request(A, BOB, notice(50_000).payload)]);
             let greedy = next(&net, ALICE, calls.clone());
             match net.of(A).check_transaction(&greedy) {
                 Err(InvalidTransaction::OverLimit(over))
@@ -142,7 +85,7 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
         while is_waiting(&net, (A, B)) || is_waiting(&net, (B, A)) {
             for (source, destination) in [(A, B), (B, A)] {
                 if is_waiting(&net, (source, destination)) {
-                    net.carry(source, destination);
+                    net.deliver_all(source, destination);
                 }
                 assert_eq!(net.of(destination).pause(source), None);
                 net.execute(source, Submission::Acknowledgement(net.certificate(destination)));
@@ -208,16 +151,16 @@ fn governors_cannot_promise_more_state_than_the_ledger_holds_or_take_back_what_i
     assert_eq!(net.set_share(BOB, 0, 0), Err(VerifyError::InvalidShare { account: 1 }));
 }
 
-/// Signs nothing, and believes every transaction.
-struct Credulous;
+/// A verifier that accepts every transaction's signature.
+struct AcceptAllSignatures;
 
-impl TransactionVerifier for Credulous {
+impl TransactionVerifier for AcceptAllSignatures {
     fn is_signed(&mut self, _: &Transaction, _: NetworkId) -> bool {
         true
     }
 }
 
-impl Verifier for Credulous {}
+impl Verifier for AcceptAllSignatures {}
 
 #[test]
 fn a_bank_whose_governors_allow_it_opens_a_million_customers() {
@@ -229,7 +172,7 @@ fn a_bank_whose_governors_allow_it_opens_a_million_customers() {
         bytes[10..18].copy_from_slice(&nonce.to_be_bytes());
         Item::from(Transaction::from_bytes(bytes.into()).unwrap())
     };
-    let (mut state, mut verifier) = (net.of(A).clone(), Credulous);
+    let (mut state, mut verifier) = (net.of(A).clone(), AcceptAllSignatures);
     for number in 0..250 {
         let items = (4000 * number..4000 * (number + 1)).map(opening).collect();
         let block = Block { time_ms: 2000 + 250 * number, items, ..Block::default() };

@@ -1,4 +1,4 @@
-//! What a contract can do, and what no contract or caller can.
+//! Contracts: what they can do, and the bounds that no contract or caller can exceed.
 
 use tidewater_ledger_state::*;
 use tidewater_protocol::*;
@@ -31,20 +31,20 @@ fn the_netting_contract_adds_up_each_ledgers_debts_and_reports_them() {
     let mut net = Network::new();
     let ask = |input| call(B, NETTING, netting::FUEL, input);
     net.send(C, [ask(netting::declare(1, b""))]);
-    net.carry(C, B);
+    net.deliver_all(C, B);
     let inputs = [
         netting::declare(300, &vec![7; MAX_DATA - 9]),
         netting::declare(u64::MAX, b""),
         netting::declare(4, b""),
     ];
     net.send(A, inputs.into_iter().chain([Bytes::new(), netting::report()]).map(ask));
-    let executed = net.carry(A, B);
+    let executed = net.deliver_all(A, B);
     assert_eq!(reasons(&executed), [MessageError::Trapped, MessageError::Trapped]);
 
     let (_, reply) = executed.sent[0].iter().next().unwrap();
     assert_eq!(Body::parse(reply).unwrap().content.data(), (A, 2u64, 304u64).to_bytes());
     let reply = applied(&executed).reply(Sequence(4)).unwrap();
-    assert_eq!(net.carry(B, A).notices, [(ALICE, reply)]);
+    assert_eq!(net.deliver_all(B, A).notices, [(ALICE, reply)]);
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn a_contract_learns_who_called_from_the_ledger() {
         "(i64.store (i32.const 0) (call $caller_account)) (call $set (i32.const 0) (i32.const 0) (i32.const 0) (i32.const 1))",
     );
     net.execute(A, net.sign(A, BOB, 0, Action::Send(vec![call(B, contract, 5000, "I am Alice")])));
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(stored(&net, contract, b"").unwrap(), [BOB.0 as u8][..]);
 }
 
@@ -83,7 +83,7 @@ fn a_call_that_fails_leaves_no_write_and_no_reply() {
         let mut net = Network::new();
         let contract = deploy(&mut net, B, &format!("{effects} {ending}"));
         net.send(A, [call(B, contract, MAX_FUEL, "")]);
-        assert_eq!(reasons(&net.carry(A, B)), [reason], "{ending}");
+        assert_eq!(reasons(&net.deliver_all(A, B)), [reason], "{ending}");
         assert_eq!((stored(&net, contract, b""), net.sent(B, A)), (None, 0));
     }
 }
@@ -101,20 +101,20 @@ fn a_call_needs_a_contract_fuel_and_a_bottom_to_its_stack() {
         ],
     );
     assert_eq!(
-        reasons(&net.carry(A, B)),
+        reasons(&net.deliver_all(A, B)),
         [MessageError::WrongRecipient, MessageError::OutOfFuel, MessageError::Trapped]
     );
 }
 
 #[test]
-fn a_hoarder_fills_its_own_storage_and_no_more() {
+fn a_greedy_contract_fills_its_own_storage_and_no_more() {
     let mut net = Network::new();
     let hoard = "(local $n i32) (loop
         (i32.store (i32.const 0) (local.tee $n (i32.add (local.get $n) (i32.const 1))))
         (call $set (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 16384)) (br 0))";
     let contract = deploy(&mut net, B, hoard);
     net.send(A, [call(B, contract, MAX_FUEL, "")]);
-    assert_eq!(reasons(&net.carry(A, B)), [MessageError::Trapped]);
+    assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::Trapped]);
 }
 
 #[test]
@@ -128,9 +128,9 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
     );
     net.send(A, [call(B, pester, 50_000, "")]);
     for _ in 0..MAX_HOPS / 2 {
-        assert_eq!([reasons(&net.carry(A, B)), reasons(&net.carry(B, A))], [[], []]);
+        assert_eq!([reasons(&net.deliver_all(A, B)), reasons(&net.deliver_all(B, A))], [[], []]);
     }
-    let last = net.carry(A, B);
+    let last = net.deliver_all(A, B);
     assert_eq!(reasons(&last), [MessageError::Trapped]);
     assert!(last.sent.iter().all(|run| run.lane().destination == last.header.ledger));
 }
@@ -148,7 +148,7 @@ fn a_block_burns_bounded_fuel_whatever_its_leader_puts_in_and_leaves_other_lanes
     let both = vec![net.delivery(A, B, 0..64).into(), net.delivery(C, B, 0..300).into()];
     net.execute_block(B, true, both);
     assert_eq!((net.cursor(A, B), net.cursor(C, B)), (49, 300));
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(net.cursor(A, B), 64, "the rest waits for no rate");
 }
 
@@ -157,11 +157,11 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
     let mut net = Network::new();
     let forward_to_c = "(call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))";
     let forwarder = deploy(&mut net, B, forward_to_c);
-    // An honest source would have let these out over two minutes.
+    // An honest source would have spread these calls over two minutes.
     let body = call(B, forwarder, MAX_FUEL, "").body(ALICE).to_bytes();
     let flood = Submission::Delivery(net.forge(&vec![body; 1000]));
     let trapped = reasons(&net.execute(B, flood));
-    // One sponsor's burst. The others trap, so the lane goes on.
+    // One sponsor's burst is forwarded. The other calls trap, so the lane is not blocked.
     let forwarded = net.sent(B, C);
     assert!((8..=33).contains(&forwarded), "{forwarded}");
     assert_eq!(
@@ -191,17 +191,17 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
     let mut net = Network::new();
     let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 50000))");
     net.set_budget(B, A, Budget { bytes_per_s: 125, ..Budget::default() });
-    net.carry(A, B);
+    net.deliver_all(A, B);
     let ask = |net: &mut Network| {
         net.time_ms += 1000;
         net.send(A, [call(B, contract, MAX_FUEL, "")]);
-        reasons(&net.carry(A, B))
+        reasons(&net.deliver_all(A, B))
     };
     (0..20).for_each(|_| drop(ask(&mut net)));
     assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at that rate");
     assert_eq!(ask(&mut net), [MessageError::Trapped]);
 
-    net.carry(B, A);
+    net.deliver_all(B, A);
     net.execute(B, Submission::Acknowledgement(net.certificate(A)));
     assert_eq!(ask(&mut net), []);
 }
@@ -226,13 +226,13 @@ fn a_captured_ledger_cannot_lift_the_limit_on_anothers_backlog_by_announcing_a_b
 #[test]
 fn a_backlog_of_ordinary_traffic_does_not_wait_for_fuel() {
     let mut net = Network::new();
-    let mut twenty = vec![order(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
+    let mut twenty = vec![request(B, BOB, Payload::Notice { text: Bytes::new() }); 19];
     twenty.push(call(B, NETTING, netting::FUEL, netting::declare(1, b"")));
     for _ in 0..16 {
         net.time_ms += 500;
         net.send(A, twenty.iter().cycle().take(5000).cloned());
     }
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(net.cursor(A, B), 80_000);
 }
 
@@ -241,7 +241,7 @@ fn a_message_that_a_contract_sends_is_paid_for_and_has_only_the_fuel_that_is_lef
     let mut net = Network::new();
     let contract = deploy(&mut net, B, "(call $reply (i32.const 0) (i32.const 10000))");
     net.send(A, [call(B, contract, 150_000, ""), call(B, contract, 200_000, "")]);
-    let executed = net.carry(A, B);
+    let executed = net.deliver_all(A, B);
     assert_eq!(reasons(&executed), [MessageError::OutOfFuel]);
     let (_, reply) = executed.sent[0].iter().next().unwrap();
     let content = Body::parse(reply).unwrap().content;
@@ -258,7 +258,7 @@ fn host_calls_and_starting_burn_fuel() {
     net.act(B, Action::Deploy { code: assemble(source.as_bytes()).unwrap() });
     for (fuel, due) in [(7000, &[MessageError::OutOfFuel; 2][..]), (20_000, &[])] {
         net.send(A, [asker, AccountId(asker.0 + 1)].map(|to| call(B, to, fuel, "")));
-        assert_eq!(reasons(&net.carry(A, B)), due);
+        assert_eq!(reasons(&net.deliver_all(A, B)), due);
     }
 }
 
@@ -314,7 +314,7 @@ fn poly_network_a_certified_call_cannot_reach_the_committee_or_a_cursor() {
     let coup = Submission::CommitteeChange(net.keys.change(Epoch(0), &sitting, &next)).to_bytes();
     let targets = [ALICE, NETTING, NOBODY].map(|to| call(A, to, netting::FUEL, coup.clone()));
     net.send(B, targets.into_iter().chain([transfer(A, BOB, 1)]));
-    let executed = net.carry(B, A);
+    let executed = net.deliver_all(B, A);
     let failure =
         [MessageError::WrongRecipient, MessageError::Trapped, MessageError::UnknownRecipient];
     assert_eq!(reasons(&executed), failure);
@@ -322,8 +322,8 @@ fn poly_network_a_certified_call_cannot_reach_the_committee_or_a_cursor() {
     assert_eq!((net.cursor(B, A), net.balance(A, BOB)), (4, OPENING + 1));
 }
 
-/// A handler can only send a message, and that leaves after its block. So the worst that it can
-/// have a relayer or a leader do is to put the delivery in again, straight away or later.
+/// A handler can only send a message, which leaves after its block. So its closest approach to
+/// reentrancy is to have a relayer or a leader submit the delivery again.
 #[test]
 fn ibc_a_delivery_that_its_own_handler_has_submitted_again_is_applied_once() {
     let mut net = Network::new();
@@ -335,7 +335,8 @@ fn ibc_a_delivery_that_its_own_handler_has_submitted_again_is_applied_once() {
     assert_eq!((net.sent(B, A), net.balance(B, BOB)), (1, OPENING + 1));
 }
 
-/// In an optimised build, the interpreter once took stack for each turn of such a loop.
+/// Regression test: in an optimised build, the interpreter once used stack for each iteration of
+/// such a loop.
 #[test]
 fn no_loop_overflows_the_stack_of_the_thread_that_runs_it() {
     let run_all = || {
@@ -346,7 +347,7 @@ fn no_loop_overflows_the_stack_of_the_thread_that_runs_it() {
                 panic!("{deployed:?}")
             };
             net.send(A, [call(B, contract, MAX_FUEL, "")]);
-            assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(1));
+            assert_eq!(applied(&net.deliver_all(A, B)).sequences.end, Sequence(1));
         }
     };
     std::thread::Builder::new().stack_size(512 << 10).spawn(run_all).unwrap().join().unwrap();

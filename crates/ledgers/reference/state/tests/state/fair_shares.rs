@@ -1,4 +1,4 @@
-//! No account, and no group of accounts, can take a lane or the ledger's state from the others.
+//! Fair shares: no account or group of accounts can monopolise a lane or the ledger's state.
 
 use tidewater_ledger_state::budget::{Limit, OverLimit};
 use tidewater_ledger_state::*;
@@ -15,7 +15,7 @@ fn crowded() -> Network {
 }
 
 pub fn notice(bytes: usize) -> SendRequest {
-    order(B, BOB, Payload::Notice { text: vec![0; bytes].into() })
+    request(B, BOB, Payload::Notice { text: vec![0; bytes].into() })
 }
 
 pub fn next(net: &Network, account: AccountId, action: Action) -> Transaction {
@@ -32,7 +32,7 @@ pub fn open(net: &mut Network, creator: AccountId) -> TransactionResult {
 }
 
 /// For five seconds the hostile accounts send `attack` in every block, ahead of Alice's `payment`.
-/// Checks that none of hers waits, and returns how many of theirs were taken.
+/// Checks that no payment waits, and returns how many attacks were admitted.
 fn contend(attack: &[SendRequest], payment: &[SendRequest]) -> u64 {
     let (net, mut taken) = (crowded(), 0);
     let mut limiter = net.of(A).rate_limiter();
@@ -60,7 +60,8 @@ fn fifty_funded_accounts_share_a_lanes_fuel_and_refuse_no_caller() {
     assert!((6..=8).contains(&taken), "{taken} times 8 million");
 }
 
-/// `account` sends `action` in one block until it is told to wait. Returns the one that must.
+/// Sends `action` from `account` in one block until it is over a limit. Returns the first
+/// transaction that must wait.
 fn exhaust(net: &mut Network, account: AccountId, action: &Action) -> Transaction {
     let first = net.of(A).account(account).expect("it exists").next_nonce;
     let all = (first..first + 40).map(|nonce| net.sign(A, account, nonce, action.clone()));
@@ -91,7 +92,7 @@ fn an_occasional_large_message_is_delivered_at_once_beside_one_sender_who_takes_
     assert!(net.of(A).check_transaction(&waiting).is_err());
     let before = net.sent(A, B);
     assert!(matches!(act(&mut net, ALICE, large), TransactionResult::Accepted(_)));
-    assert_eq!(applied(&net.carry(A, B)).sequences.end, Sequence(before + 1));
+    assert_eq!(applied(&net.deliver_all(A, B)).sequences.end, Sequence(before + 1));
 }
 
 #[test]
@@ -123,12 +124,12 @@ fn one_transaction_has_bounded_fuel() {
 }
 
 #[test]
-fn rejected_transactions_and_deployments_count_against_the_budgets() {
+fn failed_transactions_and_deployments_count_against_the_budgets() {
     let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, u64::MAX)];
     for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
         let mut net = crowded();
         assert!(matches!(act(&mut net, ALICE, action.clone()), TransactionResult::Failed(_)));
-        // It takes from the common budget exactly what its admission would.
+        // A failed transaction is charged to the budget exactly as an admitted one is.
         let mut charged = crowded().of(A).rate_limiter();
         charged.admit(&next(&crowded(), ALICE, action.clone())).unwrap();
         let room_for_others = |mut limiter: RateLimiter| {
@@ -195,7 +196,7 @@ fn a_group_of_accounts_has_one_quota_of_contracts_and_gets_it_back() {
     );
     assert!(matches!(act(&mut net, ALICE, deploy()), TransactionResult::Deployed(_)));
     net.send(B, [call(A, contract, netting::FUEL, netting::report())]);
-    assert_eq!(reasons(&net.carry(B, A)), [MessageError::WrongRecipient]);
+    assert_eq!(reasons(&net.deliver_all(B, A)), [MessageError::WrongRecipient]);
 }
 
 #[test]
@@ -206,7 +207,7 @@ fn storage_counts_against_the_deployers_quota_until_it_is_removed() {
         panic!()
     };
     net.send(B, vec![call(A, contract, 20_000, ""); 10]);
-    assert_eq!(reasons(&net.carry(B, A)), [MessageError::Trapped; 3]);
+    assert_eq!(reasons(&net.deliver_all(B, A)), [MessageError::Trapped; 3]);
     assert!((900_000..=1 << 20).contains(&net.of(A).state_bytes(BOB)));
     act(&mut net, BOB, Action::Remove { contract });
     assert_eq!(net.of(A).state_bytes(BOB), 512);
@@ -226,7 +227,7 @@ fn accounts_and_nonce_gaps_count_against_the_quota_and_a_filled_gap_is_given_bac
     // Eight gaps are free and two fit in the quota.
     (0..10).for_each(|gap| _ = pay(&mut net, 3 + 2 * gap));
     assert_eq!((net.of(A).has_used(ALICE, 2), net.of(A).state_bytes(ALICE)), (false, 640));
-    // One more must wait until the lowest is old.
+    // A further gap must wait until the lowest is old enough to retire.
     pay(&mut net, 100);
     assert_eq!([2, 100].map(|nonce| net.of(A).has_used(ALICE, nonce)), [false; 2]);
     net.time_ms += GAP_LIFETIME_MS;

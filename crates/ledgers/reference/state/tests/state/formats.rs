@@ -1,4 +1,4 @@
-//! The bytes of transactions, entries and blocks.
+//! The encodings of transactions, events and blocks.
 
 use proptest::prelude::*;
 use tidewater_ledger_state::*;
@@ -6,7 +6,7 @@ use tidewater_protocol::*;
 
 use crate::network::*;
 
-/// Whatever decodes has no second spelling.
+/// Whether `bytes`, if they decode, are the value's only encoding.
 fn is_canonical<T: Decode + Encode>(bytes: &Bytes) -> bool {
     T::from_bytes(bytes.clone()).map_or(true, |value| value.to_bytes() == bytes)
 }
@@ -23,7 +23,7 @@ fn the_bytes_are_those_that_the_specification_shows() {
         transaction.to_bytes(),
         transaction.requests()[0].body(BOB).to_bytes(),
         sent.events[0].to_bytes(),
-        net.carry(A, B).events[0].to_bytes(),
+        net.deliver_all(A, B).events[0].to_bytes(),
     ];
     let spelled =
         examples.map(|bytes| String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}"))));
@@ -58,7 +58,7 @@ fn a_block_survives_its_encoding_and_its_digest_covers_every_field() {
 
 proptest! {
     #[test]
-    fn no_bytes_panic_a_decoder_or_spell_a_value_twice(bytes in prop::collection::vec(prop_oneof![6 => Just(0u8), 3 => 1..5u8, 1 => any::<u8>()], 0..160)) {
+    fn no_bytes_panic_a_decoder_or_give_a_value_two_encodings(bytes in prop::collection::vec(prop_oneof![6 => Just(0u8), 3 => 1..5u8, 1 => any::<u8>()], 0..160)) {
         let bytes = Bytes::from(bytes);
         prop_assert!(Body::parse(&bytes).is_none_or(|body| body.to_bytes() == bytes));
         prop_assert!(is_canonical::<SendRequest>(&bytes) && is_canonical::<LedgerEvent>(&bytes));

@@ -1,65 +1,19 @@
-//! Each message is applied once and in order, or refused and refunded.
+//! Failed messages, refunds, full lanes and checkpoints on the reference ledger.
 
 use proptest::prelude::*;
 use tidewater_ledger_state::*;
-use tidewater_protocol::{testing::certify_by, *};
+use tidewater_protocol::*;
 
 use crate::network::*;
 
 #[test]
-fn overlapping_deliveries_apply_each_message_once_and_a_gap_applies_none() {
-    let mut net = Network::new();
-    net.send(A, (0..6).map(|n| transfer(B, BOB, 1 << n)));
-    let deliveries = [3..6, 0..2, 0..2, 1..4, 5..6].map(|range| net.delivery(A, B, range).into());
-    assert_eq!(net.execute_block(B, true, deliveries.into()).events.len(), 2);
-    assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (4, OPENING + 15));
-}
-
-#[test]
-fn a_lying_proposer_gets_no_bad_delivery_applied() {
-    let mut net = Network::new();
-    net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, 1)]);
-    let Submission::Delivery(honest) = net.delivery(A, B, 0..1) else { unreachable!() };
-    let minority = certify_by(&honest.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
-    let invented = net.forge(&[transfer(B, BOB, 500).body(ALICE).to_bytes()]).batch;
-    for bad in [
-        Submission::Delivery(Delivery { certificate: minority, ..honest.clone() }),
-        Submission::Delivery(Delivery { batch: invented, ..honest }),
-        net.delivery(A, C, 0..1),
-    ] {
-        assert!(net.would_apply(B, &bad).is_err());
-        assert_eq!(net.execute(B, bad).events, []);
-    }
-    assert_eq!(net.cursor(A, B), 0);
-}
-
-#[test]
-fn a_lying_proposer_cannot_hide_the_certificate_that_a_message_came_under() {
-    for place in 0..3 {
-        let mut net = Network::new();
-        net.send(A, [transfer(B, BOB, 1)]);
-        let Submission::Delivery(honest) = net.delivery(A, B, 0..1) else { unreachable!() };
-        let minority =
-            certify_by(&honest.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
-        let mut deliveries = vec![Delivery { certificate: minority, ..honest.clone() }; 2];
-        deliveries.insert(place, honest.clone());
-        let items =
-            Vec::from_iter(deliveries.into_iter().map(Submission::Delivery).map(Item::from));
-        let executed = net.execute_block(B, true, items.clone());
-        let block = Block { items, ..Block::default() };
-        let found = net.of(B).relay_state().certificate_of(applied(&executed), block.deliveries());
-        assert_eq!(found, Some(&honest.certificate));
-    }
-}
-
-#[test]
-fn refused_transfers_come_back_and_the_lane_goes_on() {
+fn failed_transfers_come_back_and_the_lane_goes_on() {
     let mut net = Network::new();
     let by = |last| SendRequest { expires_ms: Some(last), ..transfer(B, BOB, 7) };
-    let notice = order(B, BOB, Payload::Notice { text: "margin call".into() });
+    let notice = request(B, BOB, Payload::Notice { text: "margin call".into() });
     net.send(A, [transfer(B, NOBODY, 5), by(1999), transfer(B, NETTING, 11), by(2000), notice]);
     net.time_ms = 2000;
-    let executed = net.carry(A, B);
+    let executed = net.deliver_all(A, B);
     assert_eq!(
         reasons(&executed),
         [MessageError::UnknownRecipient, MessageError::Expired, MessageError::WrongRecipient]
@@ -67,20 +21,11 @@ fn refused_transfers_come_back_and_the_lane_goes_on() {
     assert_eq!(applied(&executed).failure(Sequence(2)).unwrap().refund, Some(Sequence(2)));
     assert_eq!(executed.notices, [(BOB, "0/1/4".parse().unwrap())]);
     assert_eq!(net.in_flight(), 23);
-    assert_eq!(reasons(&net.carry(B, A)), []);
+    assert_eq!(reasons(&net.deliver_all(B, A)), []);
     assert_eq!(
         (net.balance(A, ALICE), net.balance(B, BOB), net.in_flight()),
         (OPENING - 7, OPENING + 7, 0)
     );
-}
-
-#[test]
-fn a_proposer_cannot_turn_the_clock_back() {
-    let mut net = Network::new();
-    net.send(A, [SendRequest { expires_ms: Some(500), ..transfer(B, BOB, 7) }]);
-    net.execute_block(B, true, vec![]);
-    net.time_ms = 1;
-    assert_eq!(reasons(&net.carry(A, B)), [MessageError::Expired]);
 }
 
 #[test]
@@ -90,10 +35,13 @@ fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
     let full = TransactionResult::Failed(ExecutionError::LaneFull { destination: B });
     assert_eq!(result(&net.send(A, [transfer(C, BOB, 1), transfer(B, BOB, 1)])), &full);
     net.send(B, [transfer(A, NOBODY, 1), call(A, NETTING, netting::FUEL, netting::report())]);
-    assert_eq!(reasons(&net.carry(B, A)), [MessageError::UnknownRecipient, MessageError::Trapped]);
+    assert_eq!(
+        reasons(&net.deliver_all(B, A)),
+        [MessageError::UnknownRecipient, MessageError::Trapped]
+    );
     assert_eq!((net.sent(A, B), net.sent(A, C)), (3, 0));
 
-    assert_eq!(net.carry(A, B).acknowledged[A.index()], 2);
+    assert_eq!(net.deliver_all(A, B).acknowledged[A.index()], 2);
     let acknowledgement = Submission::Acknowledgement(net.certificate(B));
     assert_eq!(net.execute(A, acknowledgement.clone()).acknowledged[B.index()], 3);
     assert_eq!(net.would_apply(A, &acknowledgement), Ok(false));
@@ -101,34 +49,21 @@ fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
 }
 
 #[test]
-fn nobody_can_acknowledge_what_was_never_sent() {
-    let net = Network::new();
-    let mut liar = net.keys.source(B);
-    liar.applied[A.index()] = 1;
-    let checkpoint = liar.cut().checkpoint();
-    let acknowledgement = Submission::Acknowledgement(liar.certify(&checkpoint));
-    assert_eq!(
-        net.would_apply(A, &acknowledgement),
-        Err(VerifyError::NeverSent { found: 1, sent: 0 })
-    );
-}
-
-#[test]
-fn a_cut_makes_a_checkpoint_only_when_there_is_news() {
+fn a_requested_checkpoint_is_made_only_when_something_has_changed() {
     let mut net = Network::new();
     let transaction = net.sign(A, ALICE, 0, Action::Send(vec![transfer(B, BOB, 1)]));
     assert!(!net.execute_block(A, false, vec![transaction.into()]).header.is_checkpoint);
     assert!(net.of(A).is_dirty());
     assert!(net.execute_block(A, true, vec![]).header.is_checkpoint);
     assert!(!net.execute_block(A, true, vec![]).header.is_checkpoint);
-    assert!(net.carry(A, B).header.is_checkpoint);
+    assert!(net.deliver_all(A, B).header.is_checkpoint);
     let greeting =
         Block { checkpoint_requested: true, recovery_nonces: vec![7], ..Block::default() };
     assert!(net.of(A).clone().execute(&greeting, &mut net.verifier()).header.is_checkpoint);
 }
 
 #[test]
-fn a_bought_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
+fn a_byzantine_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
     let mut net = Network::with(|it| it.limits.cap = MAX_CAP);
     let body = |to, content| Body { from: ALICE, to, expires_ms: None, content }.to_bytes();
     let pay =
@@ -157,7 +92,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(16))]
 
     #[test]
-    fn whatever_is_sent_refused_or_carried_value_is_conserved(
+    fn whatever_is_sent_failed_or_delivered_value_is_conserved(
         steps in prop::collection::vec((0..3u16, 1..3u16, 0..7u64, 0..700u64, any::<bool>()), 1..24),
     ) {
         let mut net = Network::new();
@@ -165,13 +100,13 @@ proptest! {
             let (source, destination) = (LedgerId(source), LedgerId((source + offset) % 3));
             net.send(source, [transfer(destination, AccountId(to), amount)]);
             if is_carried && net.cursor(source, destination) < net.sent(source, destination) {
-                net.carry(source, destination);
+                net.deliver_all(source, destination);
             }
             prop_assert!(net.in_flight() >= 0);
         }
         let lanes = [(A, B), (A, C), (B, A), (B, C), (C, A), (C, B)];
         while let Some(&(from, to)) = lanes.iter().find(|&&(from, to)| net.cursor(from, to) < net.sent(from, to)) {
-            net.carry(from, to);
+            net.deliver_all(from, to);
         }
         prop_assert_eq!(net.in_flight(), 0);
     }

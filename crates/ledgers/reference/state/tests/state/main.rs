@@ -1,18 +1,16 @@
-//! The books of three ledgers, with real signatures, certificates and proofs between them.
+//! The reference ledger's state machine, on three ledgers with real signatures, certificates and
+//! proofs between them. The relay's own rules are tested in `tidewater-host`.
 
-mod accountability;
+mod allocation_failure;
 mod budgets;
 mod contracts;
-mod crowds;
 mod fair_shares;
 mod formats;
-mod golden;
-mod host_failure;
+mod golden_vectors;
+mod hostile_accounts;
 mod lanes;
-mod limits;
+mod limit_orders;
 mod network;
-mod recovery;
-mod rotation;
 mod signatures;
 mod snapshots;
 mod transactions;

@@ -1,4 +1,4 @@
-//! Three ledgers, an obliging committee of four, and a courier between them.
+//! Three reference ledgers, a committee of four that certifies every header, and a relayer.
 
 use std::ops::Range;
 
@@ -20,19 +20,19 @@ pub fn key(account: AccountId) -> SigningKey {
     SigningKey::from_seed([account.0 as u8; 32])
 }
 
-/// The keys of so many genesis accounts.
+/// The keys of this many genesis accounts.
 pub fn keys(accounts: u64) -> Bytes {
     let distinct =
         Vec::from_iter((0..accounts.min(256)).map(|n| key(AccountId(n)).verifying_key().0));
     distinct.iter().cycle().take(accounts as usize).flatten().copied().collect()
 }
 
-pub fn order(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
+pub fn request(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
     SendRequest { destination, to, expires_ms: None, payload }
 }
 
 pub fn transfer(destination: LedgerId, to: AccountId, amount: u64) -> SendRequest {
-    order(destination, to, Payload::Transfer { asset: Asset(0), amount, memo: "rent".into() })
+    request(destination, to, Payload::Transfer { asset: Asset(0), amount, memo: "rent".into() })
 }
 
 pub fn call(
@@ -41,7 +41,7 @@ pub fn call(
     fuel: u32,
     input: impl Into<Bytes>,
 ) -> SendRequest {
-    order(destination, to, Payload::Call { fuel, input: input.into() })
+    request(destination, to, Payload::Call { fuel, input: input.into() })
 }
 
 pub fn result(executed: &ExecutedBlock) -> &TransactionResult {
@@ -101,11 +101,11 @@ impl Network {
         UncachedVerifier
     }
 
-    /// Executes a block, on the books and on their restored snapshot, which must agree.
+    /// Executes a block on a ledger and on a copy restored from its snapshot. The two must agree.
     pub fn execute_block(
         &mut self,
         ledger: LedgerId,
-        cut: bool,
+        checkpoint: bool,
         items: Vec<Item>,
     ) -> ExecutedBlock {
         let (mut verifier, state) = (self.verifier(), &mut self.state[ledger.index()]);
@@ -116,16 +116,16 @@ impl Network {
             parent,
             height,
             time_ms: self.time_ms,
-            checkpoint_requested: cut,
+            checkpoint_requested: checkpoint,
             items,
             ..Block::default()
         };
         let executed = state.execute(&block, &mut verifier);
         assert_eq!(restored.execute(&block, &mut verifier), executed);
         assert_eq!(restored.snapshot(), state.snapshot());
-        for run in &executed.sent {
+        for batch in &executed.sent {
             let outbox = &mut self.outboxes[ledger.index()];
-            run.iter().for_each(|(_, body)| _ = outbox.send(run.lane().destination, body));
+            batch.iter().for_each(|(_, body)| _ = outbox.send(batch.lane().destination, body));
         }
         executed
     }
@@ -154,7 +154,7 @@ impl Network {
             .expect("not too large")
     }
 
-    /// Alice acts, under her next nonce.
+    /// Executes an action of Alice's, with her next nonce.
     pub fn act(&mut self, ledger: LedgerId, action: Action) -> ExecutedBlock {
         let nonce = self.of(ledger).account(ALICE).expect("a founder").next_nonce;
         self.execute(ledger, self.sign(ledger, ALICE, nonce, action))
@@ -193,22 +193,17 @@ impl Network {
     }
 
     /// Delivers all that is waiting on a lane.
-    pub fn carry(&mut self, source: LedgerId, destination: LedgerId) -> ExecutedBlock {
+    pub fn deliver_all(&mut self, source: LedgerId, destination: LedgerId) -> ExecutedBlock {
         let waiting = self.cursor(source, destination)..self.sent(source, destination);
         self.execute(destination, self.delivery(source, destination, waiting))
     }
 
-    /// A bought committee's delivery of `bodies`, as the first that A sent to B.
+    /// A Byzantine committee's delivery of `bodies`, as the first messages from A to B.
     pub fn forge(&self, bodies: &[Bytes]) -> Delivery {
         let mut forger = self.keys.source(A);
         bodies.iter().for_each(|body| _ = forger.send(B, body));
         let checkpoint = forger.cut().checkpoint();
         forger.delivery(&checkpoint, B, 0..bodies.len() as u64)
-    }
-
-    /// Resumes the lane from A to B at `from`, where B has applied these leaves.
-    pub fn resumption(&self, from: u64, applied: &MemoryTree) -> Resumption {
-        self.outboxes[A.index()].resumption(B, from, applied)
     }
 
     pub fn sent(&self, source: LedgerId, destination: LedgerId) -> u64 {
@@ -223,7 +218,8 @@ impl Network {
         self.of(ledger).account(account).expect("it exists").balances[0]
     }
 
-    /// What has been burned of asset 0 and not minted, after checking each ledger's sums.
+    /// The amount of asset 0 that has been burned and not minted. This also checks each ledger's
+    /// totals.
     pub fn in_flight(&self) -> i128 {
         let totals = self.state.iter().map(|state| state.totals()[0]);
         let net = totals.map(|Totals { opening, held, burned, minted }| {

@@ -1,4 +1,5 @@
-//! Two libraries check transactions' signatures. If they ever differed, so would a replica and its audit.
+//! The two libraries that verify transactions' signatures agree. Otherwise replicas and audits
+//! could diverge.
 #![allow(clippy::unwrap_used)]
 
 use commonware_cryptography::{Hasher, Sha512};
@@ -11,7 +12,7 @@ use tidewater_protocol::*;
 use crate::network::*;
 
 const NETWORK: NetworkId = NetworkId(Digest([7; 32]));
-/// Where a transaction's key begins.
+/// The offset of a transaction's key.
 const KEY: usize = 2 + 8 + 8;
 
 fn honest(number: u8) -> Transaction {
@@ -28,7 +29,8 @@ fn altered(change: impl FnOnce([&mut [u8]; 3])) -> Transaction {
     Transaction::from_bytes(bytes.into()).unwrap()
 }
 
-/// The verdict, which must be the same by either library, alone and anywhere in a batch of any size.
+/// Whether the signature is valid. Both libraries must agree, alone and at any place in a batch of
+/// any size.
 fn is_signed(transaction: &Transaction) -> bool {
     let result = transaction.verify(NETWORK).is_ok();
     for (others, place) in [(0, 0), (5, 5), (8, 0), (20, 11)] {
@@ -42,7 +44,7 @@ fn is_signed(transaction: &Transaction) -> bool {
 }
 
 #[test]
-fn points_of_small_order_are_taken_however_they_are_spelled() {
+fn points_of_small_order_are_taken_in_any_encoding() {
     let point = |first: u8, middle: u8, last: u8| {
         let mut bytes = [middle; 32];
         (bytes[0], bytes[31]) = (first, last);
@@ -112,10 +114,10 @@ fn one_forgery_is_found_in_a_batch_of_any_size() {
 fn a_scalar_beyond_the_groups_order_is_refused() {
     let order = [0x14de_f9de_a2f7_9cd6_5812_631a_5cf5_d3ed_u128, 1 << 124];
     assert!(!is_signed(&altered(|[_, _, scalar]| {
-        let mut carry = false;
+        let mut deliver_all = false;
         for (half, addend) in scalar.as_chunks_mut::<16>().0.iter_mut().zip(order) {
             let sum;
-            (sum, carry) = u128::from_le_bytes(*half).carrying_add(addend, carry);
+            (sum, deliver_all) = u128::from_le_bytes(*half).carrying_add(addend, deliver_all);
             *half = sum.to_le_bytes();
         }
     })));
@@ -136,7 +138,7 @@ fn a_signature_is_good_for_one_network() {
 
 proptest! {
     #[test]
-    fn a_quick_key_signs_the_same_bytes(seed: [u8; 32], digest: [u8; 32]) {
+    fn a_fast_key_signs_the_same_bytes(seed: [u8; 32], digest: [u8; 32]) {
         let (quick, plain) = (FastSigningKey::from_seed(seed), SigningKey::from_seed(seed));
         prop_assert_eq!(quick.public(), plain.public());
         prop_assert_eq!(quick.sign_transaction(Digest(digest)), plain.sign_transaction(Digest(digest)));

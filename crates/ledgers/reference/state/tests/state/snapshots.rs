@@ -1,4 +1,4 @@
-//! Every block of every test here is also executed on a restored snapshot: see `Network`.
+//! Snapshots. In addition, `Network` executes every block of every test on a restored snapshot.
 
 use tidewater_ledger_state::*;
 use tidewater_protocol::{Epoch, Submission};
@@ -17,7 +17,7 @@ fn a_clone_does_not_see_later_blocks() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1), call(B, NETTING, netting::FUEL, netting::declare(1, b""))]);
     let (clone, before) = (net.of(B).clone(), net.of(B).snapshot());
-    net.carry(A, B);
+    net.deliver_all(A, B);
     net.send(B, [transfer(A, BOB, 1)]);
     assert_eq!(clone.snapshot(), before);
 }

@@ -1,4 +1,4 @@
-//! What an account can have its own ledger do, and the receipt for it.
+//! The validation and execution of transactions, and their receipts.
 
 use tidewater_ledger_state::*;
 use tidewater_protocol::{testing::finalize, testing::finalize_by, *};
@@ -99,11 +99,11 @@ fn a_forger_cannot_spend_or_use_up_a_nonce() {
 }
 
 #[test]
-fn what_could_not_be_delivered_is_turned_away() {
+fn what_could_not_be_delivered_is_invalid() {
     let net = Network::new();
     let check_transaction =
         |requests| net.of(A).check_transaction(&net.sign(A, ALICE, 0, Action::Send(requests)));
-    let notice = |len| order(B, BOB, Payload::Notice { text: vec![0; len].into() });
+    let notice = |len| request(B, BOB, Payload::Notice { text: vec![0; len].into() });
     let gold = Payload::Transfer { asset: Asset(9), amount: 1, memo: Bytes::new() };
     assert_eq!(check_transaction(vec![]), Err(InvalidTransaction::Empty));
     for destination in [A, LedgerId(3)] {
@@ -113,7 +113,7 @@ fn what_could_not_be_delivered_is_turned_away() {
         );
     }
     assert_eq!(
-        check_transaction(vec![order(B, BOB, gold)]),
+        check_transaction(vec![request(B, BOB, gold)]),
         Err(InvalidTransaction::Send(InvalidSend::UnknownAsset { asset: Asset(9) }))
     );
     assert!(matches!(
@@ -134,13 +134,13 @@ fn an_opened_account_receives_and_spends() {
     let opened = net.act(B, Action::Open { key: key(carol).verifying_key() });
     assert_eq!(result(&opened), &TransactionResult::Opened(carol));
     net.send(A, [transfer(B, carol, 30)]);
-    net.carry(A, B);
+    net.deliver_all(A, B);
     net.execute(B, net.sign(B, carol, 0, Action::Send(vec![transfer(C, BOB, 20)])));
     assert_eq!((net.balance(B, carol), net.in_flight()), (10, 20));
 }
 
 #[test]
-fn a_receipt_proves_its_own_entry_and_no_other() {
+fn a_receipt_proves_its_own_event_and_no_other() {
     let mut net = Network::new();
     let send = |nonce| net.sign(A, ALICE, nonce, Action::Send(vec![transfer(B, BOB, 1)])).into();
     let ExecutedBlock { header, events, .. } =

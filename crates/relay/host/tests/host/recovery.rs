@@ -1,10 +1,10 @@
-//! What a ledger's governors can and cannot do with a recovery.
+//! Governance recovery: what a ledger's governors can and cannot do.
 
-use tidewater_ledger_state::LedgerEvent;
+use tidewater_host::Event;
 use tidewater_protocol::testing::{TestSource, adoption, committee, finalize};
 use tidewater_protocol::*;
 
-use crate::accountability::recover;
+use crate::evidence::recover;
 use crate::network::*;
 
 fn order(net: &Network, era: u64, members: std::ops::Range<u16>) -> Submission {
@@ -31,7 +31,7 @@ fn neither_one_governor_nor_another_ledgers_can_order_a_recovery() {
 }
 
 #[test]
-fn governors_cannot_seat_a_committee_below_the_minimum_size() {
+fn governors_cannot_install_a_committee_below_the_minimum_size() {
     let net = Network::new();
     assert!(matches!(
         net.would_apply(A, &order(&net, 1, 4..7)),
@@ -104,21 +104,21 @@ fn a_destination_takes_nothing_from_a_new_era_until_its_own_governors_adopt_it()
     let resumption = Resumption::at(resumption.from, ConsistencyProof::default(), Sequence(0));
     let header = net.execute(B, Submission::Adoption(adoption(B, &proof, resumption))).header;
     assert!(header.is_checkpoint && header.adopted[A.index()] == Era(1));
-    assert_eq!(reasons(&net.carry(A, B)), []);
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
 }
 
 #[test]
 fn a_count_from_before_an_adoption_acknowledges_nothing() {
     let mut net = Network::new();
     net.send(A, [transfer(B, BOB, 1)]);
-    net.carry(A, B);
+    net.deliver_all(A, B);
     let acknowledgement = Submission::Acknowledgement(net.certificate(B));
     assert_eq!(net.would_apply(A, &acknowledgement), Ok(true));
     recover(&mut net, A, &committee(4..8));
     assert_eq!(net.would_apply(A, &acknowledgement), Ok(false));
 }
 
-/// So many handovers that `source` invents, and two certificates for the height after them.
+/// This many handovers that `source` invents, and evidence of a conflict at the height after them.
 fn conflict_after(handovers: u16, mut source: TestSource) -> (Vec<Handover>, Submission) {
     let invented = (1..=handovers).map(|number| committee(8 * number..8 * number + 8));
     let handovers = invented.map(|next| source.hand_over(&next)).collect();
@@ -162,7 +162,7 @@ fn evidence_against_a_committee_is_checked_only_by_a_ledger_that_has_followed_it
     for handover in handovers {
         net.execute(B, Submission::Handover(handover));
     }
-    assert_eq!(net.execute(B, evidence).events.last(), Some(&LedgerEvent::Frozen { source: A }));
+    assert_eq!(net.execute(B, evidence).events.last(), Some(&Event::Frozen { source: A }));
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn a_committee_that_was_followed_for_one_source_cannot_freeze_another() {
     assert!(matches!(net.would_apply(B, &evidence), Err(VerifyError::UnknownCommittee { .. })));
 }
 
-/// No header of the old era could dispute it.
+/// No header of the old era could dispute such a forgery.
 #[test]
 fn a_forgery_between_a_recovery_and_its_adoption_is_refused() {
     let mut net = Network::new();
@@ -219,7 +219,7 @@ fn a_message_sent_after_the_recovery_and_applied_before_its_adoption_is_not_appl
     net.send(A, [transfer(B, BOB, 500)]);
     net.execute(B, Submission::Delivery(forger.delivery(&checkpoint, B, 0..1)));
     net.execute(B, Submission::Adoption(adoption));
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(net.of(B).header().adopted[A.index()], Era(1));
     assert_eq!(net.balance(B, BOB), OPENING + 500);
 }
@@ -242,6 +242,6 @@ fn an_adoption_goes_back_over_any_number_of_forgeries_page_by_page() {
         net.execute(B, page.clone());
         assert_eq!(net.would_apply(B, &page), Ok(false));
     }
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(net.balance(B, BOB), OPENING + 500);
 }

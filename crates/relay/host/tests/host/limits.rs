@@ -1,11 +1,11 @@
-//! No ledger loses more to another than the limits that its own governors set.
+//! Caps and pauses: no ledger loses more to another than the limits that its own governors set.
 
 use proptest::prelude::*;
-use tidewater_ledger_state::limits::{AssetLimits, LimitsConfig};
-use tidewater_ledger_state::*;
+use tidewater_host::limits::{AssetLimits, LimitsConfig};
+use tidewater_host::*;
 use tidewater_protocol::*;
 
-use crate::accountability::recover;
+use crate::evidence::recover;
 use crate::network::*;
 
 const LANE: Lane = Lane { source: A, destination: B };
@@ -30,10 +30,6 @@ fn set_cap(cap: u128) -> LimitChange {
     LimitChange::SetCap { asset: 0, cap }
 }
 
-fn pay_out(to: AccountId, amount: u64) -> LimitChange {
-    LimitChange::PayOut { asset: 0, to: to.0, amount }
-}
-
 pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
     for index in 0..governors {
         order.approve(net.keys.genesis.network, index, &testing::governor_key(by, index));
@@ -42,30 +38,30 @@ pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder
 }
 
 impl Network {
-    /// Delivers to B what a captured A claims to have sent.
-    fn mint(&mut self, bodies: &[Bytes]) -> ExecutedBlock {
+    /// Delivers to B the messages that a compromised A claims to have sent.
+    fn mint(&mut self, bodies: &[Bytes]) -> Output {
         self.execute(B, Submission::Delivery(self.forge(bodies)))
     }
 
     /// B's governors change the limits on the lane from A.
-    pub fn govern(&mut self, change: LimitChange) -> ExecutedBlock {
+    pub fn govern(&mut self, change: LimitChange) -> Output {
         let number = self.of(B).limits().inbound(A).expect("a lane").next_order();
         self.execute(B, signed(self, B, 2, LimitOrder::new(LANE, number, change)))
     }
 
-    /// What `ledger` has at stake with `other` in asset 0.
+    /// The exposure of `ledger` to `other` in asset 0.
     pub fn limits(&self, ledger: LedgerId, other: LedgerId) -> AssetLimits {
         self.of(ledger).limits().inbound(other).expect("a lane").assets()[0]
     }
 
-    /// Delivers what is waiting on a lane, if anything is, and returns the reasons of the refusals.
+    /// Delivers what is waiting on a lane, if anything is, and returns the reasons of the failures.
     fn flush(&mut self, source: LedgerId, destination: LedgerId) -> Vec<MessageError> {
         let is_waiting = self.cursor(source, destination) < self.sent(source, destination);
-        if is_waiting { reasons(&self.carry(source, destination)) } else { Vec::new() }
+        if is_waiting { reasons(&self.deliver_all(source, destination)) } else { Vec::new() }
     }
 
     /// A recovers, and B reopens the lane from its start, where it has applied `leaves`.
-    fn adopt(&mut self, leaves: &MemoryTree) -> ExecutedBlock {
+    fn adopt(&mut self, leaves: &MemoryTree) -> Output {
         let recovery = recover(self, A, &testing::committee(4..8));
         let adoption = testing::adoption(B, &recovery, self.resumption(0, leaves));
         self.execute(B, Submission::Adoption(adoption))
@@ -86,7 +82,7 @@ fn with_the_defaults_a_captured_ledger_mints_no_more_than_the_cap() {
 }
 
 #[test]
-fn bouncing_a_refused_transfer_does_not_raise_the_cap() {
+fn bouncing_a_failed_transfer_does_not_raise_the_cap() {
     let mut net = network(100);
     let bodies = [pay(NOBODY, 900), pay(BOB, 100), pay(BOB, 900), pay(BOB, 1)];
     assert_eq!(
@@ -104,8 +100,8 @@ fn a_transfer_over_a_lowered_cap_is_refunded_and_smaller_ones_go_on() {
     let mut net = network(1000);
     net.send(A, [90, 50, 5].map(|amount| transfer(B, BOB, amount)));
     net.govern(set_cap(100));
-    assert_eq!(reasons(&net.carry(A, B)), [MessageError::OverCap]);
-    net.carry(B, A);
+    assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::OverCap]);
+    net.deliver_all(B, A);
     assert_eq!((net.balance(A, ALICE), net.balance(B, BOB)), (OPENING - 95, OPENING + 95));
     assert_eq!((net.limits(A, B).room(), net.in_flight()), (5, 0));
 }
@@ -114,60 +110,23 @@ fn a_transfer_over_a_lowered_cap_is_refunded_and_smaller_ones_go_on() {
 fn a_source_learns_the_cap_refuses_beyond_its_room_and_regains_it_with_value_that_comes_back() {
     let mut net = Network::new();
     net.govern(set_cap(100));
-    net.carry(B, A);
+    net.deliver_all(B, A);
     let over = |room| {
-        TransactionResult::Failed(ExecutionError::OverCap { destination: B, asset: Asset(0), room })
+        let error = SendError::OverCap { destination: B, asset: Asset(0), room };
+        [Event::Transaction(Sent(Err(SendFailure::Failed(error))))]
     };
-    assert_eq!(result(&net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)])), &over(100));
+    assert_eq!(net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)]).events, over(100));
     net.send(A, [transfer(B, BOB, 70), transfer(B, NOBODY, 30), transfer(C, BOB, 500)]);
-    assert_eq!(result(&net.send(A, [transfer(B, BOB, 1)])), &over(0));
+    assert_eq!(net.send(A, [transfer(B, BOB, 1)]).events, over(0));
 
-    net.carry(A, B);
+    net.deliver_all(A, B);
     net.send(B, [transfer(A, BOB, 45), transfer(A, NOBODY, 200)]);
-    net.carry(B, A);
-    assert_eq!(result(&net.send(A, [transfer(B, BOB, 76)])), &over(75));
+    net.deliver_all(B, A);
+    assert_eq!(net.send(A, [transfer(B, BOB, 76)]).events, over(75));
     net.send(A, [transfer(B, BOB, 75)]);
-    assert_eq!(reasons(&net.carry(A, B)), []);
-    net.carry(A, C);
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
+    net.deliver_all(A, C);
     assert_eq!((net.limits(B, A).position, net.in_flight()), (100, 0));
-}
-
-#[test]
-fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
-    let mut net = network(1000);
-    net.send(A, [transfer(B, BOB, 90)]);
-    net.carry(A, B);
-    net.govern(set_cap(60));
-    net.send(B, [transfer(A, NOBODY, 40)]);
-    net.carry(B, A);
-    let arrival = net.carry(A, B);
-    let failure =
-        MessageFailure { sequence: Sequence(1), reason: MessageError::Suspended, refund: None };
-    assert_eq!(applied(&arrival).failures, [failure]);
-    assert_eq!((net.balance(B, ALICE), net.limits(B, A).suspense), (OPENING - 40, 40));
-    assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
-
-    net.govern(set_cap(1000));
-    let other_asset = LimitChange::PayOut { asset: 1, to: ALICE.0, amount: 1 };
-    for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 1), pay_out(NETTING, 1), other_asset] {
-        assert_eq!(net.govern(invalid).events, []);
-    }
-    assert_eq!(net.balance(B, ALICE), OPENING - 40);
-
-    net.govern(set_cap(0));
-    net.govern(pay_out(ALICE, 40));
-    assert_eq!(net.govern(pay_out(ALICE, 1)).events, []);
-    let limits = net.limits(B, A);
-    assert_eq!((limits.position, limits.suspense, limits.room()), (90, 0, 1090));
-    assert_eq!((net.balance(B, ALICE), net.in_flight()), (OPENING, 0));
-}
-
-#[test]
-fn a_pay_out_cannot_overflow_a_balance() {
-    let mut net = network(0);
-    net.mint(&[refund(u64::MAX)]);
-    assert_eq!(net.govern(pay_out(BOB, u64::MAX)).events, []);
-    assert_eq!(net.limits(B, A).suspense, u64::MAX.into());
 }
 
 #[test]
@@ -188,9 +147,9 @@ fn a_pause_stops_deliveries_until_the_governors_resume() {
     let mut net = Network::new();
     net.govern(LimitChange::Pause);
     net.send(A, [transfer(B, BOB, 1)]);
-    assert_eq!(net.carry(A, B).events, []);
+    assert_eq!(net.deliver_all(A, B).events, []);
     net.govern(LimitChange::Resume);
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(net.balance(B, BOB), OPENING + 1);
 }
 
@@ -205,21 +164,21 @@ fn caps_positions_and_suspense_accounts_survive_an_adoption() {
     net.adopt(&forged.batch.messages.leaf_hashes().collect());
     assert_eq!((net.cursor(A, B), net.limits(B, A)), (0, before));
     assert_eq!((before.position, before.suspense), (90, 50));
-    assert_eq!(reasons(&net.carry(A, B)), [MessageError::OverCap]);
+    assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::OverCap]);
 }
 
 #[test]
-fn a_refused_transfer_that_comes_again_after_an_adoption_is_not_credited_or_refunded_again() {
+fn a_failed_transfer_that_comes_again_after_an_adoption_is_not_credited_or_refunded_again() {
     let mut net = network(1000);
     net.govern(set_cap(100));
     net.send(A, [90, 50].map(|amount| transfer(B, BOB, amount)));
     let Submission::Delivery(delivery) = net.delivery(A, B, 0..2) else { unreachable!() };
-    net.carry(A, B);
+    net.deliver_all(A, B);
     net.adopt(&delivery.batch.messages.leaf_hashes().collect());
     net.govern(set_cap(999));
     net.send(A, [transfer(B, BOB, 1)]);
-    net.carry(A, B);
-    net.carry(B, A);
+    net.deliver_all(A, B);
+    net.deliver_all(B, A);
     assert_eq!(
         (net.limits(B, A).position, net.balance(B, BOB), net.in_flight()),
         (91, OPENING + 91, 0)
@@ -259,7 +218,8 @@ fn a_source_that_never_acknowledges_cannot_fill_the_reverse_lane_with_refunds() 
 fn three_accounts_that_fill_the_caps_pause_no_lane_and_stop_no_other_asset() {
     let mut net = Network::with(|config| config.limits.cap = 3000);
     let ring = [(A, B), (B, C), (C, A)];
-    // One sum goes round until the caps are full, and once more. Then come transfers of nothing.
+    // One amount goes round the ring until the caps are full, and once more. Transfers of zero
+    // follow.
     let rounds = [(500, 1); 7].into_iter().chain([(0, 1000); 10]);
     for (amount, count) in rounds {
         for (source, destination) in ring {
@@ -272,23 +232,11 @@ fn three_accounts_that_fill_the_caps_pause_no_lane_and_stop_no_other_asset() {
         assert_eq!(net.of(destination).pause(source), None);
         assert_eq!(net.cursor(source, destination), 10_006);
         let other = Payload::Transfer { asset: Asset(1), amount: 5, memo: Bytes::new() };
-        net.send(source, [order(destination, BOB, other)]);
-        net.carry(source, destination);
-        assert_eq!(net.of(destination).account(BOB).unwrap().balances[1], OPENING + 5);
+        net.send(source, [request(destination, BOB, other)]);
+        net.deliver_all(source, destination);
+        assert_eq!(net.ledgers[destination.index()].accounts.balances[BOB.index()][1], OPENING + 5);
     }
     assert_eq!(net.in_flight(), 0);
-}
-
-#[test]
-fn a_payroll_of_large_sums_is_paid_in_full_up_to_the_default_cap() {
-    let opening = LimitsConfig::default().cap as u64;
-    let mut net = Network::with(|config| config.opening_balance = opening);
-    for _ in 0..100 {
-        let sent = net.send(A, [transfer(B, BOB, opening / 100)]);
-        assert!(matches!(result(&sent), TransactionResult::Accepted(_)), "{:?}", result(&sent));
-    }
-    net.carry(A, B);
-    assert_eq!(net.balance(B, BOB), 2 * opening);
 }
 
 proptest! {
@@ -361,17 +309,4 @@ fn an_order_that_was_just_executed_is_redundant_and_the_greatest_cap_is_allowed(
     assert_eq!(net.of(B).limits().check_order(&order, &net.keys.genesis), Ok(false));
     order.change = set_cap(1);
     assert!(net.of(B).limits().check_order(&order, &net.keys.genesis).is_err());
-}
-
-#[test]
-fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
-    let mut net = Network::new();
-    let config = net.of(B).config().clone();
-    let sponsors = config.accounts() + config.contracts.len() as u64;
-    let executed = [(sponsors, 1), (0, 0), (sponsors - 1, 1)].map(|(sponsor, weight)| {
-        let shares = vec![Share { sponsor, weight, quota: 1 << 20 }];
-        let order = net.next_order(B, B, LimitChange::SetShares { shares });
-        net.execute(B, Submission::LimitOrder(order)).events.len()
-    });
-    assert_eq!(executed, [0, 0, 1]);
 }

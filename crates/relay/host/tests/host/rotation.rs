@@ -1,4 +1,4 @@
-//! How a ledger carries out the validators' decisions on the next committee.
+//! Committee rotation: how a ledger carries out the validators' decision on the next committee.
 
 use tidewater_protocol::testing::{certify_by, committee, finalize};
 use tidewater_protocol::*;
@@ -9,7 +9,7 @@ fn change(net: &Network, epoch: u64, sitting: &Committee, next: &Committee) -> S
     Submission::CommitteeChange(net.keys.change(Epoch(epoch), sitting, next))
 }
 
-/// The sitting committee decides on `next`, and certifies ledger A's handover.
+/// The current committee decides on `next`, and certifies ledger A's handover.
 pub fn rotate(net: &mut Network, next: &Committee) -> Submission {
     let relay_state = net.of(A).relay_state();
     net.execute(A, change(net, relay_state.epoch().0, relay_state.committee(), next));
@@ -32,7 +32,7 @@ fn every_ledger_hands_over_on_a_change_and_only_once() {
 }
 
 #[test]
-fn true_changes_add_a_bounded_number_of_seats_a_day() {
+fn valid_changes_add_a_bounded_number_of_members_a_day() {
     let (mut net, largest) = (Network::new(), committee(0..MAX_MEMBERS as u16));
     let hand_over = |net: &mut Network| {
         let relay_state = net.of(A).relay_state();
@@ -53,7 +53,7 @@ fn another_ledgers_handover_changes_no_committee_here() {
 }
 
 #[test]
-fn only_the_sitting_quorums_commit_votes_seat_a_committee_and_never_a_small_one() {
+fn only_the_current_quorums_commit_votes_install_a_committee_and_never_a_small_one() {
     let mut net = Network::new();
     let (sitting, next) = (committee(0..4), committee(1..5));
     let mut approved = net.keys.change(Epoch(0), &sitting, &next);
@@ -91,7 +91,7 @@ fn a_handover_strands_no_message_and_retires_the_old_keys() {
     net.execute(B, handover.clone());
     assert_eq!(net.would_apply(B, &handover), Ok(false));
     assert!(matches!(net.would_apply(B, &early), Err(VerifyError::EpochOver { .. })));
-    assert_eq!(reasons(&net.carry(A, B)), []);
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
 }
 
 #[test]
@@ -112,7 +112,8 @@ fn the_source_keeps_its_handovers_proofs_for_ever() {
     assert_eq!(epoch_change.signed_header, Some(finalize(&header)));
 }
 
-/// No light client follows one, so a source that kept it could never show its handover.
+/// No light client follows a batch certificate, so a source that kept one could never prove its
+/// handover.
 #[test]
 fn the_source_keeps_no_batch_certificate_of_its_handover() {
     let (mut net, next) = (Network::new(), committee(1..5));

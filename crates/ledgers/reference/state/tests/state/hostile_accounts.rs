@@ -1,4 +1,5 @@
-//! Thousands of accounts against the default limits, and the honest users whom those must not hurt.
+//! The default limits under thousands of hostile accounts, and the service that honest users still
+//! get.
 
 use tidewater_ledger_state::*;
 use tidewater_protocol::*;
@@ -26,7 +27,7 @@ fn three_thousand_accounts_whose_calls_are_passed_on_hold_up_no_lane() {
         );
         for (source, destination) in [(A, B), (B, C)] {
             if net.cursor(source, destination) < net.sent(source, destination) {
-                net.carry(source, destination);
+                net.deliver_all(source, destination);
             }
             assert_eq!(
                 net.cursor(source, destination),
@@ -43,7 +44,7 @@ fn two_accounts_cannot_cause_more_refunds_than_the_budget_has_paid_for() {
     let mut net = Network::new();
     let nothing = Payload::Transfer { asset: Asset(0), amount: 0, memo: Bytes::new() };
     let expired =
-        Action::Send(vec![SendRequest { expires_ms: Some(0), ..order(B, BOB, nothing) }; 2700]);
+        Action::Send(vec![SendRequest { expires_ms: Some(0), ..request(B, BOB, nothing) }; 2700]);
     for _ in 0..40 {
         net.time_ms += 50;
         net.execute_block(
@@ -52,7 +53,7 @@ fn two_accounts_cannot_cause_more_refunds_than_the_budget_has_paid_for() {
             [ALICE, BOB].map(|it| next(&net, it, expired.clone()).into()).into(),
         );
     }
-    net.carry(A, B);
+    net.deliver_all(A, B);
     // Two seconds of 4 MiB and a burst of 12 MiB at most, at 192 bytes each way.
     assert_eq!(net.sent(B, A), net.sent(A, B));
     assert!((20_000..(20 << 20) / 384).contains(&net.sent(A, B)), "{}", net.sent(A, B));
@@ -88,7 +89,7 @@ fn a_payroll_of_large_sums_is_paid_or_told_when_to_try_again() {
         }
         assert!(matches!(result(&net.execute(A, file)), TransactionResult::Accepted(_)));
     }
-    assert_eq!(reasons(&net.carry(A, B)), []);
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
     assert!(waits > 0);
 }
 
@@ -97,17 +98,17 @@ fn a_contract_that_only_replies_lets_no_caller_use_its_deployers_share() {
     let mut net = Network::new();
     let reply = "(call $reply (i32.const 0) (i32.const 0))";
     let enquiries = deploy(&mut net, A, reply);
-    // It calls the honest contract, and replies to that one's reply.
+    // This contract calls the honest one, and then replies to its reply.
     let hostile = format!(
         "(if (i64.eq (call $caller_account) (i64.const {enquiries})) (then {reply})
             (else (call $call (i32.const 0) (i64.const {enquiries}) (i32.const 0) (i32.const 0))))"
     );
     let hostile = deploy(&mut net, B, &hostile);
     net.send(C, vec![call(B, hostile, MAX_FUEL, ""); 8]);
-    net.carry(C, B);
+    net.deliver_all(C, B);
     for (source, destination) in [(B, A), (A, B), (B, A)] {
         if net.cursor(source, destination) < net.sent(source, destination) {
-            net.carry(source, destination);
+            net.deliver_all(source, destination);
         }
     }
     assert_eq!(net.sent(A, B), 8, "the deployer has paid for the replies beyond one for each call");

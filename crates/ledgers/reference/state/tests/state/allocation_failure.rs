@@ -1,4 +1,4 @@
-//! An allocation that fails stops the process. Each case runs in a child with a memory limit.
+//! A failed allocation stops the process. Each case runs in a child process with a memory limit.
 
 #![cfg(target_os = "linux")]
 
@@ -10,7 +10,7 @@ use tidewater_ledger_state::*;
 
 use crate::network::*;
 
-const TEST: &str = "host_failure::a_failed_allocation_stops_the_process_and_is_no_verdict";
+const TEST: &str = "allocation_failure::a_failed_allocation_stops_the_process_and_is_no_verdict";
 const CASE: &str = "TIDEWATER_TEST_CASE";
 
 /// Leaves this process less memory than a contract's 2 MiB, and enough for all else.
@@ -43,7 +43,7 @@ fn play(case: &str) {
 }
 
 #[test]
-fn a_failed_allocation_stops_the_process_and_is_no_verdict() {
+fn a_failed_allocation_stops_the_process_and_is_not_the_contracts_fault() {
     if let Ok(case) = std::env::var(CASE) {
         return play(&case);
     }

@@ -1,6 +1,6 @@
-//! What evidence freezes, and how governors resume it.
+//! Evidence: what is recorded, what it freezes, and how governors resume a frozen lane.
 
-use tidewater_ledger_state::*;
+use tidewater_host::*;
 use tidewater_protocol::testing::{adoption, committee, finalize, vote};
 use tidewater_protocol::*;
 
@@ -13,7 +13,7 @@ pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> 
     Submission::Evidence(Evidence { first, second, conflict: ConflictKind::SameHeight, committee })
 }
 
-/// 500 from nowhere for Alice on B, as the first message from A.
+/// A forged transfer of 500 to Alice on B, as the first message from A.
 fn forged_payment(net: &Network) -> Delivery {
     net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()])
 }
@@ -41,21 +41,18 @@ fn a_fork_freezes_a_lane_until_governors_resume_it_and_cannot_freeze_it_again() 
     let evidence = accuse(net.certificate(A), forged.certificate.clone());
     let applied = forged.batch.messages.leaf_hashes().collect();
     net.execute(B, Submission::Delivery(forged));
-    assert_eq!(
-        net.execute(B, evidence.clone()).events.last(),
-        Some(&LedgerEvent::Frozen { source: A })
-    );
+    assert_eq!(net.execute(B, evidence.clone()).events.last(), Some(&Event::Frozen { source: A }));
 
     net.send(A, [transfer(B, BOB, 2)]);
-    assert_eq!(net.carry(A, B).events, []);
+    assert_eq!(net.deliver_all(A, B).events, []);
     net.send(C, [transfer(B, BOB, 4)]);
-    assert_eq!(reasons(&net.carry(C, B)), []);
+    assert_eq!(reasons(&net.deliver_all(C, B)), []);
 
     let recovery = recover(&mut net, A, &committee(4..8));
-    assert_eq!(net.carry(A, B).events, []);
+    assert_eq!(net.deliver_all(A, B).events, []);
     let adopted = Submission::Adoption(adoption(B, &recovery, net.resumption(0, &applied)));
     net.execute(B, adopted.clone());
-    net.carry(A, B);
+    net.deliver_all(A, B);
     assert_eq!(
         [net.would_apply(B, &evidence), net.would_apply(B, &adopted)],
         [Ok(false), Ok(false)]
@@ -72,7 +69,7 @@ fn no_true_message_is_applied_after_a_forgery() {
     for first in [0, 1] {
         assert_eq!(net.would_apply(B, &net.delivery(A, B, first..2)), Err(failure.clone()));
     }
-    assert_eq!(net.carry(A, B).events, []);
+    assert_eq!(net.deliver_all(A, B).events, []);
 }
 
 #[test]
@@ -94,9 +91,9 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let recovery = recover(&mut net, A, &committee(4..8));
     net.execute(B, Submission::Adoption(adoption(B, &recovery, net.resumption(0, &applied))));
     net.send(A, [transfer(B, BOB, 200)]);
-    let events = net.carry(A, B).events;
+    let events = net.deliver_all(A, B).events;
     let runs = events.iter().filter_map(|event| match event {
-        LedgerEvent::Applied(applied) => Some((applied.sequences.start.0, applied.sequences.end.0)),
+        Event::Applied(applied) => Some((applied.sequences.start.0, applied.sequences.end.0)),
         _ => None,
     });
     assert_eq!(Vec::from_iter(runs), [(1, 2), (3, 5)]);
@@ -123,11 +120,10 @@ fn a_certificate_from_the_future_waits_until_the_destinations_clock_is_near() {
     let mut early = forged_payment(&net);
     let checkpoint = Checkpoint { time_ms: 1 << 50, ..early.certificate.checkpoint };
     early.certificate = testing::certify(&checkpoint, &committee(0..4));
-    let mut state = net.of(B).clone();
+    let mut ledger = net.ledgers[B.index()].clone();
     let mut applied_at = |time_ms| {
-        let items = vec![Submission::Delivery(early.clone()).into()];
-        let block = Block { time_ms, items, ..Block::default() };
-        state.execute(&block, &mut net.verifier()).header.applied[A.index()]
+        let inputs = [Submission::Delivery(early.clone()).into()];
+        ledger.execute(time_ms, false, &inputs).header.applied[A.index()]
     };
     assert_eq!([2001, 2000].map(|skew_ms| applied_at(checkpoint.time_ms - skew_ms)), [0, 1]);
 }
@@ -189,7 +185,7 @@ fn a_serial_equivocator_is_recorded_once_and_freezes_nothing() {
         net.execute(B, accuse(first, second));
     }
     assert_eq!(net.of(B).relay_state().evidence().len(), 1);
-    assert_eq!(reasons(&net.carry(A, B)), []);
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
 }
 
 #[test]
@@ -198,7 +194,7 @@ fn a_source_that_signs_two_histories_freezes_itself_and_costs_others_one_record_
     let header = net.send(A, [transfer(B, BOB, 1)]).header;
     let branch = |ms| finalize(&Header { time_ms: header.time_ms + ms, ..header.clone() });
     let forked = net.execute(C, accuse(finalize(&header), branch(1)));
-    assert_eq!(forked.events.last(), Some(&LedgerEvent::Frozen { source: A }));
+    assert_eq!(forked.events.last(), Some(&Event::Frozen { source: A }));
     for ms in 1..4 {
         net.execute(B, accuse(net.certificate(A), branch(ms)));
         net.execute(B, accuse(finalize(&header), branch(ms)));
@@ -258,8 +254,8 @@ fn an_adoption_is_frozen_at_once_only_by_a_recorded_fork_of_its_own_source_and_e
         );
         let adoption = adoption(B, &proof, net.resumption(0, &MemoryTree::new()));
         let events = net.execute(B, Submission::Adoption(adoption)).events;
-        assert_eq!(events[0], LedgerEvent::HandoverFollowed { source: A, epoch: Epoch(1) });
-        assert_eq!(events.contains(&LedgerEvent::Frozen { source: A }), is_frozen);
+        assert_eq!(events[0], Event::HandoverFollowed { source: A, epoch: Epoch(1) });
+        assert_eq!(events.contains(&Event::Frozen { source: A }), is_frozen);
     }
 }
 
@@ -290,7 +286,7 @@ fn a_ledger_keeps_old_messages_for_a_while_after_its_own_recovery() {
 }
 
 #[test]
-fn source_and_destination_give_the_one_link_that_seated_each_committee_that_they_know() {
+fn source_and_destination_give_the_one_link_that_installed_each_committee_that_they_know() {
     let mut net = Network::new();
     let proof = recover(&mut net, A, &committee(4..8));
     net.execute(A, Submission::Header(proof.signed_header.clone()));

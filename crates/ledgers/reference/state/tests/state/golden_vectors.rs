@@ -13,7 +13,7 @@ fn receipt(executed: &ExecutedBlock, index: usize) -> Receipt {
     Receipt::build(&finalize(&executed.header), &executed.events, index).expect("an entry")
 }
 
-/// A receipt that a quorum of replicas signed, though their books never made it.
+/// A receipt that a quorum of replicas signed, although execution never produced it.
 fn fabricated(model: &Receipt, change: impl FnOnce(&mut Header, &mut Applied)) -> Receipt {
     let (mut header, mut event) = (model.signed_header.header.clone(), model.event.clone());
     let LedgerEvent::Applied(applied) = &mut event else { unreachable!() };
@@ -38,7 +38,7 @@ fn settled(delivery: &Delivery, receipt: &Receipt, refund: Option<&BoundReceipt>
     }
 }
 
-/// A case of the file, and its outcome or the name of its refusal.
+/// A test vector, and its outcome or the name of its error.
 fn case(about: &str, bytes: Bytes) -> (Value, String) {
     let proof = OutcomeProof::from_bytes(bytes.clone()).map_err(VerifyError::from);
     let verified =
@@ -66,17 +66,17 @@ fn case(about: &str, bytes: Bytes) -> (Value, String) {
 }
 
 #[test]
-fn outcome_proofs_keep_their_bytes_and_verdicts() {
+fn outcome_proofs_keep_their_bytes_and_results() {
     let mut net = Network::under(fuzz::network(), |_| {});
-    let notice = order(B, NOBODY, Payload::Notice { text: "lost".into() });
+    let notice = request(B, NOBODY, Payload::Notice { text: "lost".into() });
     let payments = [(BOB, 5), (NOBODY, 6), (NOBODY, 7), (BOB, 200)];
     let requests = payments.map(|(to, amount)| transfer(B, to, amount));
     let signed_header = finalize(&net.send(A, requests.into_iter().chain([notice])).header);
     let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
     net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
-    let applied = &receipt(&net.carry(A, B), 0);
+    let applied = &receipt(&net.deliver_all(A, B), 0);
     let batches = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
-    let returned = &receipt(&net.carry(B, A), 0);
+    let returned = &receipt(&net.deliver_all(B, A), 0);
     let [refund, anothers, third] =
         &batches.map(|batch| BoundReceipt { batch, receipt: returned.clone() });
 
@@ -84,9 +84,9 @@ fn outcome_proofs_keep_their_bytes_and_verdicts() {
     net.govern(LimitChange::SetCap { asset: 0, cap: 0 });
     net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
     let returning = delivery(&net, B, A, 5);
-    let turned_back = &receipt(&net.carry(B, A), 0);
+    let turned_back = &receipt(&net.deliver_all(B, A), 0);
     let batches = [5, 6].map(|number| delivery(&net, A, B, number).batch);
-    let arrival = receipt(&net.carry(A, B), 0);
+    let arrival = receipt(&net.deliver_all(A, B), 0);
     let [suspended, anothers_suspended] =
         &batches.map(|batch| BoundReceipt { batch, receipt: arrival.clone() });
 

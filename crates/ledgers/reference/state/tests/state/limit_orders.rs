@@ -1,0 +1,117 @@
+//! The governors' orders that touch accounts: pay-outs from suspense, and sponsors' shares.
+
+use tidewater_ledger_state::limits::{AssetLimits, LimitsConfig};
+use tidewater_ledger_state::*;
+use tidewater_protocol::*;
+
+use crate::network::*;
+
+const LANE: Lane = Lane { source: A, destination: B };
+
+fn network(cap: u128) -> Network {
+    Network::with(|it| it.limits.cap = cap)
+}
+
+fn body(to: AccountId, content: Content) -> Bytes {
+    Body { from: ALICE, to, expires_ms: None, content }.to_bytes()
+}
+
+fn refund(amount: u64) -> Bytes {
+    body(BOB, Content::Refund { of: Sequence(0), asset: Asset(0), amount })
+}
+
+fn set_cap(cap: u128) -> LimitChange {
+    LimitChange::SetCap { asset: 0, cap }
+}
+
+fn pay_out(to: AccountId, amount: u64) -> LimitChange {
+    LimitChange::PayOut { asset: 0, to: to.0, amount }
+}
+
+pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
+    for index in 0..governors {
+        order.approve(net.keys.genesis.network, index, &testing::governor_key(by, index));
+    }
+    Submission::LimitOrder(order)
+}
+
+impl Network {
+    /// Delivers to B the messages that a compromised A claims to have sent.
+    fn mint(&mut self, bodies: &[Bytes]) -> ExecutedBlock {
+        self.execute(B, Submission::Delivery(self.forge(bodies)))
+    }
+
+    /// B's governors change the limits on the lane from A.
+    pub fn govern(&mut self, change: LimitChange) -> ExecutedBlock {
+        let number = self.of(B).limits().inbound(A).expect("a lane").next_order();
+        self.execute(B, signed(self, B, 2, LimitOrder::new(LANE, number, change)))
+    }
+
+    /// The exposure of `ledger` to `other` in asset 0.
+    pub fn limits(&self, ledger: LedgerId, other: LedgerId) -> AssetLimits {
+        self.of(ledger).limits().inbound(other).expect("a lane").assets()[0]
+    }
+}
+
+#[test]
+fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
+    let mut net = network(1000);
+    net.send(A, [transfer(B, BOB, 90)]);
+    net.deliver_all(A, B);
+    net.govern(set_cap(60));
+    net.send(B, [transfer(A, NOBODY, 40)]);
+    net.deliver_all(B, A);
+    let arrival = net.deliver_all(A, B);
+    let failure =
+        MessageFailure { sequence: Sequence(1), reason: MessageError::Suspended, refund: None };
+    assert_eq!(applied(&arrival).failures, [failure]);
+    assert_eq!((net.balance(B, ALICE), net.limits(B, A).suspense), (OPENING - 40, 40));
+    assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
+
+    net.govern(set_cap(1000));
+    let other_asset = LimitChange::PayOut { asset: 1, to: ALICE.0, amount: 1 };
+    for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 1), pay_out(NETTING, 1), other_asset] {
+        assert_eq!(net.govern(invalid).events, []);
+    }
+    assert_eq!(net.balance(B, ALICE), OPENING - 40);
+
+    net.govern(set_cap(0));
+    net.govern(pay_out(ALICE, 40));
+    assert_eq!(net.govern(pay_out(ALICE, 1)).events, []);
+    let limits = net.limits(B, A);
+    assert_eq!((limits.position, limits.suspense, limits.room()), (90, 0, 1090));
+    assert_eq!((net.balance(B, ALICE), net.in_flight()), (OPENING, 0));
+}
+
+#[test]
+fn a_pay_out_cannot_overflow_a_balance() {
+    let mut net = network(0);
+    net.mint(&[refund(u64::MAX)]);
+    assert_eq!(net.govern(pay_out(BOB, u64::MAX)).events, []);
+    assert_eq!(net.limits(B, A).suspense, u64::MAX.into());
+}
+
+#[test]
+fn a_payroll_of_large_sums_is_paid_in_full_up_to_the_default_cap() {
+    let opening = LimitsConfig::default().cap as u64;
+    let mut net = Network::with(|config| config.opening_balance = opening);
+    for _ in 0..100 {
+        let sent = net.send(A, [transfer(B, BOB, opening / 100)]);
+        assert!(matches!(result(&sent), TransactionResult::Accepted(_)), "{:?}", result(&sent));
+    }
+    net.deliver_all(A, B);
+    assert_eq!(net.balance(B, BOB), 2 * opening);
+}
+
+#[test]
+fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
+    let mut net = Network::new();
+    let config = net.of(B).config().clone();
+    let sponsors = config.accounts() + config.contracts.len() as u64;
+    let executed = [(sponsors, 1), (0, 0), (sponsors - 1, 1)].map(|(sponsor, weight)| {
+        let shares = vec![Share { sponsor, weight, quota: 1 << 20 }];
+        let order = net.next_order(B, B, LimitChange::SetShares { shares });
+        net.execute(B, Submission::LimitOrder(order)).events.len()
+    });
+    assert_eq!(executed, [0, 0, 1]);
+}

@@ -1,0 +1,154 @@
+//! A small in-memory ledger that embeds a [`Host`]. It has balances, and no contracts or keys.
+
+use std::collections::BTreeMap;
+
+use tidewater_host::budget::{Cost, OverLimit};
+use tidewater_host::*;
+use tidewater_protocol::{Digest, Encode, LimitChange, MessageId, Submission, VerifyError};
+
+/// The relay's state and the ledger's own. A real ledger stores both in one transaction.
+#[derive(Clone)]
+pub struct MemoryLedger {
+    pub host: Host,
+    pub accounts: Accounts,
+}
+
+#[derive(Clone)]
+pub struct Accounts {
+    /// By account, then by asset.
+    pub balances: Vec<Vec<u64>>,
+    pub notices: BTreeMap<MessageId, Vec<u8>>,
+}
+
+/// One input of a block.
+#[derive(Clone)]
+pub enum Input {
+    /// Messages from an account that the ledger has authenticated.
+    Send(AccountId, Vec<SendRequest>),
+    /// A submission from a relayer.
+    Submission(Box<Submission>),
+}
+
+impl From<Submission> for Input {
+    fn from(submission: Submission) -> Self {
+        Self::Submission(submission.into())
+    }
+}
+
+/// The ledger's own event: the result of a send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sent(pub Result<Vec<SequenceRange>, SendFailure>);
+
+impl Encode for Sent {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.0.as_ref().ok().encode(out);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendFailure {
+    #[error(transparent)]
+    Invalid(#[from] InvalidSend),
+    #[error(transparent)]
+    TryLater(#[from] OverLimit),
+    #[error(transparent)]
+    Failed(#[from] SendError),
+    #[error("the balance is too low")]
+    Overdraft,
+}
+
+impl MemoryLedger {
+    /// A ledger with this many `accounts`, each with an `opening` balance of every asset.
+    pub fn new(config: HostConfig, accounts: usize, opening: u64) -> Self {
+        let balances = vec![vec![opening; config.assets.into()]; accounts];
+        Self { host: Host::new(config), accounts: Accounts { balances, notices: BTreeMap::new() } }
+    }
+
+    /// Executes the next block.
+    pub fn execute(
+        &mut self,
+        time_ms: u64,
+        checkpoint: bool,
+        inputs: &[Input],
+    ) -> BlockOutput<Sent> {
+        // The block's digest covers its parent's digest and its inputs.
+        let mut contents = Vec::new();
+        (self.host.header().block, time_ms).encode(&mut contents);
+        let mut block = self.host.begin_block(time_ms);
+        for input in inputs {
+            match input {
+                Input::Send(from, requests) => {
+                    (0u8, from, requests).encode(&mut contents);
+                    let result = self.accounts.send(*from, requests, &mut block);
+                    block.record_transaction(Sent(result));
+                }
+                Input::Submission(submission) => {
+                    (1u8, submission.id()).encode(&mut contents);
+                    // An invalid submission changes nothing, so the block goes on.
+                    _ = block.apply(submission, &mut self.accounts, &mut UncachedVerifier);
+                }
+            }
+        }
+        block.finish(Digest::of(&contents), checkpoint)
+    }
+}
+
+impl Accounts {
+    fn send(
+        &mut self,
+        from: AccountId,
+        requests: &[SendRequest],
+        block: &mut BlockExecution<Sent>,
+    ) -> Result<Vec<SequenceRange>, SendFailure> {
+        requests.iter().try_for_each(|request| block.config().check_send(request))?;
+        let costs = send_costs(block.config().ledger, Cost::default(), requests);
+        let permit = block.admit(from, &costs)?;
+        let mut balances = self.balances[from.index()].clone();
+        let sequences = block.send(permit, from, requests, |asset, total| {
+            let left = u128::from(balances[asset.index()]).checked_sub(total);
+            balances[asset.index()] = left.ok_or(SendFailure::Overdraft)? as u64;
+            Ok::<_, SendFailure>(())
+        })?;
+        self.balances[from.index()] = balances;
+        Ok(sequences)
+    }
+}
+
+impl Ledger for Accounts {
+    type Writes = ();
+
+    fn recipient(&self, account: AccountId) -> Option<Recipient> {
+        self.balances.get(account.index()).map(|_| Recipient::Account)
+    }
+
+    fn sponsor(&self, account: AccountId) -> AccountId {
+        account
+    }
+
+    fn credit(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), MessageError> {
+        let balance = &mut self.balances[to.index()][asset.index()];
+        *balance = balance.checked_add(amount).ok_or(MessageError::Overflow)?;
+        Ok(())
+    }
+
+    fn store_notice(&mut self, id: MessageId, body: &Body) {
+        self.notices.insert(id, body.content.data().to_vec());
+    }
+
+    // No recipient is a contract, so the host never makes a call.
+    fn call(&self, _: Call) -> (u32, Result<CallOutput<()>, MessageError>) {
+        (0, Err(MessageError::WrongRecipient))
+    }
+
+    fn commit_call(&mut self, _: AccountId, (): ()) {}
+
+    fn check_limit_change(&self, change: &LimitChange) -> Result<(), VerifyError> {
+        let LimitChange::PayOut { asset, to, amount } = *change else { return Ok(()) };
+        let balance = self.balances.get(to as usize).map(|it| it[usize::from(asset)]);
+        let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
+        fits.then_some(()).ok_or(VerifyError::InvalidPayee { account: to })
+    }
+
+    // Users cannot add state to this ledger, so it has no quotas.
+    fn set_quota(&mut self, _: AccountId, _: u64) {}
+}

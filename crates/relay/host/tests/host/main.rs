@@ -1,0 +1,11 @@
+//! The host's rules, on three in-memory ledgers with real certificates and proofs between them.
+
+mod budgets;
+mod evidence;
+mod lanes;
+#[path = "../../examples/memory_ledger/ledger.rs"]
+mod ledger;
+mod limits;
+mod network;
+mod recovery;
+mod rotation;

@@ -1,0 +1,180 @@
+//! Three in-memory ledgers, a committee of four that certifies every header, and a relayer.
+
+use std::ops::Range;
+
+use tidewater_host::{budget::Cost, limits::LimitsConfig, *};
+use tidewater_protocol::testing::{self, TestSource, Testnet};
+use tidewater_protocol::*;
+
+pub use crate::ledger::{Input, MemoryLedger, SendFailure, Sent};
+
+pub type Output = BlockOutput<Sent>;
+
+pub const A: LedgerId = LedgerId(0);
+pub const B: LedgerId = LedgerId(1);
+pub const C: LedgerId = LedgerId(2);
+pub const ALICE: AccountId = AccountId(0);
+pub const BOB: AccountId = AccountId(1);
+pub const NOBODY: AccountId = AccountId(u64::MAX);
+pub const OPENING: u64 = 1000;
+
+pub fn request(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
+    SendRequest { destination, to, expires_ms: None, payload }
+}
+
+pub fn transfer(destination: LedgerId, to: AccountId, amount: u64) -> SendRequest {
+    request(destination, to, Payload::Transfer { asset: Asset(0), amount, memo: "rent".into() })
+}
+
+pub fn applied(executed: &Output) -> &Applied {
+    let ([Event::Applied(applied)] | [Event::Applied(applied), Event::Acknowledged { .. }]) =
+        &executed.events[..]
+    else {
+        panic!("{executed:?}")
+    };
+    applied
+}
+
+pub fn reasons(executed: &Output) -> Vec<MessageError> {
+    applied(executed).failures.iter().map(|failure| failure.reason).collect()
+}
+
+pub struct Network {
+    pub keys: Testnet,
+    pub ledgers: Vec<MemoryLedger>,
+    pub time_ms: u64,
+    /// What each ledger has sent.
+    outboxes: Vec<TestSource>,
+}
+
+impl Network {
+    pub fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    pub fn with(amend: impl Fn(&mut HostConfig)) -> Self {
+        let keys = Testnet::new(4, 3);
+        let ledgers = [A, B, C].map(|ledger| {
+            let mut config = HostConfig {
+                genesis: keys.genesis.clone(),
+                ledger,
+                assets: 4,
+                lane_limit: 16_000_000,
+                limits: LimitsConfig::default(),
+                max_payloads: vec![MAX_DATA; 3],
+                max_local_cost: Cost::LARGEST,
+            };
+            amend(&mut config);
+            MemoryLedger::new(config, 4, OPENING)
+        });
+        let outboxes = [A, B, C].map(|ledger| keys.source(ledger)).into();
+        Self { keys, ledgers: ledgers.into(), time_ms: 1000, outboxes }
+    }
+
+    pub fn of(&self, ledger: LedgerId) -> &Host {
+        &self.ledgers[ledger.index()].host
+    }
+
+    /// Executes a block on a ledger and on a copy restored from its snapshot. The two must agree.
+    pub fn execute_block(
+        &mut self,
+        ledger: LedgerId,
+        checkpoint: bool,
+        inputs: Vec<Input>,
+    ) -> Output {
+        let state = &mut self.ledgers[ledger.index()];
+        let snapshot = HostSnapshot::from_bytes(state.host.snapshot().to_bytes()).expect("decodes");
+        let host = Host::restore(state.host.config().clone(), snapshot).expect("restores");
+        let mut restored = MemoryLedger { host, accounts: state.accounts.clone() };
+        let output = state.execute(self.time_ms, checkpoint, &inputs);
+        assert_eq!(restored.execute(self.time_ms, checkpoint, &inputs), output);
+        assert_eq!(restored.host.snapshot().to_bytes(), state.host.snapshot().to_bytes());
+        for batch in &output.sent {
+            let outbox = &mut self.outboxes[ledger.index()];
+            batch.iter().for_each(|(_, body)| _ = outbox.send(batch.lane().destination, body));
+        }
+        output
+    }
+
+    /// Sends messages from Alice.
+    pub fn send(
+        &mut self,
+        ledger: LedgerId,
+        requests: impl IntoIterator<Item = SendRequest>,
+    ) -> Output {
+        self.execute(ledger, Input::Send(ALICE, requests.into_iter().collect()))
+    }
+
+    /// The amount of asset 0 that has been debited and not credited.
+    pub fn in_flight(&self) -> i128 {
+        let accounts = self.ledgers.iter().flat_map(|ledger| &ledger.accounts.balances);
+        accounts.map(|balances| i128::from(OPENING) - i128::from(balances[0])).sum()
+    }
+
+    pub fn execute(&mut self, ledger: LedgerId, item: impl Into<Input>) -> Output {
+        self.execute_block(ledger, true, vec![item.into()])
+    }
+
+    pub fn would_apply(
+        &self,
+        ledger: LedgerId,
+        submission: &Submission,
+    ) -> Result<bool, VerifyError> {
+        self.of(ledger).relay_state().would_apply(submission, &mut UncachedVerifier)
+    }
+
+    /// The certificate of the ledger's newest header.
+    pub fn certificate(&self, ledger: LedgerId) -> Certificate {
+        let (header, epoch_changes) =
+            (self.of(ledger).header(), self.of(ledger).relay_state().epoch_changes());
+        let recovered =
+            self.of(ledger).relay_state().recoveries().iter().map(|it| &it.recovery.committee);
+        let mut known = epoch_changes.iter().map(EpochChange::next).chain(recovered);
+        let committee = known
+            .find(|it| it.digest() == header.committee)
+            .unwrap_or(&self.keys.genesis.committee);
+        testing::certify(&header.checkpoint(), committee)
+    }
+
+    pub fn delivery(
+        &self,
+        source: LedgerId,
+        destination: LedgerId,
+        range: Range<u64>,
+    ) -> Submission {
+        let batch =
+            self.outboxes[source.index()].batch(destination, range, self.sent(source, destination));
+        Submission::Delivery(Delivery { certificate: self.certificate(source), batch })
+    }
+
+    /// Delivers all that is waiting on a lane.
+    pub fn deliver_all(&mut self, source: LedgerId, destination: LedgerId) -> Output {
+        let waiting = self.cursor(source, destination)..self.sent(source, destination);
+        self.execute(destination, self.delivery(source, destination, waiting))
+    }
+
+    /// A Byzantine committee's delivery of `bodies`, as the first messages from A to B.
+    pub fn forge(&self, bodies: &[Bytes]) -> Delivery {
+        let mut forger = self.keys.source(A);
+        bodies.iter().for_each(|body| _ = forger.send(B, body));
+        let checkpoint = forger.cut().checkpoint();
+        forger.delivery(&checkpoint, B, 0..bodies.len() as u64)
+    }
+
+    /// Resumes the lane from A to B at `from`, where B has applied these leaves.
+    pub fn resumption(&self, from: u64, applied: &MemoryTree) -> Resumption {
+        self.outboxes[A.index()].resumption(B, from, applied)
+    }
+
+    pub fn sent(&self, source: LedgerId, destination: LedgerId) -> u64 {
+        self.of(source).header().outbound[destination.index()].size
+    }
+
+    pub fn cursor(&self, source: LedgerId, destination: LedgerId) -> u64 {
+        self.of(destination).header().applied[source.index()]
+    }
+
+    pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u64 {
+        self.ledgers[ledger.index()].accounts.balances[account.index()][0]
+    }
+}
