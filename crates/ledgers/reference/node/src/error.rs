@@ -1,4 +1,4 @@
-//! Why a replica stops. It stops before it confirms anything that it is not sure of.
+//! The errors that stop a replica. A replica stops rather than confirm anything that may be wrong.
 
 use std::io;
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use tidewater_net::NetworkError;
 use tidewater_net::keyfile::KeyError;
 use tidewater_protocol::{DecodeError, Height, LedgerId, VerifyError};
 
-/// Why a replica cannot start, or cannot go on.
+/// The reason why a replica cannot start or cannot continue.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum FatalError {

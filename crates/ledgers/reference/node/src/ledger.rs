@@ -39,12 +39,13 @@ impl Ledger {
         let _ = self.fatal_errors.try_send(error.into());
     }
 
-    /// The committee whose certificate for this checkpoint the books would believe.
+    /// The committee that this ledger's light client requires for a certificate of `checkpoint`
+    /// (protocol.md, section 7).
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, VerifyError> {
         self.ask_light_client(checkpoint.source, |client| client.committee_for(checkpoint).cloned())
     }
 
-    /// Asks the light client of `source`, without waiting for a heavy block to be executed.
+    /// Queries the light client of `source`, without waiting for a large block to finish executing.
     pub fn ask_light_client<T>(
         &self,
         source: LedgerId,

@@ -1,34 +1,34 @@
-//! The ledger's time, and the time by which it prunes. Pure: every clock reading is an argument.
+//! The rules for the ledger's time and for the time used in pruning. Clock readings are arguments.
 //!
-//! Header time never falls, so a ledger that once leaps ahead cannot come back. Its time is therefore
-//! the median of its replicas' clocks only while the validators' median agrees with that.
+//! Header timestamps never decrease, so a ledger whose time jumps ahead cannot return. Its time is
+//! therefore the median of its replicas' clocks only while the validators' median agrees with that.
 
 use std::collections::VecDeque;
 
 use tidewater_protocol::faults;
 
-/// The median of the clocks of a group of `size`, as an offset from ours. It is `None` unless
-/// 2f + 1 of them were read, because only then does it lie between two honest clocks.
+/// The median clock offset in a group of `size` nodes. It is `None` with fewer than 2f + 1
+/// readings, because only that many guarantee a median between two honest clocks.
 pub fn median_offset_ms(mut offsets_ms: Vec<i64>, size: usize) -> Option<i64> {
     offsets_ms.sort_unstable();
     (offsets_ms.len() > 2 * faults(size)).then(|| offsets_ms[offsets_ms.len() / 2])
 }
 
-/// The offset `own_ms`, unless it differs from the validators' by more than the skew: then theirs.
+/// Returns `own_ms`, or the validators' offset if the two differ by more than `skew_ms`.
 pub fn corrected_ms(own_ms: i64, validators_ms: Option<i64>, skew_ms: u64) -> i64 {
     validators_ms.filter(|theirs| theirs.abs_diff(own_ms) > skew_ms).unwrap_or(own_ms)
 }
 
-/// Measures the age of blocks by this process's own elapsed time, which no clock setting changes.
-/// A process therefore prunes nothing until it has run for one retention.
+/// Measures the age of blocks on the monotonic clock, so that a wrong wall clock cannot cause early
+/// pruning. A process therefore prunes nothing until it has run for one retention period.
 pub struct RetentionTimer {
     retention_ms: u64,
-    /// Readings of the elapsed time, and the newest block's time at each. Oldest first.
+    /// Pairs of monotonic time and the newest block's timestamp, oldest first.
     samples: VecDeque<(u64, u64)>,
     expired_ms: Option<u64>,
 }
 
-/// So many samples cover one retention.
+/// The number of samples in one retention period.
 const SAMPLES: u64 = 1000;
 
 impl RetentionTimer {
@@ -36,8 +36,9 @@ impl RetentionTimer {
         Self { retention_ms, samples: VecDeque::new(), expired_ms: None }
     }
 
-    /// Notes the newest block's time. Returns the latest time that pruning may take for the present:
-    /// every block that is a retention older than it has been held here for a retention.
+    /// Records the newest block's timestamp, and returns the latest time that pruning may use as
+    /// the present. This process has held, for a retention period, every block that is that much
+    /// older.
     pub fn latest_present_ms(&mut self, monotonic_ms: u64, block_ms: u64) -> u64 {
         let age_ms = |&(then_ms, _): &(u64, u64)| monotonic_ms.saturating_sub(then_ms);
         if self.samples.back().is_none_or(|last| age_ms(last) > self.retention_ms / SAMPLES) {
@@ -47,7 +48,7 @@ impl RetentionTimer {
         {
             self.expired_ms = Some(then);
         }
-        // Later blocks may have the very same time, so only earlier times are safe.
+        // Later blocks may have the same timestamp, so only strictly earlier times are safe.
         self.expired_ms.map_or(0, |it| it.saturating_add(self.retention_ms).saturating_sub(1))
     }
 }

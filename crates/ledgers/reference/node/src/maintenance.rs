@@ -17,12 +17,13 @@ use crate::progress::Progress;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::TIMERS;
 
-/// How much is scrubbed in each `TIMERS.maintenance_interval`: ten minutes at full load are read in about as long.
+/// The bytes scrubbed in each maintenance interval. This roughly matches the write rate at full
+/// load.
 const SCRUB_BYTES: u64 = 1 << 20;
-/// The same in the first pass. Damage is likeliest after a crash, and a repair that begins while
-/// another replica is down stops the ledger.
+/// The bytes scrubbed in each interval of the first pass. Damage is most likely after a crash, and
+/// it should be repaired before another replica fails.
 const FIRST_SCRUB_BYTES: u64 = 16 << 20;
-/// How much longer everything is kept while governors may need it to repair a forged lane.
+/// The extra retention during a dispute, when governors may need old data to repair a forged lane.
 const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub struct Maintenance {
@@ -38,7 +39,7 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
-    /// Looks after the disk: scrubs it, fetches the history from before a snapshot, and drops what is old.
+    /// Runs the maintenance loop until the store fails.
     pub async fn run(self, context: impl Runtime) -> Result<(), FatalError> {
         let (mut scrubber, mut timer) =
             (Scrubber::default(), RetentionTimer::new(self.ledger.store.retention_ms()));
@@ -50,7 +51,8 @@ impl Maintenance {
             self.evict_invalid();
             let block_ms = self.progress.executed().time_ms;
             let ledger_ms = self.clock.time_ms().min(block_ms);
-            // A clock that has leapt ahead prunes nothing that this process has not held for long enough.
+            // A clock that has jumped ahead must not prune what this process has not held for long
+            // enough.
             let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
             let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
             let relay = self.ledger.state.read().relay_state().clone();
@@ -69,8 +71,8 @@ impl Maintenance {
         }
     }
 
-    /// Drops the transactions that have waited long, if the books would no longer take them.
-    /// A client that still wants one sends it again, and is told why.
+    /// Evicts the long-waiting transactions that the ledger state would no longer accept. A client
+    /// that resends one is told the reason.
     fn evict_invalid(&self) {
         let long_ago_ms = self.clock.time_ms().saturating_sub(self.queue_ms);
         let old = self.mempool.lock().transactions.older_than(long_ago_ms);

@@ -1,5 +1,4 @@
-//! What a replica tells its operator, read off its tip a few times a second,
-//! and what it has refused since it started.
+//! The replica's Prometheus metrics. Gauges are sampled a few times a second.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -22,7 +21,8 @@ pub async fn report(replica: Replica, metrics: Metrics) {
     );
 }
 
-/// What holds whether or not the replica has caught up.
+/// Reports the storage, clock and restart metrics, which apply even before the replica has caught
+/// up.
 async fn condition(replica: &Replica, metrics: &Metrics) {
     let repairing =
         metrics.gauge("storage_repairing", "Whether a damaged store awaits its replacement");
@@ -77,7 +77,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
     let paused = metrics.labelled::<Gauge>("lane_paused", "Whether the lane is paused");
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
-        // A block that is executing has the books, and this thread must not wait for it.
+        // The executor may hold the state lock, and this thread must not wait for it.
         let lanes = replica.ledger.state.try_read().map(|books| books.limit_summaries());
         for lane in lanes.into_iter().flatten().filter(|it| it.source != replica.ledger.id()) {
             let source = ("source", lane.source.to_string());
@@ -92,7 +92,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
     }
 }
 
-/// Blocks that the replica leaps over when it catches up are not counted.
+/// Counts failures by reason. Blocks that a state sync skips are not counted.
 async fn refusals(replica: &Replica, metrics: &Metrics) {
     let help = "False submissions, by reason. One that lost a race is not false";
     metrics.register("submissions_refused", help, replica.refused.0.clone());

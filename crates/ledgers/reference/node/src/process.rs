@@ -1,6 +1,6 @@
-//! A replica as a process: its configuration, its folder and its sockets.
+//! The replica process: its configuration file, its data directory, its sockets and its threads.
 //!
-//! A store that turns out to be damaged is quarantined, and the replica starts again to rebuild it.
+//! If the store is found to be damaged, it is quarantined and the replica restarts to rebuild it.
 
 use std::fs::OpenOptions;
 use std::io::{self, Write};
@@ -28,28 +28,29 @@ use crate::{ConsensusWal, FatalError, Links, Replica, Setup, Timings};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The network's description. The ledger's file of account keys lies beside it.
+    /// The network file. The ledger's file of account keys is in the same directory.
     pub network: PathBuf,
-    /// Which ledger this is a replica of.
+    /// The ledger that this replica belongs to.
     pub ledger: LedgerId,
-    /// The replica's secret key, which says which replica it is.
+    /// The file with the replica's secret key, which identifies the replica.
     pub key: PathBuf,
-    /// The folder that holds all of its data.
+    /// The data directory.
     pub data: PathBuf,
-    /// Where nodes and listed clients reach it.
+    /// The listen address for nodes and listed clients.
     pub listen: SocketAddr,
-    /// Where everybody else does.
+    /// The listener for unauthenticated clients.
     #[serde(default)]
     pub public: PublicAccess,
-    /// Where it serves its metrics and health.
+    /// The listen address for metrics and health checks.
     pub metrics: Option<SocketAddr>,
-    /// For how long receipts, notices and acknowledged messages are kept.
+    /// The retention period for receipts, notices and acknowledged messages, in seconds.
     #[serde(default = "Config::default_retention_s")]
     pub retention_s: u64,
-    /// For how much longer the nodes for consistency proofs are kept: a week unless it is set.
-    /// A validator that stays away for longer abstains on this ledger until the next epoch.
+    /// The additional retention of the Merkle nodes for consistency proofs, one week by default. A
+    /// validator that is offline for longer abstains on this ledger until the next epoch.
     pub proof_retention_s: Option<u64>,
-    /// A file that gets a line for each block: its height, when it was final, when it was on disk.
+    /// A file that gets a line for each block: its height, and when it was decided and became
+    /// durable.
     pub timings: Option<PathBuf>,
     /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
     /// If the data is in fact old, the ledger forks and is frozen.
@@ -60,7 +61,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// Ten minutes.
+    /// The default retention period: ten minutes.
     pub fn default_retention_s() -> u64 {
         600
     }
@@ -77,14 +78,14 @@ impl Config {
     }
 }
 
-/// What stands between a replica and its sockets. The defaults are an ordinary replica's.
+/// Hooks that wrap a replica's network I/O. The defaults give an honest replica.
 pub trait IoHooks {
-    /// The way out to the peers.
+    /// The links through which the replica sends to its peers.
     fn links(&self, mesh: Mesh) -> Arc<dyn Links> {
         Arc::new(mesh)
     }
 
-    /// What is served to clients.
+    /// The gRPC services that the replica offers to clients.
     fn routes(&self, replica: Replica) -> Routes {
         crate::service(replica)
     }
@@ -109,7 +110,7 @@ pub fn run(config: &Config) -> FatalError {
     run_with(config, &Plain)
 }
 
-/// Runs a replica behind another front than its own.
+/// Runs a replica with custom I/O hooks, until it fails.
 pub fn run_with(config: &Config, front: &impl IoHooks) -> FatalError {
     match Process::prepare(config) {
         Ok(process) => process.run(front),
@@ -220,7 +221,8 @@ impl<'a> Process<'a> {
         let (network, key) = (network.clone(), key.clone());
         let listing = move |identity: &_| {
             let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
-            // One that has left must still sign its handover, and see it final before it erases its key.
+            // A validator that has left must still sign its handover, and see it final before it
+            // erases its key.
             let has_sat = || {
                 replica
                     .books()
@@ -242,13 +244,14 @@ impl<'a> Process<'a> {
     }
 }
 
-/// One thread for each class of caller, so that no class can delay another.
-/// The engine, signatures and the disk have their own.
+/// One thread for each class of caller, so that no class can delay another. Consensus, signature
+/// checks and the disk have their own threads.
 struct SocketThreads {
     peers: Runtime,
-    /// For validators and listed relayers.
+    /// The thread for validators and listed relayers.
     nodes: Runtime,
-    /// For listed clients. The server starts the public's thread itself.
+    /// The thread for listed clients. The server itself starts the thread for unauthenticated
+    /// clients.
     clients: Runtime,
     handshakes: Runtime,
 }

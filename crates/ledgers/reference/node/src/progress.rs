@@ -39,18 +39,18 @@ impl Link {
     }
 }
 
-/// A final block that a quorum has on disk, and what it did.
+/// A sealed block: one that a quorum has executed, synced and signed.
 #[derive(Debug)]
 pub struct Sealed {
-    /// The header, and its proof.
+    /// The header, with its verified finality proof.
     pub finality: VerifiedHeader,
     /// The block.
     pub block: Arc<Block>,
-    /// What it did.
+    /// The results of executing the block.
     pub executed: ExecutedBlock,
-    /// Each inbound lane after it.
+    /// The state of each inbound lane after the block.
     pub inbound: Vec<InboundLane>,
-    /// The recovery that is pending after it.
+    /// The governance recovery that is scheduled after the block, if any.
     pub scheduled_recovery: Option<ScheduledRecovery>,
 }
 

@@ -19,7 +19,7 @@ use crate::reason_counter::Reasons;
 use crate::relay::RelayPermits;
 use crate::runtime::workers::Workers;
 
-/// How many blocks a replica may be behind and still be ready: a few seconds' worth.
+/// A replica is ready while it is at most this many blocks behind, which is a few seconds.
 const READY_LAG: u64 = 64;
 
 /// A handle to a running replica. Cloning it is cheap.
@@ -64,18 +64,18 @@ impl Replica {
         declined
     }
 
-    /// The ledger's genesis and rules.
+    /// The ledger's genesis and configuration.
     pub fn charter(&self) -> &LedgerConfig {
         &self.ledger.config
     }
 
-    /// What is on disk. It may be a few blocks ahead of the [tip](Self::tip).
+    /// The store, which may be a few blocks ahead of the [tip](Self::tip).
     pub fn store(&self) -> &Store {
         &self.ledger.store
     }
 
-    /// The books. They may be ahead of the disk: wait for the [tip](Self::tip) to reach their height
-    /// before telling anyone what they say. Execution waits while they are held.
+    /// The ledger state, which may be ahead of the disk. Wait for the [tip](Self::tip) to reach its
+    /// height before showing it to a client. Execution is blocked while the guard is held.
     pub fn books(&self) -> RwLockReadGuard<'_, LedgerState> {
         self.ledger.state.read()
     }
@@ -85,8 +85,8 @@ impl Replica {
         self.progress.tip()
     }
 
-    /// Whether this replica has caught up, hears from enough peers to make a quorum with them,
-    /// and is not far behind the blocks that they vouch for.
+    /// Whether this replica has caught up, reaches a quorum of replicas, and is not far behind the
+    /// height that f + 1 peers report.
     pub fn is_ready(&self) -> bool {
         let peers = &self.peers;
         let vouched = peers.vouched(|status| status.sealed).unwrap_or_default();
@@ -100,7 +100,7 @@ impl Replica {
         self.pacemaker.lock().leader()
     }
 
-    /// The replicas that lose their turns as leaders for now, because a view of theirs failed.
+    /// The replicas that are currently skipped as leaders, because one of their views failed.
     pub fn skipped_leaders(&self) -> Vec<u16> {
         self.pacemaker.lock().skipped().iter().copied().collect()
     }
@@ -110,12 +110,12 @@ impl Replica {
         self.progress.is_voting() && self.pacemaker.lock().is_overloaded(self.workers.now())
     }
 
-    /// Each new tip. Heights jump when the replica takes a snapshot from its peers.
+    /// Subscribes to each new tip. Heights jump after a state sync.
     pub fn sealed(&self) -> broadcast::Receiver<Arc<Sealed>> {
         self.progress.subscribe()
     }
 
-    /// How many transactions wait for a block.
+    /// The number of transactions in the mempool.
     pub fn pending(&self) -> usize {
         self.mempool.lock().transactions.len()
     }

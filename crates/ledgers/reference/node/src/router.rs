@@ -1,7 +1,7 @@
-//! Takes each frame from a peer to the part of the replica that it is for.
+//! The router, which decodes each message from a peer and passes it to the task that handles it.
 //!
-//! Never waits for any of them: what a part has no room for is dropped, as the link might have done.
-//! The work that one peer can cause is bounded apart from the other peers', by its [`Share`].
+//! It never waits for a task: a message that finds a full queue is dropped, as the link might have
+//! dropped it. The work that each peer can cause is bounded by that peer's [`Share`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,7 +30,7 @@ use crate::runtime::workers::Workers;
 use crate::sync::status::StatusResponder;
 use crate::timing::TIMERS;
 
-/// A frame on another thread counts for at least this much, which bounds those threads.
+/// The minimum charge for decoding a message on a worker, which bounds the number of such threads.
 const LEAST_READ: usize = MAX_FRAME / 8;
 
 pub struct Router {
@@ -57,7 +57,8 @@ impl Router {
         }
     }
 
-    /// A frame that is large, or holds keys, is slow to decode. It goes to a thread, and holds up no other.
+    /// Decodes a message. One that is large or contains public keys is slow to decode, so it goes
+    /// to a worker thread.
     fn read(self: &Arc<Self>, share: &Arc<Share>, bytes: Bytes) {
         let size = bytes.len();
         let is_paid = share.toll.lock().reads(self.workers.now(), size);
@@ -84,12 +85,13 @@ impl Router {
         };
         match frame {
             Frame::Engine(channel, message) => {
-                // A copy, so that what the engine keeps does not pin the link's whole buffer.
+                // The message is copied, so that the engine does not keep the link's whole buffer
+                // alive.
                 let message = Bytes::copy_from_slice(&message[..message.len().min(1 << 16)]);
                 if channel == Channel::Votes {
                     self.status.on_vote(peer, &message);
                 }
-                // What is about a decided view would wake the engine's thread for nothing.
+                // A message about a decided view would wake the engine's thread for nothing.
                 let view = claimed_view(channel, &message, self.shares.len() + 1);
                 let decided = self.decisions.borrow().as_ref().map_or(0, Decision::view);
                 if view.is_none_or(|view| view > decided) {
@@ -135,8 +137,9 @@ impl Router {
         }
     }
 
-    /// The orderer forgets a block once it is executed. But until a quorum has executed it there is
-    /// no finality proof to catch up by, so those whom its leader left out must get it from here.
+    /// Serves a block by digest, from the store or else from the consensus driver. The driver
+    /// forgets a block once it is executed, but until it is sealed a peer that missed it cannot
+    /// fetch it by height.
     fn send_block(self: &Arc<Self>, share: &Arc<Share>, digest: Digest) {
         let asker = share.clone();
         self.on_worker(share, move |router| match router.ledger.store.block(&digest) {
@@ -146,7 +149,8 @@ impl Router {
         });
     }
 
-    /// The messages are most often here, or a moment away. If not, the leader sends the whole block.
+    /// Rebuilds a compact block from the mempool, retrying briefly while its messages may still be
+    /// in flight. After that, it requests the full block from the leader.
     fn on_outline(
         self: &Arc<Self>,
         share: &Share,

@@ -1,22 +1,23 @@
-//! The timings of a replica. None of them affects safety.
+//! The timeouts and intervals of a replica. None of them affects safety.
 
 use std::time::Duration;
 
-/// How often a leader proposes, and how long the other replicas wait for it.
+/// The consensus timings: how often a leader proposes, and how long the other replicas wait for it.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     /// The checkpoint interval. Ticks are its multiples in the ledger's time, so all ledgers
     /// checkpoint at the same instants.
     pub tick_ms: u64,
-    /// The least time from one block to a next that does not wait for a tick.
+    /// The minimum time between a block and a successor that does not wait for a tick.
     pub spacing_ms: u64,
     /// The longest that a leader waits after a block before it proposes an empty one.
     pub idle_heartbeat_ms: u64,
-    /// The pool takes no more transactions than were executed in this time and the round trips.
+    /// The mempool holds no more transactions than were executed in this time plus some round
+    /// trips.
     pub queue_ms: u64,
-    /// The least time that a view may last beyond the time at which its block is due.
+    /// The minimum time that a view may last beyond the time at which its block is due.
     pub min_view_timeout: Duration,
-    /// The ceiling up to which that grows. The largest item must reach a quorum in this time.
+    /// The maximum view timeout. The largest item must reach a quorum in this time.
     pub max_view_timeout: Duration,
     /// A leader whose view failed is skipped until the next multiple of this in the ledger's time.
     pub skip_period_ms: u64,
@@ -24,9 +25,9 @@ pub struct Timing {
     pub block_time: Duration,
     /// A ledger counts as overloaded after so long without a block, or half as long in congested views.
     pub overload_window: Duration,
-    /// How often the engine repeats a vote to give a view up.
+    /// How often the engine resends a vote to skip a view.
     pub vote_retry: Duration,
-    /// How long the engine waits for a certificate that it asked a peer for.
+    /// How long the engine waits for a certificate that it has requested from a peer.
     pub fetch_timeout: Duration,
 }
 
@@ -48,77 +49,78 @@ impl Timing {
         }
     }
 
-    /// The engine's own timeout for a view, which the pacemaker's always precedes.
+    /// The engine's own view timeout, which is always longer than the pacemaker's.
     pub fn engine_timeout(&self) -> Duration {
         2 * self.max_view_timeout
     }
 
-    /// The longest that a leader waits after a block of `time_ms` before it proposes the next.
-    /// A block with items is followed on the next tick, so that followers can tell a late one early.
+    /// The longest that a leader waits after a block with timestamp `time_ms`. A non-empty block is
+    /// followed on the next tick, so that the other replicas detect a late leader early.
     pub fn heartbeat_ms(&self, time_ms: u64, is_empty: bool) -> u64 {
         let to_tick_ms = self.tick_ms - time_ms % self.tick_ms;
         if is_empty { self.idle_heartbeat_ms } else { to_tick_ms.min(self.idle_heartbeat_ms) }
     }
 }
 
-/// Each timeout, pause and period outside consensus.
+/// The timeouts and intervals outside consensus.
 pub struct Timers {
     /// How long a client may leave a stream of blocks unread.
     pub slow_reader_timeout: Duration,
-    /// How long an answer from the books waits for their block to be sealed.
+    /// How long the response to a state query waits for the state's block to be sealed.
     pub seal_wait: Duration,
-    /// The least time from one batch of routine cursor updates to the next. Relayers' timeouts allow for it.
+    /// The minimum time between batches of routine cursor updates. Relayers' timeouts allow for it.
     pub cursor_update_interval: Duration,
-    /// How often each peer is asked for its status while this replica does not vote.
+    /// How often each peer is polled for its status while this replica is rejoining.
     pub joining_status_poll: Duration,
-    /// The same while it votes.
+    /// How often each peer is polled for its status while this replica votes.
     pub status_poll: Duration,
-    /// How long a peer may take to tell its status.
+    /// The timeout of a status request.
     pub status_timeout: Duration,
-    /// How long a peer may take to send blocks or part of a snapshot.
+    /// The timeout of a request for blocks or for part of a snapshot.
     pub transfer_timeout: Duration,
-    /// The most to which that grows for a peer whose blocks arrive slowly.
+    /// The maximum to which that timeout grows for a peer whose blocks arrive slowly.
     pub longest_download_timeout: Duration,
     /// How often the store is pruned and scrubbed.
     pub maintenance_interval: Duration,
     /// How often a starting replica checks whether it may vote.
     pub join_poll: Duration,
-    /// How long a starting replica waits before it helps to restart the ledger. A ledger that can do without it
-    /// shows that in this time, even if it was the leader.
+    /// How long a rejoining replica waits before it helps to restart the ledger. A ledger that does
+    /// not need it decides a block in this time, even if this replica was the leader.
     pub restart_wait: Duration,
-    /// The same when it is in doubt about its own log.
+    /// The same wait for a replica whose write-ahead log has lost votes.
     pub restart_wait_in_doubt: Duration,
-    /// How long nothing must be decided before the ledger counts as standing still. Relayers have by then
-    /// reached every replica that came back with this one.
+    /// The time without a decision after which the ledger counts as stalled. By then relayers have
+    /// reached every replica that restarted together with this one.
     pub still_ledger_wait: Duration,
     /// How often the metrics are refreshed.
     pub metrics_interval: Duration,
-    /// How long a claimed chunk is left to its first claimant.
+    /// How long a claimed chunk is reserved for its first claimant.
     pub first_claim: Duration,
-    /// How long it is then left to a second, before anybody may have it. Otherwise every relayer would upload
+    /// How long the chunk is then reserved for a second claimant, so that not every relayer uploads
     /// it at once.
     pub second_claim: Duration,
-    /// What a connection waits after handing in something false.
+    /// The delay imposed on a connection after an invalid submission.
     pub false_submission_penalty: Duration,
-    /// The pause before a proposal whose messages have not all arrived is tried again.
+    /// The interval between attempts to rebuild a compact block whose messages have not all
+    /// arrived.
     pub outline_retry: Duration,
-    /// How often a header's signature is repeated while its finality proof is incomplete.
+    /// How often a header's signature is resent while its finality proof is incomplete.
     pub signature_retry: Duration,
-    /// How much unused time a peer can save up.
+    /// The burst allowance of the per-peer rate limiter, as time at the full rate.
     pub peer_burst: Duration,
     /// How often a voting replica asks the validators for their clocks and newest headers.
     pub validator_poll: Duration,
-    /// How long a validator may take to answer. A clock is misread by half of this at most.
+    /// The timeout of a request to a validator. A clock reading is wrong by at most half of this.
     pub validator_timeout: Duration,
     /// The pause before a validator that did not answer is asked again, while the replica cannot vote.
     pub validator_retry: Duration,
     /// How often a replica that cannot vote compares the validators' reports with its growing history.
     pub restore_check_interval: Duration,
-    /// The pause before evidence is offered to a full pool again.
+    /// The pause before evidence is offered to a full mempool again.
     pub evidence_retry: Duration,
 }
 
-/// Their values.
+/// The values of the [`Timers`].
 pub const TIMERS: Timers = Timers {
     slow_reader_timeout: Duration::from_secs(30),
     seal_wait: Duration::from_secs(2),

@@ -42,24 +42,24 @@ use crate::sync::status::{self, StatusResponder};
 use crate::timing::Timing;
 use crate::validators::{self, Validators};
 
-/// What a replica is made of.
+/// The inputs of [`Replica::start`].
 pub struct Setup {
-    /// The ledger's genesis and rules.
+    /// The ledger's genesis and configuration.
     pub charter: LedgerConfig,
     /// This replica's key, which is one of those in the genesis.
     pub key: SigningKey,
-    /// Its disk, but for the engine's journal.
+    /// The store of blocks, history and snapshots.
     pub store: Store,
-    /// The engine's journal.
+    /// The consensus write-ahead log.
     pub journal: ConsensusWal,
-    /// The way to its peers.
+    /// The outbound links to the peers.
     pub links: Arc<dyn Links>,
-    /// The frames from them.
+    /// The messages from the peers, each with its sender's index.
     pub inbox: mpsc::Receiver<(u16, Bytes)>,
-    /// The way to the validators. Without it, the replica trusts that its ledger has lost no block,
-    /// and that most of its ledger's clocks are right.
+    /// The connection to the validators. Without it, the replica assumes that its ledger has lost
+    /// no block, and that most of the replicas' clocks are right.
     pub validators: Option<Arc<dyn Validators>>,
-    /// Where it reports its times.
+    /// The callback that receives each block's decision and commit times.
     pub timings: Timings,
 }
 
@@ -317,10 +317,12 @@ impl Pipeline {
     }
 }
 
-/// The decision that was committed with the newest block, unless the block that it names is not here.
+/// Loads the decision that was committed with the newest block, if the block that it names is
+/// stored.
 ///
-/// A replica may have signed headers for which it holds no finality proof. Only this shows peers
-/// that have lost their data that those blocks are final, so that they make no others in their place.
+/// A replica may have signed headers for which it has no finality proof. Only this decision shows
+/// peers that lost their data that those blocks are final, so that they do not decide conflicting
+/// ones.
 pub fn stored_decision(
     store: &Store,
     seats: &SigningScheme,

@@ -1,9 +1,9 @@
-//! Decides when the leader proposes, and builds its block from the pool.
+//! The block builder: decides when the leader proposes, and fills its block from the mempool.
 //!
-//! A block on each tick of the checkpoint interval, if there is anything to send, cuts a checkpoint.
-//! On a quiet ledger a tick has nearly always passed, so nothing waits. Deliveries and a crowd of
-//! transactions get a block between ticks. This is the leader's choice alone: no replica refuses a
-//! block for its timing. See journal/rotating-leaders.md.
+//! A *tick* is a multiple of the checkpoint interval. The first block after a tick requests a
+//! checkpoint. On a quiet ledger a tick has nearly always passed, so a transaction does not wait.
+//! Deliveries, and a large number of transactions, also get a block between ticks. Timing is the
+//! leader's choice alone: no replica rejects a block for it. See journal/rotating-leaders.md.
 
 use std::sync::Arc;
 
@@ -19,10 +19,11 @@ use crate::p2p::compact_block::is_large;
 use crate::timing::Timing;
 use crate::view::View;
 
-/// So many waiting transactions get a block between ticks, which keeps the tick's block small.
+/// This many waiting transactions trigger a block between ticks, which keeps the next tick's block
+/// small.
 const CROWD: usize = 2048;
 
-/// The view in which we are to propose, and since when.
+/// The view that this replica leads, and the time at which it was first asked to propose.
 #[derive(Clone, Copy, Default)]
 pub struct Turn {
     pub view: View,
@@ -31,15 +32,16 @@ pub struct Turn {
 
 pub enum Draft {
     Ready(Block),
-    /// Nothing is due yet. If the leader is idle, a transaction might change that.
+    /// No block is due before `due_ms`. If `is_idle`, a new transaction would make one due at once.
     NotBefore {
         due_ms: u64,
         is_idle: bool,
     },
 }
 
-/// A small delivery that stops short of what its certificate covers waits for a tick or another item.
-/// A relayer could otherwise take the block of each round's bundle with a single message.
+/// Whether an item triggers a block between ticks. A small delivery that stops short of what its
+/// certificate covers does not, because a relayer could otherwise use up the early block with a
+/// single message.
 fn is_urgent(item: &Item) -> bool {
     item.delivery().is_none_or(|delivery| is_large(delivery) || delivery.is_complete())
 }
@@ -68,7 +70,7 @@ impl BlockBuilder<'_> {
             Vec::from_iter(delivered.filter(|run| run.lane().destination == self.ledger));
         let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
 
-        // A parent from the future must not make us wait.
+        // A parent with a timestamp in the future must not delay the proposal.
         let parent_ms = parent.time_ms.min(turn.since_ms);
         let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
         let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);

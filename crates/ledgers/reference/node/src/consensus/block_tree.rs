@@ -1,6 +1,8 @@
-//! The blocks beyond the last executed one, of which one branch will become final.
+//! The tree of proposed blocks that descend from the last executed block. One branch will be
+//! decided.
 //!
-//! A peer's block is held on trial, a bounded number for each peer, until the engine refers to it.
+//! A block from a peer is *unconfirmed* until the engine refers to it. Each peer's unconfirmed
+//! blocks are bounded in number and in bytes.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -11,23 +13,23 @@ use tidewater_protocol::{Digest, Height};
 use crate::execution::candidate::Candidate;
 use crate::progress::Link;
 
-/// How many blocks from one peer are on trial at most, and their bytes. A replica that misses one
-/// block keeps those that follow it.
+/// The limits on one peer's unconfirmed blocks. They let a replica that misses one block keep the
+/// blocks that follow it.
 const ON_TRIAL: usize = 16;
 const ON_TRIAL_BYTES: usize = 96 << 20;
 
-/// The blocks from the root's child up to some block, oldest first.
+/// The path from the root's child to some block, oldest first.
 pub struct Branch {
     pub blocks: Vec<Arc<Candidate>>,
     pub end: Link,
 }
 
-/// The block that must be fetched before a branch is whole.
+/// The digest of a block that must be fetched to complete a branch.
 pub struct Missing(pub Digest);
 
 struct Leaf {
     candidate: Arc<Candidate>,
-    /// Who sent it and in which order, while nothing but the sender speaks for it.
+    /// The sender and the arrival number, while the block is unconfirmed.
     trial: Option<(u16, u64)>,
 }
 
@@ -46,7 +48,7 @@ impl BlockTree {
         self.blocks.get(digest).map(|leaf| &leaf.candidate)
     }
 
-    /// Adds a block that we made or kept, or that is known to be final.
+    /// Adds a confirmed block: one that this replica built, stored or accepted, or that is decided.
     pub fn plant(&mut self, candidate: Arc<Candidate>) {
         if candidate.block.height > self.root.height {
             self.blocks.entry(candidate.digest).or_insert(Leaf { candidate, trial: None }).trial =
@@ -54,7 +56,8 @@ impl BlockTree {
         }
     }
 
-    /// Adds a peer's block, in place of the oldest on trial from that peer if it has too many.
+    /// Adds an unconfirmed block from `peer`, and evicts that peer's oldest ones if it is over its
+    /// limits.
     pub fn offer(&mut self, peer: u16, candidate: Arc<Candidate>) {
         if candidate.block.height <= self.root.height {
             return;
@@ -76,14 +79,15 @@ impl BlockTree {
         }
     }
 
-    /// The bytes of the blocks up to `height` that are not on trial.
+    /// The total size of the confirmed blocks up to `height`.
     pub fn bytes_through(&self, height: Height) -> usize {
         let leaves = self.blocks.values().filter(|leaf| leaf.trial.is_none());
         let below = leaves.filter(|leaf| leaf.candidate.block.height <= height);
         below.map(|leaf| leaf.candidate.bytes).sum()
     }
 
-    /// The branch that ends in `end`, a block that a quorum voted for. Its blocks' trials are over.
+    /// Returns the branch that ends in the notarized block `end`, and marks its blocks as
+    /// confirmed.
     pub fn branch(&mut self, end: Digest) -> Result<Branch, Missing> {
         let mut blocks = Vec::new();
         let mut digest = end;

@@ -1,7 +1,7 @@
-//! Writes blocks to disk while they are voted on.
+//! Writes proposed blocks to disk in the background, while the replicas vote on them.
 //!
-//! All blocks that arrive during one sync share the next (group commit), so a slow disk makes its
-//! replica late by a few syncs, however many blocks its ledger makes.
+//! All blocks that arrive during one sync share the next one (group commit). A slow disk therefore
+//! delays its replica by a few syncs, however many blocks the ledger produces.
 
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ impl Writer {
         Self { ledger, wakeups, writing: Mutex::default(), queued: Mutex::default() }
     }
 
-    /// Returns at once, and stirs the orderer when the block is durable.
+    /// Queues a block and returns at once. The consensus driver is woken when the block is durable.
     pub fn write(self: &Arc<Self>, workers: &Workers, candidate: Arc<Candidate>) {
         let mut queued = self.queued.lock();
         queued.push(candidate);

@@ -1,9 +1,9 @@
-//! Between the engine and the books: makes blocks, judges them, and hands the final ones on.
+//! The consensus driver, which connects the Simplex engine to the ledger. It builds proposals,
+//! validates the peers' proposals, and dispatches decided blocks to the executor.
 //!
-//! Promises that the executor gets each final block once, after its parent; that no vote to
-//! finalize is cast before the block is on this replica's disk; and that a replica which is behind
-//! casts none at all. Fetches a missing block from the peers, but leaves a long way to
-//! [`crate::sync::catch_up`].
+//! The executor gets each decided block once, after its parent. The replica casts no finalize vote
+//! before the block is on its disk, and no vote at all while execution lags. The driver fetches
+//! single missing blocks, and leaves longer gaps to [`crate::sync::catch_up`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,21 +34,21 @@ use crate::runtime::{Runtime, unix_us};
 use crate::timing::Timing;
 use crate::view::View;
 
-/// Bytes of final blocks that may wait for the executor.
+/// The most bytes of decided blocks that may wait for the executor.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
-/// How far a block's time may be ahead of the ledger's.
+/// How far a block's timestamp may be ahead of the ledger's time.
 const MAX_SKEW_MS: u64 = 1000;
 const TICK_MS: u64 = 200;
 
-/// A block from the network.
+/// A message about a block, from the router.
 pub enum Arrival {
-    /// A peer proposed it, or sent it when asked.
+    /// A peer has proposed this block, or has sent it on request.
     Offered(u16, Arc<Candidate>, Lease),
-    /// A peer asks for it.
+    /// A peer requests the block with this digest.
     Wanted(Arc<Share>, Digest),
 }
 
-/// A block that came with its finality proof.
+/// A block that catch-up has downloaded, with its finality proof.
 pub type Fetched = (Arc<Candidate>, VerifiedHeader);
 
 /// The parts of the replica that the driver uses.
@@ -73,23 +73,23 @@ pub struct ConsensusDriver<R> {
     jobs: mpsc::Sender<Job>,
     tree: BlockTree,
     writer: Arc<Writer>,
-    /// The last block handed to the executor.
+    /// The last block that was dispatched to the executor.
     settled: Link,
     requests: Vec<Request>,
-    /// When each recent decision was learned, by its view.
+    /// The time at which each recent decision arrived, by view.
     learned_us: BTreeMap<View, u64>,
-    /// Blocks whose checks and disk write have begun.
+    /// The blocks whose signature checks and disk write have started.
     begun: BTreeSet<(Height, Digest)>,
-    /// Missing blocks: when to ask next, and how often we have.
+    /// For each missing block, the time of the next request and the number of requests so far.
     fetches: BTreeMap<Digest, (u64, usize)>,
     missing: BTreeSet<Digest>,
     wake_ms: u64,
     turn: Turn,
-    /// The size of blocks that the pool was last told.
+    /// The block size limit that was last passed to the mempool.
     block_bytes: usize,
-    /// It is our turn, and any transaction would get a block at once.
+    /// Whether this replica leads the view, and would propose at once if a transaction arrived.
     is_idle: bool,
-    /// Something waits for execution or signatures to catch up.
+    /// Whether the driver is waiting for execution or sealing to catch up.
     is_held_up: bool,
 }
 
@@ -130,7 +130,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         mut fetched: mpsc::Receiver<Fetched>,
     ) {
         let (wakeups, mut decisions) = (self.deps.wakeups.clone(), self.deps.decisions.clone());
-        // The store may have held one.
+        // A decision may have been loaded from the store.
         decisions.mark_changed();
         loop {
             let pause = Duration::from_millis(self.step());
@@ -144,7 +144,7 @@ impl<R: Runtime> ConsensusDriver<R> {
                 Some(request) = requests.recv() => self.requests.push(request),
                 Some(arrival) = arrivals.recv(), if self.has_room() => self.on_arrival(arrival),
                 Some((candidate, proof)) = fetched.recv(), if self.has_room() => {
-                    // It may follow a snapshot that was restored just now.
+                    // The block may follow a snapshot that has just been restored.
                     self.follow_executor();
                     self.settle(&candidate, Basis::Proof(proof));
                 }
@@ -161,7 +161,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             Arrival::Offered(peer, candidate, _lease) => self.tree.offer(peer, candidate),
             Arrival::Wanted(share, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
-                    // A large block is slow to encode, and a peer can ask for it again and again.
+                    // Encoding a large block is slow, and a peer can request it repeatedly.
                     let (peer, block) = (share.peer, Frame::Block(candidate.block.clone()));
                     let peers = self.deps.peers.clone();
                     share.chores.start(&self.deps.workers, move || peers.send([peer], &block));
@@ -170,11 +170,11 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
     }
 
-    /// Does all that can be done now, and says in how many milliseconds to look again.
+    /// Does all work that is possible now, and returns the milliseconds until the next step.
     fn step(&mut self) -> u64 {
         let now_ms = self.deps.clock.time_ms();
         (self.wake_ms, self.is_idle) = (now_ms + TICK_MS, false);
-        // A leader proposes more of a backlog as it executes what it has proposed.
+        // A leader proposes more of a backlog only as its earlier proposals are executed.
         let has_backlog = self.tree.bytes_through(Height(u64::MAX)) >= block_limits::DELIVERY_BYTES;
         let was_held_up = has_backlog || self.is_behind() || !self.has_room();
         self.follow_executor();
@@ -185,25 +185,27 @@ impl<R: Runtime> ConsensusDriver<R> {
             self.requests.extend(unanswered);
         }
         self.fetch(now_ms);
-        // Blocks that came with their proofs are written by the executor.
+        // Downloaded blocks are written by the committer, which signals only through
+        // `Wakeups::progress`.
         let awaits_disk = self.requests.iter().any(|it| matches!(it, Request::Keep { .. }));
         self.is_held_up = was_held_up || awaits_disk || self.is_behind() || !self.has_room();
         self.wake_ms.saturating_sub(now_ms).max(1)
     }
 
-    /// Whether so many final blocks await execution and signatures that we stop voting.
+    /// Whether so many decided blocks await execution and sealing that this replica stops voting.
     fn is_behind(&self) -> bool {
         self.settled.height.0 > self.deps.progress.sealed_height().0 + MAX_LAG
     }
 
-    /// Whether the next blocks are left to [`crate::sync::catch_up`], which brings their finality proofs. The
-    /// peers signed them long ago, so after a decision each proof would have to be asked for singly.
+    /// Whether the next blocks are left to [`crate::sync::catch_up`], which downloads them with
+    /// their finality proofs. The peers signed them long ago, so each proof would otherwise need
+    /// its own request.
     fn is_far_behind(&self) -> bool {
         let ahead = self.deps.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
         ahead.0 > self.settled.height.0 + 4 * MAX_LAG
     }
 
-    /// Whether the executor may be given another block. Heavy ones are bounded by their bytes.
+    /// Whether the executor's queue has room for another block, both in number and in bytes.
     fn has_room(&self) -> bool {
         self.jobs.capacity() > 0 && self.tree.bytes_through(self.settled.height) < MAX_QUEUED_BYTES
     }
@@ -251,14 +253,14 @@ impl<R: Runtime> ConsensusDriver<R> {
         if self.settled.digest == decision.block() {
             self.learned_us.clear();
         }
-        // Forgetting a time makes a block look as if it had been final later, so forget the ones
-        // that no peer can have needed: by then we are far behind, and others were first.
+        // Dropping a time makes its block appear to have been decided later. The newest times
+        // matter least: a replica with so many is far behind, so its peers were first.
         while self.learned_us.len() > 1024 {
             self.learned_us.pop_last();
         }
     }
 
-    /// Hands a final block to the executor, if it is the next and there is room.
+    /// Dispatches a decided block to the executor, if it is the next one and the queue has room.
     fn settle(&mut self, candidate: &Arc<Candidate>, basis: Basis) {
         if !self.settled.is_parent_of(&candidate.block) || !self.has_room() {
             return;
@@ -266,7 +268,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         self.learned_us = self.learned_us.split_off(&candidate.block.view);
         let learned_us = self.learned_us.values().next().copied();
         let final_us = learned_us.unwrap_or_else(|| unix_us(&self.context));
-        // In catching up, the executor writes many blocks with one sync.
+        // Downloaded blocks are not written here, because the committer writes many with one sync.
         self.begin(candidate, matches!(basis, Basis::Decision(_)));
         if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
         {
@@ -276,7 +278,8 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
     }
 
-    /// Starts writing a block and checking its signatures, both while the vote goes on.
+    /// Starts the signature checks of a block, and its disk write if `writes`. Both overlap with
+    /// voting.
     fn begin(&mut self, candidate: &Arc<Candidate>, writes: bool) {
         self.tree.plant(candidate.clone());
         if !self.begun.insert((candidate.block.height, candidate.digest)) {
@@ -296,7 +299,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         self.tree.branch(end).map_err(|Missing(digest)| self.missing.insert(digest)).ok()
     }
 
-    /// Answers the engine, or gives the request back to be tried again.
+    /// Answers a request from the engine, or returns it to be retried in a later step.
     fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
         let abstains_through = self.deps.progress.voting_limits().abstains_through;
         let executed_in = self.deps.progress.executed_view();
@@ -307,10 +310,10 @@ impl<R: Runtime> ConsensusDriver<R> {
             {
                 None
             }
-            // Dropping the reply gives the view up.
+            // Dropping the reply makes the engine skip the view.
             Request::Propose { view, .. } if view <= abstains_through || self.is_skipped() => None,
-            // `Keep` is still answered: only one block of a view can get that far, so a second
-            // vote to finalize repeats the first.
+            // A `Certify` request is still answered while abstaining: only one block of a view can
+            // be notarized, so a second finalize vote can only repeat the first.
             Request::Verify { view, .. } if view <= abstains_through => Some(request),
             _ if self.is_behind() => Some(request),
             Request::Propose { view, parent, reply } => match self.propose(view, parent, now_ms) {
@@ -323,8 +326,9 @@ impl<R: Runtime> ConsensusDriver<R> {
                     None => Some(Request::Verify { view, parent, block, reply }),
                 }
             }
-            // After a restart the engine may be behind what was executed. Such a block was either
-            // executed or can never be final, and the engine cannot go on until it has an answer.
+            // After a restart the engine may be behind the executed blocks. Its block was then
+            // either executed or can never be decided, and the engine cannot continue without an
+            // answer.
             Request::Keep { view, block, reply } => {
                 match view <= executed_in || self.is_kept(block) {
                     true => reply.send(true).ok().and(None),
@@ -363,9 +367,9 @@ impl<R: Runtime> ConsensusDriver<R> {
         Some(candidate.digest)
     }
 
-    /// Whether a block may be voted for, once that can be told.
+    /// Whether to vote for a proposal, or `None` if that cannot be decided yet.
     fn verify(&mut self, view: View, parent: Digest, digest: Digest, now_ms: u64) -> Option<bool> {
-        // A proposal is never asked for. It is on its way, or else its view fails.
+        // A missing proposal is not requested. Either it arrives, or its view times out.
         let candidate = self.tree.get(&digest)?.clone();
         let block = &candidate.block;
         let fits = block_limits::fits(block)
@@ -379,7 +383,8 @@ impl<R: Runtime> ConsensusDriver<R> {
         if !parent.is_parent_of(block) || !self.is_in_a_safe_era(&branch, &candidate) {
             return Some(false);
         }
-        // After fast clocks were put right, the ledger's time stands still, but the ledger must not.
+        // A block from the future must wait. The parent's time is always allowed, so that the
+        // ledger continues after clocks that ran fast have been corrected.
         if block.time_ms > parent.time_ms.max(now_ms + MAX_SKEW_MS) {
             return None;
         }
@@ -387,7 +392,9 @@ impl<R: Runtime> ConsensusDriver<R> {
         Some(true)
     }
 
-    /// After a loss of blocks, a header of the old era might conflict with a lost one.
+    /// Whether a block is in an era that this replica may vote in. After the ledger has lost
+    /// blocks, a header of the old era could conflict with a lost one (protocol.md, section 6,
+    /// "Recovery").
     fn is_in_a_safe_era(&self, branch: &Branch, candidate: &Candidate) -> bool {
         let blocks = branch.blocks.iter().map(|it| &**it).chain([candidate]);
         let Dependencies { ledger, mempool, progress, .. } = &self.deps;
@@ -402,8 +409,9 @@ impl<R: Runtime> ConsensusDriver<R> {
         branch.blocks.iter().all(|candidate| candidate.is_kept())
     }
 
-    /// Asks one peer after another for each block that a quorum voted for and that is still missing.
-    /// It is most often on its way, and a second copy would delay it. So the waits follow how long views take.
+    /// Requests each missing notarized block from one peer after another. The block is usually in
+    /// flight already, and a second copy would delay it, so the delays scale with the recent view
+    /// time.
     fn fetch(&mut self, now_ms: u64) {
         let missing = std::mem::take(&mut self.missing);
         self.fetches.retain(|digest, _| missing.contains(digest));

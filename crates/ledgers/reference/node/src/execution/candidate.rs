@@ -1,8 +1,8 @@
-//! A block that may become final, and the checks that are made while the replicas vote on it.
+//! A proposed block, with the results of the checks that run while the replicas vote on it.
 //!
-//! Promises that the block is the one that its digest names. The digest leaves out the bodies of
-//! delivered messages, so a candidate exists only once those have been hashed up to their proofs.
-//! Signatures do not decide whether a block may be voted for: execution skips a badly signed item.
+//! A block's digest does not cover the bodies of delivered messages, so a [`Candidate`] is created
+//! only after those have been verified against their range proofs (protocol.md, section 2).
+//! Signatures do not affect the vote: execution skips an item whose signature is invalid.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,27 +22,28 @@ use crate::mempool::{Mempool, block_limits};
 use crate::progress::Link;
 use crate::runtime::workers::spread;
 
-/// Fewer signatures than this are not worth a thread of their own.
+/// The fewest signatures that are worth a thread of their own.
 const SIGNATURES_A_THREAD: usize = 1024;
-/// Fewer bytes than this are hashed sooner than another thread starts.
+/// The fewest bytes to hash that are worth a thread of their own.
 const BYTES_A_THREAD: usize = 256 << 10;
 
 pub struct Candidate {
     pub digest: Digest,
     pub block: Arc<Block>,
-    /// The size of its encoding.
+    /// The size of the block's encoding.
     pub bytes: usize,
     proven: HashMap<Digest, ProvenDelivery>,
-    /// For each delivery, whether its certificate has been found true.
+    /// For each delivery, whether its certificate has been verified.
     is_certified: Vec<AtomicBool>,
-    /// The transactions that execution skipped, if it is known how the block ended.
+    /// The transactions that an earlier execution skipped, if its events are known.
     skipped: Option<HashSet<Digest>>,
     badly_signed: OnceLock<HashSet<Digest>>,
     is_kept: AtomicBool,
 }
 
 impl Candidate {
-    /// Hashes the deliveries that the pool has not, and takes the pool's copy of the others.
+    /// Verifies the range proof of each delivery, except those that the mempool has already
+    /// verified.
     pub fn new(mempool: &Mutex<Mempool>, mut block: Block) -> Result<Self, VerifyError> {
         let mut proven = HashMap::new();
         let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
@@ -79,9 +80,9 @@ impl Candidate {
         })
     }
 
-    /// Takes the entries of an earlier execution, which the caller has authenticated, in place of
-    /// checking the transactions' signatures. One that has an entry was well signed. Any other had no
-    /// effect, which is also what a bad signature has.
+    /// Uses the events of an earlier execution, which the caller has authenticated, instead of
+    /// checking transaction signatures. A transaction with an event was validly signed. Any other
+    /// had no effect, which is also the result of an invalid signature.
     pub fn with_entries(self, entries: &[LedgerEvent]) -> Self {
         let mut skipped = HashSet::from_iter(transactions(&self.block).map(Transaction::id));
         for entry in entries {
@@ -97,12 +98,12 @@ impl Candidate {
         Link { digest: self.digest, height: self.block.height, time_ms: self.block.time_ms }
     }
 
-    /// Whether [`Self::new`] might take long enough to be worth another thread.
+    /// Whether [`Self::new`] may take long enough to belong on a worker thread.
     pub fn is_heavy(block: &Block) -> bool {
         block.deliveries().map(|d| d.batch.messages.packed().len()).sum::<usize>() > BYTES_A_THREAD
     }
 
-    /// Puts the blocks on disk with one sync, unless they are there.
+    /// Writes the blocks that are not yet on disk, with one sync.
     pub fn keep_all(
         candidates: &[Arc<Self>],
         ledger: &Ledger,
@@ -118,13 +119,13 @@ impl Candidate {
         self.is_kept.load(Ordering::Acquire)
     }
 
-    /// The messages that it delivers under certificates which have been found true so far.
+    /// The batches of the deliveries whose certificates have been verified so far.
     pub fn certified_runs(&self) -> impl Iterator<Item = &MessageBatch> {
         let deliveries = self.block.deliveries().zip(&self.is_certified);
         deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.batch.messages)
     }
 
-    /// Checks every signature ahead of execution, which then finds the answers ready.
+    /// Checks every signature once, and returns a verifier that gives execution the cached results.
     pub fn check<'a>(
         &'a self,
         ledger: &'a Ledger,
@@ -149,7 +150,7 @@ impl Candidate {
         }
     }
 
-    /// Checks in one batch the transactions that are not in the pool.
+    /// Batch-verifies the transactions that are not in the mempool, and returns the invalid ones.
     fn find_badly_signed(&self, ledger: &Ledger, mempool: &Mutex<Mempool>) -> HashSet<Digest> {
         let ids = Vec::from_iter(transactions(&self.block).map(Transaction::id));
         let is_known = {
@@ -166,7 +167,8 @@ impl Candidate {
     }
 }
 
-/// The era of the last of these blocks' headers, if they were executed next.
+/// The era after executing `branch` on a copy of the state, or `None` if it does not extend the
+/// state.
 pub fn era_after<'a>(
     ledger: &Ledger,
     mempool: &Mutex<Mempool>,
@@ -182,7 +184,7 @@ pub fn era_after<'a>(
     Some(books.header().era)
 }
 
-/// Checks a submission, but no certificate twice. It is never shown a transaction.
+/// A verifier for submissions that uses the certificate cache.
 pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
 
 impl Verifier for Cached<'_> {

@@ -1,7 +1,7 @@
-//! Writes executed blocks to disk, on its own thread, while the executor goes on with the next.
+//! The committer, which writes executed blocks to disk on its own thread while execution continues.
 //!
-//! All blocks that have queued share one sync (group commit). Nothing that a block did leaves this
-//! module before it is durable. A failed write or sync stops the replica.
+//! All queued blocks share one sync (group commit). No effect of a block leaves this module before
+//! it is durable. A failed write or sync stops the replica.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,34 +23,35 @@ use crate::p2p::message::Frame;
 use crate::p2p::peers::Peers;
 use crate::progress::Progress;
 
-/// How many final blocks may wait for the executor, and how many for the disk.
+/// The capacity in blocks of the executor's queue, and of the committer's.
 pub const MAX_BATCH: usize = 64;
 
-/// Told of each block: its height, when it was known to be final and when it was on disk (Unix µs).
+/// A callback that gets each block's height, and the times at which it was decided and became
+/// durable, in Unix microseconds.
 pub type Timings = Box<dyn Fn(Height, u64, u64) + Send + Sync>;
 
-/// A decision, and the unexecuted blocks that lead to the one that it names.
+/// An encoded decision, and the unexecuted blocks up to the one that it names.
 #[derive(Default)]
 pub struct Decided {
     pub decision: Bytes,
     pub blocks: Vec<Arc<Candidate>>,
 }
 
-/// A block that has been executed, and is not yet on disk.
+/// A block that has been executed, but whose effects are not yet on disk.
 pub struct Uncommitted {
     pub block: Durable,
     pub candidate: Arc<Candidate>,
-    /// The newest decision when it was executed.
+    /// The newest decision at the time of execution.
     pub decided: Arc<Decided>,
-    /// The rate limits after it.
+    /// The ledger's rate limiter after this block.
     pub rate_limiter: RateLimiter,
-    /// When it was known to be final.
+    /// The time at which this replica learned that the block was decided.
     pub final_us: u64,
 }
 
 pub enum Commit {
     Block(Box<Uncommitted>),
-    /// Answered once all blocks before it have been handed on.
+    /// A barrier that is answered once all earlier blocks have been passed to the sealer.
     Barrier(oneshot::Sender<()>),
 }
 
@@ -88,10 +89,11 @@ impl Committer {
         Ok(())
     }
 
-    /// Makes executed blocks durable together, and hands them on.
+    /// Makes executed blocks durable with one sync, and passes them to the sealer.
     async fn commit(&self, batch: Vec<Uncommitted>) -> Result<(), FatalError> {
         let Some(last) = batch.last() else { return Ok(()) };
-        // A decision proves nothing about the batch without the blocks between them.
+        // A decision proves the batch only together with the blocks between them, so those are
+        // stored too.
         let (height, Decided { decision, blocks }) = (last.candidate.block.height, &*last.decided);
         let later = blocks.iter().filter(|it| it.block.height > height);
         let candidates = batch.iter().map(|it| &it.candidate).chain(later);
@@ -107,8 +109,8 @@ impl Committer {
         Ok(())
     }
 
-    /// Signs the header of a block that is on disk, takes the block out of the pool, and passes it
-    /// to the sealer.
+    /// Signs the header of a durable block, updates the mempool, and passes the block to the
+    /// sealer. The header must not be signed before its block is on disk (protocol.md, section 4).
     pub async fn hand_on(&self, mut durable: Durable, rate_limiter: RateLimiter) {
         let header = &durable.executed.header;
         if durable.proof.is_none() {
@@ -128,7 +130,8 @@ impl Committer {
             removed
         };
         self.progress.on_executed(header, &durable.block);
-        // Blocks that are fetched or replayed come faster than they were made.
+        // Downloaded and replayed blocks are not charged, because they arrive faster than they were
+        // proposed.
         if durable.proof.is_none() && self.progress.is_voting() {
             let (block, is_valid) =
                 (&durable.block, |it: &_| self.ledger.certificates.has_verified(it));

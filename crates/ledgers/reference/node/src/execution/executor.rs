@@ -1,7 +1,7 @@
-//! Executes final blocks, one after another, and passes what they did to [`crate::execution::committer`].
+//! The executor, which applies decided blocks to the ledger state in order, and passes the results
+//! to [`crate::execution::committer`].
 //!
-//! Promises that after a restart the books are what they were: the newest snapshot, and the blocks
-//! since executed again.
+//! After a restart it rebuilds the state from the newest snapshot by replaying the later blocks.
 
 use std::sync::Arc;
 
@@ -26,25 +26,25 @@ use crate::runtime::Runtime;
 use crate::runtime::workers::spread;
 use crate::view::View;
 
-/// Blocks that are read and checked side by side during a replay.
+/// The number of blocks that are loaded and checked in parallel during a replay.
 const REPLAYED_AT_ONCE: usize = 32;
 
 pub enum Job {
-    /// The next final block.
+    /// Executes the next decided block.
     Block { candidate: Arc<Candidate>, basis: Basis, final_us: u64 },
-    /// Jump to the peers' snapshot: the blocks between are gone, or too many.
+    /// Runs a state sync, because the missing blocks are pruned or too many.
     Restore { done: oneshot::Sender<()> },
 }
 
-/// How a block is known to be final.
+/// The proof that a block is final.
 pub enum Basis {
-    /// The engine decided it or a descendant.
+    /// Consensus decided the block or a descendant of it.
     Decision(Arc<Decided>),
-    /// A peer sent it with its finality proof.
+    /// A peer sent the block with its finality proof.
     Proof(VerifiedHeader),
 }
 
-/// The books as of the newest snapshot on disk.
+/// Loads the ledger state from the newest snapshot, or from genesis if there is none.
 pub fn open_books(charter: &LedgerConfig, store: &Store) -> Result<LedgerState, FatalError> {
     Ok(match store.latest_snapshot()? {
         Some((_, snapshot)) => LedgerState::restore(charter.clone(), snapshot)?,
@@ -52,8 +52,8 @@ pub fn open_books(charter: &LedgerConfig, store: &Store) -> Result<LedgerState, 
     })
 }
 
-/// The view of the block that a snapshot ends with, which is kept as long as the snapshot is.
-/// Genesis has no block. A height is the least that its view can be.
+/// The view of the block at a snapshot's height, which is stored as long as the snapshot is.
+/// Genesis has no block, so the height is used, which is a lower bound on the view.
 pub fn view_at(store: &Store, height: Height) -> Result<View, FatalError> {
     Ok(store.block_at(height)?.here().map_or(height.0, |block| block.view))
 }
@@ -63,13 +63,13 @@ pub struct Executor {
     pub mempool: Arc<Mutex<Mempool>>,
     pub progress: Arc<Progress>,
     pub peers: Peers,
-    /// A replay commits on the executor's own thread.
+    /// The committer, which a replay calls directly on the executor's thread.
     pub committer: Arc<Committer>,
     pub commits: mpsc::Sender<Commit>,
 }
 
 impl Executor {
-    /// Executes again the blocks that were committed after the snapshot.
+    /// Replays the blocks that were committed after the snapshot.
     pub async fn replay(&self) -> Result<(), FatalError> {
         let committed = self.ledger.store.committed();
         let first = self.progress.executed().height.next();
@@ -135,12 +135,13 @@ impl Executor {
         Ok(())
     }
 
-    /// If the committer has failed, the replica stops with that failure.
+    /// Queues work for the committer. If that has failed, the replica stops with the committer's
+    /// error.
     async fn send(&self, commit: Commit) {
         let _ = self.commits.send(commit).await;
     }
 
-    /// Returns what the block did, and the rate limits after it.
+    /// Executes one block, and returns its results and the rate limiter after it.
     fn execute(
         &self,
         candidate: &Candidate,
@@ -148,7 +149,8 @@ impl Executor {
     ) -> Result<(Durable, RateLimiter), FatalError> {
         let mut verifier = candidate.check(&self.ledger, &self.mempool);
         let mut books = self.ledger.state.write();
-        // Or the door would stand still, and a backlog's next blocks be short of what waits there.
+        // Admission reads this copy while a large block holds the state lock. Otherwise it would
+        // stall, and the next blocks of a backlog would not be filled.
         let is_heavy = Candidate::is_heavy(&candidate.block);
         *self.ledger.relay_state_snapshot.lock() = is_heavy.then(|| books.relay_state().clone());
         let before = (books.relay_state().era(), books.relay_state().scheduled_recovery());
@@ -194,7 +196,7 @@ impl Executor {
     }
 }
 
-/// Takes the ledger's era and pending recovery, before and after a block.
+/// Logs changes to the ledger's era and to its scheduled governance recovery.
 fn announce_recovery(
     before: (Era, Option<ScheduledRecovery>),
     (era, scheduled): (Era, Option<ScheduledRecovery>),

@@ -1,8 +1,8 @@
-//! Gathers a quorum of signatures on each durable block's header: its finality proof.
+//! The sealer, which collects a quorum of signatures on each durable block's header. Those
+//! signatures are the block's finality proof (protocol.md, section 4).
 //!
-//! Promises that blocks are shown to the world in order, each only with its proof. A header follows
-//! from the chain alone, so signing again after a lost disk is signing the same. Signatures that
-//! were lost on the way are asked for again.
+//! Blocks are published in order, each only with its proof. A header is a function of the chain, so
+//! a replica that lost its disk signs the same header again. Lost signatures are requested again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -22,29 +22,30 @@ use crate::runtime::Runtime;
 use crate::runtime::workers::Workers;
 use crate::timing::TIMERS;
 
-/// How far ahead of our own a peer's signature is still kept.
+/// Peers' signatures are buffered for at most this many heights above the sealed height.
 const WINDOW: u64 = 1024;
 
-/// An executed block. The committer hands it on once its effects are on this replica's disk.
+/// An executed block on its way to the sealer, which gets it only after its effects are on disk.
 pub struct Durable {
     pub block: Arc<Block>,
     pub executed: ExecutedBlock,
     pub inbound: Vec<InboundLane>,
     pub scheduled_recovery: Option<ScheduledRecovery>,
-    /// The books after this block, if a snapshot is due.
+    /// The ledger state after this block, if a snapshot is due.
     pub snapshot: Option<LedgerState>,
     pub proof: Option<VerifiedHeader>,
-    /// Our signature, which the peers have been sent, unless the block came with its proof.
+    /// This replica's signature on the header. It is absent if the block came with its finality
+    /// proof.
     pub signature: Option<Signature>,
 }
 
 pub enum Input {
     Durable(Box<Durable>),
-    /// The books have jumped to a snapshot.
+    /// A state sync has replaced the ledger state with the snapshot at this height.
     Restored(Height),
-    /// A peer's signature.
+    /// A peer's signature on the header at a height.
     Signature(u16, Height, Signature),
-    /// A peer's whole proof, in answer to a repeated signature.
+    /// A complete finality proof, which a peer sent in response to a resent signature.
     Proof(Box<SignedHeader>),
 }
 
@@ -137,7 +138,7 @@ impl Sealer {
         }
     }
 
-    /// Shows the world each block at the front of the queue whose proof is whole.
+    /// Stores and publishes each block at the front of the queue whose finality proof is complete.
     fn seal(&mut self) -> Result<(), FatalError> {
         while let Some(mut durable) = self.waiting.pop_front() {
             let is_live = durable.proof.is_none();
@@ -151,7 +152,8 @@ impl Sealer {
             let Durable { block, executed, inbound, scheduled_recovery, snapshot, .. } = durable;
             self.signatures = self.signatures.split_off(&Height(block.height.0 + 1));
             self.ledger.store.seal(finality.proof())?;
-            // A proof becomes durable with the next commit, which on a quiet ledger is far off.
+            // A proof normally becomes durable with the next commit, but a quiet ledger may not
+            // commit soon.
             if is_live && block.items.is_empty() {
                 self.ledger.store.sync_seals()?;
             }
@@ -169,15 +171,16 @@ impl Sealer {
         Ok(())
     }
 
-    /// Whether to do without a block's proof, which the peers may have pruned: it is older than the
-    /// retention, and a later block's proof shows that it is final.
+    /// Whether to skip a block's proof, which the peers may have pruned. This is allowed if the
+    /// block is older than the retention period, and a later block's proof shows that it is final.
     fn is_bygone(&self, durable: &Durable) -> bool {
         let horizon_ms = self.ledger.store.horizon_ms(self.clock.time_ms());
         durable.executed.header.time_ms <= horizon_ms
             && self.waiting.iter().any(|later| later.proof.is_some())
     }
 
-    /// Verifies a quorum's signatures at once, and only if that fails looks for the bad ones.
+    /// Assembles a finality proof. It batch-verifies a quorum of signatures, and checks them one by
+    /// one only if that fails.
     fn assemble(&mut self, durable: &Durable) -> Option<VerifiedHeader> {
         let (header, genesis) = (&durable.executed.header, self.ledger.genesis());
         let signatures = self.signatures.get_mut(&header.height)?;

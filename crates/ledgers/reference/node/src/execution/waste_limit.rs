@@ -1,8 +1,10 @@
-//! A rate limit (GCRA) for each leader, on the bytes of its final blocks that had no effect.
+//! A rate limiter (GCRA) for each leader's *waste*: the bytes in its decided blocks that had no
+//! effect.
 //!
-//! Execution skips what is invalid, and no budget counts it, but every replica stores it for a whole
-//! retention. So a leader that is over this limit gets no vote. An honest leader stays below it:
-//! the transactions that it proposes in vain were admitted under its ledger's own budget.
+//! Execution skips invalid items and no budget counts them, but every replica stores them for the
+//! whole retention period. A leader that exceeds this limit therefore gets no votes. An honest
+//! leader stays below it, because even its ineffective transactions were admitted under the
+//! ledger's budget.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -13,14 +15,15 @@ use tidewater_protocol::{Certificate, Delivery, LedgerId, Submission};
 use crate::mempool::block_limits;
 use crate::view::{View, leader_of};
 
-/// What a leader may waste each second beyond that budget. Handovers and evidence count as waste.
+/// The waste allowed each second in addition to the ledger's budget. Handovers and evidence count
+/// as waste.
 const SPARE_BYTES_PER_S: u64 = 1 << 20;
-/// How much unused time a leader can save up.
+/// The burst allowance, as time at the full rate.
 const BURST: Duration = Duration::from_secs(8);
-/// A leader may leave so many applied bytes in a delivery, and as many again as it has new ones.
+/// A delivery may repeat this many bytes of applied messages, plus as many as it has new ones.
 const OVERLAP_BYTES: usize = 1 << 10;
 
-/// By leader, the time until which its waste has used its rate.
+/// The GCRA state of each leader, by replica index.
 pub struct WasteLimiter(Vec<Duration>);
 
 impl WasteLimiter {
@@ -33,7 +36,7 @@ impl WasteLimiter {
         self.0[usize::from(leader_of(view, self.0.len()))] <= now + BURST
     }
 
-    /// Counts `bytes` against the leader of `view`, on a ledger whose users may send `budget_per_s`.
+    /// Charges `bytes` to the leader of `view`. `budget_per_s` is what the ledger's users may send.
     pub fn charge(&mut self, view: View, bytes: usize, budget_per_s: u64, now: Duration) {
         let leader = usize::from(leader_of(view, self.0.len()));
         let seconds = bytes as f64 / budget_per_s.saturating_add(SPARE_BYTES_PER_S) as f64;
@@ -41,8 +44,8 @@ impl WasteLimiter {
     }
 }
 
-/// The bytes of an executed block's items that none of its `entries` accounts for.
-/// An entry accounts for one item at most, and never for one with a false certificate.
+/// The bytes of an executed block's items that no event accounts for. An event accounts for at most
+/// one item, and never for an item with an invalid certificate.
 pub fn wasted_bytes(
     ledger: LedgerId,
     block: &Block,
@@ -78,7 +81,7 @@ pub fn wasted_bytes(
     block.items.iter().map(wasted).sum()
 }
 
-/// Removes the entries that `delivery` made, and returns the weight of their messages if there are any.
+/// Removes the events that `delivery` produced, and returns the weight of their messages, if any.
 fn take_applied_bytes(
     ledger: LedgerId,
     delivery: &Delivery,

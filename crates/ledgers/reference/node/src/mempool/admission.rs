@@ -1,7 +1,7 @@
-//! Where transactions come in from the world.
+//! Mempool admission for transactions: state checks, rate limits, capacity and signatures.
 //!
-//! Promises that nothing enters the pool from here unchecked. Does not promise that what it takes
-//! will be in a block.
+//! Every transaction in the mempool has passed these checks. Admission does not guarantee
+//! inclusion.
 
 use parking_lot::Mutex;
 use tidewater_ledger_state::{InvalidTransaction, Transaction, budget::OverLimit};
@@ -10,17 +10,19 @@ use crate::clock::LedgerClock;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 
-/// So few signatures are checked sooner than another thread wakes.
+/// Up to this many signatures are checked on the calling thread, which is faster than waking a
+/// worker.
 pub const INLINE: usize = 24;
 
-/// Why a transaction was not taken.
+/// The reason why a transaction was not admitted to the mempool.
 #[derive(Debug)]
 pub enum AdmissionError {
-    /// The pool is full.
+    /// The mempool, or the sponsor's share of it, is full.
     TryLater,
-    /// It is not signed by the key that it names.
+    /// The transaction is not signed by the key that it names.
     BadSignature,
-    /// The books would not have it. If it is only over a rate limit, they will later.
+    /// The ledger state rejects the transaction. If it only exceeds a rate limit, it can be
+    /// retried.
     TurnedAway(InvalidTransaction),
 }
 

@@ -1,17 +1,17 @@
-//! How long each transaction of the latest blocks had waited here, for those who ask when it was
-//! submitted. It is in memory, and bounded. Nothing that the replica does depends on it.
+//! A bounded in-memory record of how long the transactions of recent blocks waited in this mempool.
+//! It serves only to report submission times to clients.
 
 use std::collections::VecDeque;
 
 use tidewater_protocol::Height;
 
-/// Ten minutes' worth at 3,000 transactions a second.
+/// The memory limit, which holds ten minutes of traffic at 3,000 transactions a second.
 const BYTES: usize = 8 << 20;
 
-/// The wait of a submission, and of a transaction that came in its block or too late for it.
+/// The wait recorded for a submission, and for a transaction that did not arrive before its block.
 pub const UNKNOWN: u32 = u32::MAX;
 
-/// For each of a block's items, the milliseconds until the block's time.
+/// A block's height, and for each item the milliseconds from its arrival to the block's timestamp.
 type Row = (Height, Box<[u32]>);
 
 #[derive(Default)]
@@ -25,7 +25,7 @@ fn size((_, waits): &Row) -> usize {
 }
 
 impl ArrivalTimes {
-    /// Heights must rise.
+    /// Records the waits of one block. Heights must increase from call to call.
     pub fn record(&mut self, height: Height, waits: Box<[u32]>) {
         if waits.iter().any(|&wait| wait != UNKNOWN) {
             self.bytes += size(self.rows.push_back_mut((height, waits)));

@@ -1,24 +1,24 @@
-//! What one block may hold. A replica does not vote for a larger one.
+//! The limits on a block's contents. A replica does not vote for a block that exceeds them.
 //!
-//! Promises that a block which fits can be sent with its finality proof in one frame, and that a
-//! leader can demand no more checking than one relayer's submission could.
+//! A block within the limits fits in one network message with its finality proof, and a leader can
+//! cause no more verification work than one relayer's submission could.
 
 use tidewater_ledger_state::{Block, Item};
 use tidewater_protocol::{BatchWithProof, Delivery, Encode, MessageBatch, Submission};
 
-/// A block's whole encoding, with the messages that its outline leaves out. This bounds its size.
-/// The other limits bound the work of checking it.
+/// The limit on a block's whole encoding, including the messages that a compact block omits. The
+/// other limits bound the work of checking it.
 pub const BLOCK_BYTES: usize = 24 << 20;
 const _: () = assert!(2 * BLOCK_BYTES < tidewater_net::MAX_FRAME);
-/// Submissions: each may cost a signature check of a millisecond or more.
+/// The limit on submissions, each of which may cost a signature check of a millisecond or more.
 pub const SUBMISSIONS: usize = 96;
-/// Bytes of transactions. No single one is larger.
+/// The limit on the total size of transactions, and so also on the size of each.
 pub const TRANSACTION_BYTES: usize = 4 << 20;
-/// The [`weight`] of delivered messages, which each lane's first delivery may exceed.
+/// The limit on the [`weight`] of delivered messages. Each lane's first delivery may exceed it.
 pub const DELIVERY_BYTES: usize = 12 << 20;
-/// The weight of the largest delivery that is admitted, so that no lane can take a block from the others.
+/// The limit on one delivery's weight, so that no lane can fill a block alone.
 pub const LARGEST_DELIVERY: usize = DELIVERY_BYTES / 3;
-/// No valid message takes fewer bytes in a run.
+/// The fewest bytes that a valid message takes in a batch.
 const SMALLEST_MESSAGE: usize = 22;
 /// Bytes of backlog that leaders have proposed and not yet executed. All else waits behind them.
 /// Three blocks' worth keeps the vote, the disk and execution busy at once.
@@ -35,7 +35,7 @@ pub fn weight(run: &MessageBatch) -> usize {
     run.packed().len().max(SMALLEST_MESSAGE * run.len())
 }
 
-/// Whether `block` keeps to all of these.
+/// Whether `block` is within all of the block limits.
 pub fn fits(block: &Block) -> bool {
     let (mut transaction_bytes, mut submissions) = (0, 0);
     let mut rare = Vec::new();
@@ -75,7 +75,7 @@ pub fn item_size(item: &Item) -> usize {
     }
 }
 
-/// Drops a block's last items, until it is no larger than [`BLOCK_BYTES`].
+/// Drops items from the end of a block until it is no larger than [`BLOCK_BYTES`].
 pub fn truncate(block: &mut Block) {
     let mut bytes = size(block);
     while bytes > BLOCK_BYTES
@@ -85,7 +85,7 @@ pub fn truncate(block: &mut Block) {
     }
 }
 
-/// As many of the first of these rare submissions as one block may hold.
+/// The longest prefix of these control submissions that one block may hold.
 pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<Item = &'a Item> {
     let mut bytes = 0;
     rare.take(RARE).take_while(move |item| {

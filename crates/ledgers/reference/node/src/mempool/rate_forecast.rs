@@ -1,7 +1,8 @@
-//! Copies of the ledger's rate limiter that run ahead of execution, so that a transaction which is
-//! over a limit takes no signature check, no place in the pool and no room in a block.
+//! Copies of the ledger's rate limiter that run ahead of execution. With them, a transaction that
+//! exceeds a limit costs no signature check, no mempool space and no block space.
 //!
-//! They are advice. Execution decides again, and skips what a faulty leader put in a block regardless.
+//! They are only a forecast. Execution checks again, and skips what a faulty leader included
+//! anyway.
 
 use std::sync::Arc;
 
@@ -9,13 +10,14 @@ use tidewater_ledger_state::{Block, Item, LedgerState, RateLimiter};
 use tidewater_protocol::Digest;
 
 pub struct RateForecast {
-    /// As the last executed block left it.
+    /// The rate limiter after the last executed block.
     executed: RateLimiter,
     executed_ms: u64,
-    /// Counts what clients hand to this replica, whether or not it has been executed yet.
+    /// The rate limiter that counts every admitted transaction, whether or not it has been
+    /// executed.
     admitted: RateLimiter,
     admitted_ms: u64,
-    /// As the newest block that a draft has followed will leave it, so that each is counted once.
+    /// The newest pending block that has been counted, and the rate limiter after it.
     ahead: Option<(Arc<Block>, RateLimiter)>,
 }
 
@@ -31,9 +33,9 @@ impl RateForecast {
         self.admitted.copy_settings(&self.executed);
     }
 
-    /// The limiter for clients' transactions.
+    /// The rate limiter against which new transactions are admitted.
     pub fn admission(&mut self, now_ms: u64) -> &mut RateLimiter {
-        // Advancing walks over every recent sender, so it is not done for each small batch.
+        // Advancing visits every recent sender, so it is done at most every 10 ms.
         if now_ms.abs_diff(self.admitted_ms) >= 10 {
             self.admitted.advance(now_ms.saturating_sub(self.admitted_ms));
             self.admitted_ms = now_ms;
@@ -41,8 +43,8 @@ impl RateForecast {
         &mut self.admitted
     }
 
-    /// The limiter that a block made at `time_ms` will meet, after the `pending` blocks.
-    /// `counts` is asked about each of their transactions, by its id.
+    /// The rate limiter for a block at `time_ms` that follows the `pending` blocks. `counts` says,
+    /// by id, which of their transactions to charge.
     pub fn after(
         &mut self,
         pending: &[Arc<Block>],

@@ -1,11 +1,10 @@
-//! The mempool: transactions that wait for a block.
+//! The mempool's transactions, with fair queuing among sponsors.
 //!
-//! Its later parts are kept for sponsors who hold little, so that transactions which wait for a rate limit
-//! cannot keep out a payment. Nothing that was taken is evicted.
-//! Blocks are filled by fair queuing among the sponsors, by bytes, and in order within each sponsor.
-//! Of the transactions that share a nonce only one is proposed, since only one would count against the rates.
-//! The pool holds no more than the ledger has recently executed, which bounds the wait in time.
-//! Every signature in the pool has been checked.
+//! The last part of the capacity is reserved for sponsors that hold little, so rate-limited
+//! transactions cannot keep out a payment. An admitted transaction is never evicted to make room.
+//! Blocks are filled by fair queuing on bytes, in arrival order within each sponsor. Of the
+//! transactions that share a nonce, only one is proposed. The capacity follows what the ledger has
+//! recently executed, which bounds the waiting time. Every signature here has been verified.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,23 +19,24 @@ use tidewater_protocol::Digest;
 
 use super::block_limits;
 
-/// How much of the pool is filled, by all or by one sponsor.
+/// A number of transactions and their total size.
 #[derive(Clone, Copy, Default)]
 struct Share {
     count: usize,
     bytes: usize,
 }
 
-/// The most that the pool holds. One sponsor may fill a quarter of its bytes and two thirds of its count,
-/// which is as much as one client has in flight.
+/// The maximum capacity. One sponsor may use a quarter of the bytes and two thirds of the count,
+/// which matches what one client has in flight.
 const SHARE: Share = Share { count: 131_072, bytes: 96 << 20 };
-/// The transactions in the smallest pool.
+/// The minimum capacity, in transactions.
 const LEAST_SHARE: usize = 16_384;
-/// The pool holds no more than so many blocks of the size that the ledger can carry.
+/// The mempool holds at most this many blocks of the current block size limit.
 const BLOCKS: usize = 3;
-/// A sponsor who holds no more than this may use the last quarter, which takes 64 such sponsors or more to fill.
+/// A sponsor that holds no more than this may use the last quarter, which takes 64 such sponsors to
+/// fill.
 const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
-/// One who holds as few, but up to a message of the largest size, may fill three quarters.
+/// A sponsor with equally few transactions, and at most this many bytes, may fill three quarters.
 const MODERATE_BYTES: usize = MAX_DATA + LITTLE.bytes;
 
 /// An account, and one of its nonces.
@@ -46,19 +46,19 @@ fn nonce(transaction: &Transaction) -> Nonce {
     (transaction.account(), transaction.nonce())
 }
 
-/// A place in the queue: the virtual finish time, in bytes, and the order of arrival.
+/// A position in the fair queue: the virtual finish time in bytes, then the arrival number.
 type Place = (u64, u64);
 
 #[derive(Default)]
 struct Sender {
     held: Share,
-    /// The virtual finish time of its newest transaction.
+    /// The virtual finish time of the sponsor's newest transaction.
     finish: u64,
 }
 
 struct Waiting {
     transaction: Transaction,
-    /// Its nonce and size are repeated here, so that removing it need not read it.
+    /// The nonce and size are cached here, so that removal need not read the transaction.
     nonce: Nonce,
     size: usize,
     place: Place,
@@ -66,11 +66,12 @@ struct Waiting {
     arrived_ms: u64,
 }
 
-/// Transactions that have left the pool. Freeing them is slow, so drop this after the pool's lock.
+/// Transactions that have been removed. Freeing them is slow, so drop this after releasing the
+/// mempool lock.
 pub struct Removed(Vec<Option<Waiting>>);
 
 impl Removed {
-    /// For each id that was asked for, when it had arrived, if it was there.
+    /// The arrival time for each id that was passed to `remove`, or `None` if it was absent.
     pub fn arrivals_ms(&self) -> impl Iterator<Item = Option<u64>> {
         self.0.iter().map(|held| held.as_ref().map(|held| held.arrived_ms))
     }
@@ -78,20 +79,20 @@ impl Removed {
 
 pub struct Transactions {
     credit: Credit,
-    /// The size to which this replica's blocks have shrunk.
+    /// This replica's current block size limit.
     pub block_bytes: usize,
     arrivals: u64,
-    /// The greatest virtual finish time among the transactions that have left.
+    /// The greatest virtual finish time among the removed transactions.
     virtual_now: u64,
     waiting: HashMap<Digest, Waiting>,
-    /// How many of them have each nonce.
+    /// The number of waiting transactions with each nonce.
     nonces: HashMap<Nonce, u32>,
-    /// Those that are in none of the `pending` blocks, which the next draft follows.
+    /// The fair queue of the transactions that are in none of the `pending` blocks.
     queue: BTreeMap<Place, Transaction>,
     pending: Vec<Arc<Block>>,
-    /// As the last executed block left them.
+    /// The sponsor of each account, after the last executed block.
     pub sponsors: Sponsors,
-    /// By sponsor.
+    /// The usage of each sponsor.
     senders: HashMap<AccountId, Sender>,
     used: Share,
 }
@@ -123,7 +124,7 @@ impl Transactions {
         self.waiting.contains_key(id)
     }
 
-    /// So many items were executed. A transaction should wait for no longer than `window`.
+    /// Records that `count` items were executed. A transaction should wait no longer than `window`.
     pub fn on_drained(&mut self, count: usize, window: Duration, now: Duration) {
         self.credit.expire(window, now);
         self.credit.earn(count, now);
@@ -133,7 +134,7 @@ impl Transactions {
         self.credit.limit().min(SHARE.count)
     }
 
-    /// Those that arrived before `time_ms`.
+    /// The transactions that arrived before `time_ms`.
     pub fn older_than(&self, time_ms: u64) -> Vec<Transaction> {
         let old = self.waiting.values().filter(|it| it.arrived_ms < time_ms);
         old.map(|it| it.transaction.clone()).collect()
@@ -143,16 +144,16 @@ impl Transactions {
         self.waiting.get(id).map(|waiting| waiting.arrived_ms)
     }
 
-    /// How many more transactions may be handed in.
+    /// The number of further transactions that may be admitted.
     pub fn room(&self) -> usize {
         self.capacity().saturating_sub(self.used.count)
     }
 
-    /// Whether `transaction` fits in the part of the pool that its sponsor may use.
+    /// Whether `transaction` fits in the part of the mempool that its sponsor may use.
     pub fn has_room_for(&self, transaction: &Transaction) -> bool {
         let (used, size) = (self.used, transaction.bytes().len());
         let fits = |held: Share| {
-            // In twelfths of the pool.
+            // These limits are in twelfths of the capacity.
             let (count, bytes) = match (held.count < LITTLE.count, held.bytes + size) {
                 (true, bytes) if bytes <= LITTLE.bytes => (12, 12),
                 (true, ..=MODERATE_BYTES) => (9, 9),
@@ -163,11 +164,11 @@ impl Transactions {
                 && used.bytes < BLOCKS * self.block_bytes * bytes / 12
         };
         let sender = || self.senders.get(&self.sponsors.of(transaction.account()));
-        // While anybody would fit, the sponsor need not be looked up.
+        // The sponsor is looked up only if the transaction would not fit under the strictest limit.
         fits(SHARE) || fits(sender().map(|it| it.held).unwrap_or_default())
     }
 
-    /// False if there is no room. A transaction that is already here keeps its place.
+    /// Adds a transaction, and returns false if there is no room. A duplicate keeps its position.
     pub fn insert(&mut self, transaction: Transaction, arrived_ms: u64) -> bool {
         if self.waiting.contains_key(&transaction.id()) {
             return true;
@@ -192,7 +193,8 @@ impl Transactions {
         true
     }
 
-    /// Removes those of `ids` that are here. Each table gets a short loop, in which cache misses overlap.
+    /// Removes the transactions with these ids. Each table has its own loop, so that cache misses
+    /// overlap.
     pub fn remove(&mut self, ids: &[Digest]) -> Removed {
         let removed = Vec::from_iter(ids.iter().map(|id| self.waiting.remove(id)));
         for held in removed.iter().flatten() {
@@ -215,7 +217,7 @@ impl Transactions {
         Removed(removed)
     }
 
-    /// Drops what is still here with a nonce that an executed block's `entries` have used.
+    /// Removes the transactions whose nonces the events of an executed block have used.
     pub fn remove_rivals(&mut self, entries: &[LedgerEvent]) {
         let used = entries.iter().filter_map(|entry| match entry {
             LedgerEvent::Transaction(TransactionEvent { account, nonce, .. }) => {
@@ -230,7 +232,7 @@ impl Transactions {
         }
     }
 
-    /// The next draft follows these blocks, which are not yet executed. Each is walked once.
+    /// Sets the unexecuted blocks that the next proposal follows. Each block is scanned only once.
     pub fn set_pending(&mut self, pending: &[Arc<Block>]) {
         let before = std::mem::replace(&mut self.pending, pending.to_vec());
         let lacks = |all: &[Arc<Block>], block| all.iter().all(|it| !Arc::ptr_eq(it, block));
@@ -245,12 +247,12 @@ impl Transactions {
         places.iter().for_each(|place| _ = self.queue.remove(place));
     }
 
-    /// This block's transactions are about to be removed, so they need never return to the queue.
+    /// Forgets a pending block without requeueing its transactions, which are about to be removed.
     pub fn on_executed(&mut self, block: &Block) {
         self.pending.retain(|it| !std::ptr::eq(&**it, block));
     }
 
-    /// The first in the queue that pass `admit`, as many as fit in a block and in `most_bytes`.
+    /// The first queued transactions that pass `admit` and fit both in a block and in `most_bytes`.
     pub fn select(
         &self,
         most_bytes: usize,
@@ -262,7 +264,7 @@ impl Transactions {
             bytes += transaction.bytes().len();
             is_first || bytes <= most
         };
-        // Gathered only if some transaction has a rival, which is rare.
+        // This set is built only if two transactions share a nonce, which is rare.
         let mut taken = None;
         let is_chosen = move |transaction: &&Transaction| {
             let nonce = nonce(transaction);

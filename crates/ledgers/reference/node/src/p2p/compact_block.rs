@@ -1,8 +1,9 @@
-//! A proposal without the messages of its large deliveries, which relayers bring to every replica.
+//! Compact blocks: proposals that omit the messages of large deliveries, which relayers upload to
+//! every replica.
 //!
-//! The ledger then orders only "this lane, up to here". Nothing is taken on trust: the filled-in
-//! block must still prove itself and have the digest that the leader signed. A replica that cannot
-//! fill one in asks for the whole block. See journal/bodies-beside-consensus.md.
+//! The receiver fills the messages in from its mempool. The result must still pass its range proofs
+//! and have the digest that the leader signed. A replica that lacks the messages requests the full
+//! block. See journal/bodies-beside-consensus.md.
 
 use std::ops::Range;
 
@@ -13,19 +14,20 @@ use tidewater_protocol::{
 
 use crate::mempool::{Mempool, block_limits};
 
-/// Smaller deliveries cost less to repeat than to wait for, so a proposal includes their messages.
+/// Whether a compact block omits this delivery. Resending a smaller one is cheaper than waiting for
+/// it.
 pub fn is_large(delivery: &Delivery) -> bool {
     delivery.batch.messages.packed().len() >= tidewater_connector::LARGE_DELIVERY
 }
 
-/// A block with some deliveries left out.
+/// A block without the messages of its large deliveries.
 #[derive(Debug)]
 pub struct CompactBlock {
     rest: Block,
     gaps: Vec<Gap>,
 }
 
-/// A delivery but for its messages, and its place among the block's items.
+/// A delivery without its messages, and its position among the block's items.
 #[derive(Debug)]
 struct Gap {
     position: u32,
@@ -38,7 +40,7 @@ canonical!(struct Gap { position, certificate, range, proof });
 canonical!(struct CompactBlock { rest, gaps <= block_limits::SUBMISSIONS });
 
 impl CompactBlock {
-    /// The outline of a block, unless it would leave nothing out.
+    /// The compact form of `block`, or `None` if it has no large delivery.
     pub(crate) fn of(block: &Block) -> Option<Self> {
         let gap = |(position, item): (u32, &Item)| {
             let delivery = item.delivery().filter(|delivery| is_large(delivery))?;
@@ -54,12 +56,12 @@ impl CompactBlock {
         Some(Self { rest, gaps })
     }
 
-    /// Whether what it does hold would fit in a block.
+    /// Whether the items that are present are within the block limits.
     pub(crate) fn fits(&self) -> bool {
         block_limits::fits(&self.rest)
     }
 
-    /// The whole block, if the pool has all that is left out.
+    /// Rebuilds the full block, if the mempool has all of the omitted messages.
     pub(crate) fn fill(&self, pool: &Mempool) -> Option<Block> {
         let run = |gap: &Gap| pool.run(gap.certificate.checkpoint.source, &gap.range);
         let runs: Vec<_> = self.gaps.iter().map(run).collect::<Option<_>>()?;

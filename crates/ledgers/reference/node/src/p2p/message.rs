@@ -1,4 +1,4 @@
-//! What the replicas of one ledger say to each other.
+//! The messages that the replicas of one ledger exchange, and their encoding.
 
 use std::sync::Arc;
 
@@ -10,55 +10,55 @@ use tidewater_protocol::{Digest, Height, Signature, SignedHeader, canonical};
 
 pub use crate::p2p::compact_block::CompactBlock;
 
-/// One message on a link.
+/// One message between two replicas.
 #[derive(Debug)]
 pub enum Frame {
-    /// The engine's own traffic.
+    /// An opaque message of the consensus engine.
     Engine(Channel, Bytes),
-    /// A proposal, or the answer to [`Frame::Wanted`].
+    /// A proposal, or the response to [`Frame::Wanted`].
     Block(Arc<Block>),
-    /// A proposal that leaves out what the receiver should have, and the whole block's digest.
+    /// A compact proposal, with the digest of the full block.
     Outline(Digest, Box<CompactBlock>),
-    /// Asks for a block.
+    /// A request for the block with this digest.
     Wanted(Digest),
-    /// The sender has a block on its disk, and signs the header.
+    /// The sender's signature on a header whose block is on its disk.
     Signature {
         /// The block's height.
         height: Height,
-        /// The signature.
+        /// The signature on the header.
         signature: Signature,
-        /// The sender still lacks the finality proof, and asks for it.
+        /// Whether this is a resend, which also requests the finality proof.
         again: bool,
     },
-    /// The answer to a repeated signature.
+    /// A finality proof, in response to a resent signature.
     Proof(Box<SignedHeader>),
-    /// A question and its number.
+    /// A request and its id.
     Ask(u64, Question),
-    /// The answer to the question of that number.
+    /// The response to the request with this id.
     Answer(u64, Answer),
 }
 
-/// What one of the engine's messages is about.
+/// One of the consensus engine's three channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
-    /// One replica's vote.
+    /// Single votes.
     Votes,
-    /// A quorum's votes.
+    /// Certificates, each of which holds a quorum's votes.
     Certificates,
-    /// Requests for missed certificates, and the answers.
+    /// Requests for missed certificates, and the responses.
     Repairs,
 }
 
-/// What one replica may ask another.
+/// A request from one replica to another.
 #[derive(Debug)]
 pub enum Question {
-    /// How far have you come? A replica that does not vote yet adds its greeting.
+    /// Requests the peer's [`Status`]. A replica that is rejoining adds its recovery nonce.
     Status(Option<u64>),
-    /// Send me what I missed.
+    /// Requests blocks, or part of a snapshot.
     Transfer(state_sync::Request),
 }
 
-/// The answer to a [`Question`] of the same name.
+/// The response to the [`Question`] variant of the same name.
 #[derive(Debug)]
 #[expect(missing_docs, reason = "documented by the questions")]
 pub enum Answer {
@@ -66,22 +66,23 @@ pub enum Answer {
     Transfer(state_sync::Response),
 }
 
-/// What a replica says of itself.
+/// A replica's report of its own progress.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
-    /// Its newest block with a finality proof.
+    /// The height of its newest sealed block.
     pub sealed: Height,
-    /// Its newest snapshot.
+    /// The height of its newest snapshot.
     pub snapshot: Height,
-    /// Its clock in Unix milliseconds, corrected by the validators'.
+    /// Its clock in Unix milliseconds, corrected by the validators' clocks.
     pub clock_ms: u64,
     /// Whether it votes, and so knows that the ledger has lost no block of its era.
     pub is_running: bool,
     /// Whether its disk has no executed block yet.
     pub is_new: bool,
-    /// The engine's newest decision, if any. Sent only to one who greets.
+    /// Its newest decision, or empty. It is sent only to a replica that is rejoining.
     pub decision: Bytes,
-    /// The newest vote that it has from the asker, if any. Sent only to one who greets.
+    /// The newest vote that it has from the requester, or empty. It is sent only to a replica that
+    /// is rejoining.
     pub your_vote: Bytes,
 }
 
@@ -101,13 +102,14 @@ canonical!(enum Frame {
 });
 
 impl Frame {
-    /// How the links to a peer carry this frame.
+    /// The priority class in which the links carry this message.
     pub fn class(&self) -> Class {
         match self {
             Self::Block(_) | Self::Outline(..) | Self::Answer(_, Answer::Transfer(_)) => {
                 Class::Bulk
             }
-            // Whoever got the votes has made the certificate too, and a vote or signature follows it.
+            // A certificate can share the next write: a peer that got the votes has built it
+            // already, and a vote or signature always follows.
             Self::Engine(Channel::Certificates, _) => Class::Passenger,
             _ => Class::Urgent,
         }

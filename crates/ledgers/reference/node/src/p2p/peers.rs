@@ -1,7 +1,8 @@
-//! The other replicas of the ledger: telling them, asking them, and what they last said.
+//! The connection to the ledger's other replicas: broadcasts, requests, and each peer's last
+//! status.
 //!
-//! Links authenticate their sender and may lose any frame. What one peer says is only a hint;
-//! what f + 1 say is true of at least one honest replica.
+//! Links authenticate the sender, and may lose any message. One peer's claim is only a hint, while
+//! a claim by f + 1 peers holds for at least one honest replica.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,25 +23,25 @@ use crate::runtime::unix_us;
 use crate::timing::TIMERS;
 use crate::view::ViewEnd;
 
-/// The most bytes that a vote may have to wait behind.
+/// The largest proposal that may share a write with a vote, and so delay it.
 const MAX_PASSENGER: usize = 64 << 10;
 
-/// Clocks that seem closer than this differ by how they were read.
+/// Clock differences below this are treated as measurement noise.
 const NOISE_MS: u64 = 20;
 
-/// The way out to the ledger's other replicas: real sockets, or a simulation's.
+/// The outbound links to the ledger's other replicas, over real sockets or in a simulation.
 pub trait Links: Send + Sync + 'static {
-    /// Sends a frame or loses it. Never blocks.
+    /// Sends an encoded message without blocking. The message may be lost.
     fn send(&self, peer: u16, class: Class, frame: Bytes);
 
-    /// Drops this frame from the queues in which it still waits.
+    /// Removes this message from the send queues in which it still waits.
     fn withdraw(&self, _frame: &Bytes) {}
 
-    /// Is shown each block that this replica is about to propose. An honest replica changes nothing.
+    /// A test hook that may alter each block before this replica proposes it.
     fn before_proposing(&self, _block: &mut Block, _parent_time_ms: u64) {}
 }
 
-/// A peer's newest status, and how its clock differs from ours.
+/// A peer's newest status, with its clock offset and round-trip time.
 #[derive(Clone)]
 pub struct Heard {
     pub status: Status,
@@ -53,7 +54,7 @@ struct Memory {
     next_question: u64,
     awaited: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
     heard: BTreeMap<u16, Heard>,
-    /// Our proposal for the current view.
+    /// This replica's encoded proposal for the current view.
     proposal: Option<Bytes>,
 }
 
@@ -66,8 +67,8 @@ pub struct Peers {
 }
 
 impl Peers {
-    /// Questions are numbered from the random `first_question`, so that an answer which was on its
-    /// way to this replica's previous life is not taken for a fresh one.
+    /// Request ids start at the random `first_question`, so that a response to this replica's
+    /// previous run is not mistaken for a new one.
     pub fn new(links: Arc<dyn Links>, me: u16, replicas: u16, first_question: u64) -> Self {
         let memory = Memory { next_question: first_question, ..Memory::default() };
         Self { links, me, replicas, memory: Arc::new(Mutex::new(memory)) }
@@ -105,7 +106,8 @@ impl Peers {
         self.links.before_proposing(block, parent_time_ms);
     }
 
-    /// Broadcasts a proposal, which our vote follows at once. A small one shares that vote's write.
+    /// Broadcasts a proposal. A small one shares a write with the leader's vote, which follows at
+    /// once.
     pub fn broadcast_proposal(&self, frame: &Frame) {
         let bytes = frame.to_bytes();
         let class = if bytes.len() <= MAX_PASSENGER { Class::Passenger } else { frame.class() };
@@ -113,7 +115,8 @@ impl Peers {
         self.memory.lock().proposal = Some(bytes);
     }
 
-    /// A view has ended. If it failed, then our proposal for it must not delay the next leader's.
+    /// Withdraws this replica's unsent proposal if its view failed, so that it cannot delay the
+    /// next one.
     pub fn on_view_end(&self, end: ViewEnd) {
         let proposal = self.memory.lock().proposal.take();
         if let (Some(proposal), ViewEnd::NoBlock) = (proposal, end) {
@@ -147,7 +150,7 @@ impl Peers {
         }
     }
 
-    /// Records a peer's status, or with `None` that it has fallen silent.
+    /// Records a peer's status, or with `None` that the peer did not respond.
     pub fn note(&self, peer: u16, heard: Option<Heard>) {
         match heard {
             Some(heard) => self.memory.lock().heard.insert(peer, heard),
@@ -155,12 +158,13 @@ impl Peers {
         };
     }
 
-    /// The newest status of each peer that answers.
+    /// The newest status of each responsive peer.
     pub fn statuses(&self) -> Vec<(u16, Status)> {
         self.memory.lock().heard.iter().map(|(&peer, heard)| (peer, heard.status.clone())).collect()
     }
 
-    /// The greatest value that f + 1 peers reach, and so at least one honest peer.
+    /// The (f + 1)th greatest value among the peers' statuses, which at least one honest peer has
+    /// reached.
     pub fn vouched<T: Ord>(&self, value: impl Fn(&Status) -> T) -> Option<T> {
         let mut values: Vec<T> =
             self.memory.lock().heard.values().map(|h| value(&h.status)).collect();
@@ -168,15 +172,17 @@ impl Peers {
         values.into_iter().rev().nth(self.faults())
     }
 
-    /// The time in which enough peers answer to make a quorum with us, as far as any do.
+    /// The round-trip time to the slowest of the peers that are needed for a quorum, among those
+    /// that respond.
     pub fn round_trip(&self) -> Duration {
         let mut times = Vec::from_iter(self.memory.lock().heard.values().map(|h| h.round_trip));
         times.sort_unstable();
         times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
     }
 
-    /// How far the median of the replicas' clocks is ahead of this machine's, when ours counts as
-    /// `own_ms` ahead. So a replica whose clock is wrong makes and accepts the same blocks as the others.
+    /// How far the median of the replicas' clocks is ahead of this machine's, counting this replica
+    /// as `own_ms` ahead. A replica with a wrong clock thus builds and accepts the same blocks as
+    /// the others.
     pub fn ahead_ms(&self, own_ms: i64) -> i64 {
         let ahead = self.memory.lock().heard.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
         let median = median_offset_ms(ahead, self.replicas.into());
@@ -184,7 +190,7 @@ impl Peers {
     }
 }
 
-/// The peers, as the store's transfers see them.
+/// The adapter through which the store's state sync sends requests to the peers.
 pub struct Asker<'a, C> {
     pub clock: &'a C,
     pub peers: &'a Peers,

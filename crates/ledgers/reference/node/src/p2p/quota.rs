@@ -1,8 +1,8 @@
-//! The threads and the memory that a replica sets aside for one peer.
+//! Per-peer quotas of threads and memory, so that one peer cannot use up another's resources.
 //!
-//! Promises that what a peer uses up, only that peer lacks. Each use has a part of its own, so that
-//! blocks which wait for the orderer cannot keep out the answers that it is waiting for.
-//! Counts frames as they came: decoded, they can be several times as large.
+//! Each use has its own budget. Blocks that wait for the consensus driver therefore cannot keep out
+//! the responses that it is waiting for. Messages count at their encoded size, although they can be
+//! several times larger when decoded.
 
 use std::sync::Arc;
 
@@ -13,10 +13,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::p2p::rate_limit::RateLimiter;
 use crate::runtime::workers::Workers;
 
-/// Some of a [`Part`], which is given back when this is dropped.
+/// An amount taken from a [`Part`], which is returned when this is dropped.
 pub type Lease = OwnedSemaphorePermit;
 
-/// So many threads, or so many bytes.
+/// A number of threads or of bytes.
 pub struct Part(Arc<Semaphore>);
 
 impl Part {
@@ -28,7 +28,7 @@ impl Part {
         self.0.clone().try_acquire_many_owned(amount.try_into().ok()?).ok()
     }
 
-    /// Does `work` on one of these threads, unless all are busy.
+    /// Runs `work` on a worker thread, or drops it if this budget of threads is used up.
     pub fn start(&self, workers: &Workers, work: impl FnOnce() + Send + 'static) {
         if let Some(lease) = self.lease(1) {
             workers.start(move || {
@@ -42,11 +42,11 @@ impl Part {
 pub struct Share {
     pub peer: u16,
     pub toll: Mutex<RateLimiter>,
-    /// Threads for its blocks and its questions.
+    /// The threads that check the peer's blocks and serve its requests.
     pub chores: Part,
-    /// Bytes of frames that are being decoded, each on a thread.
+    /// The bytes of messages that are being decoded on worker threads.
     pub reading: Part,
-    /// Bytes of blocks on their way to the orderer.
+    /// The bytes of blocks that wait for the consensus driver.
     pub blocks: Part,
 }
 

@@ -1,31 +1,31 @@
-//! How often one peer may put something in a queue that all peers share, and how much of the
-//! router's time it may take.
+//! A per-peer rate limiter (GCRA) for the queues that all peers share, and for the router's time.
 //!
-//! Promises that a flood of small frames neither fills such a queue nor keeps its reader busy: the
-//! engine reads no vote while a certificate waits, and a false one costs it a signature check.
-//! Assumes that an honest peer stays far below these rates, and repeats what is lost.
-//! What frames hold on to afterwards is for the peer's [`Share`](crate::p2p::quota::Share) to bound.
+//! It keeps a flood of small messages from filling a queue or occupying its reader. For example,
+//! the engine reads no vote while a certificate waits, and an invalid one costs it a signature
+//! check. An honest peer stays far below these rates, and resends what is lost. Memory is bounded
+//! separately, by [`crate::p2p::quota`].
 
 use std::time::Duration;
 
 use crate::p2p::message::{Channel, Frame};
 use crate::timing::TIMERS;
 
-/// Votes, signatures and questions are no larger, and never pay for the frames that are.
+/// The size limit of votes, signatures and requests. Larger messages have a separate decoding
+/// budget.
 pub const SMALL: usize = 1024;
 
-/// One peer's account: for each queue, the time until which its frames have paid.
+/// One peer's rate limiter, with a budget for each queue.
 #[derive(Default)]
 pub struct RateLimiter([Duration; 7]);
 
 impl RateLimiter {
-    /// Whether the router itself may decode a frame of `size` bytes: 20,000 small ones a second, and
-    /// 16 MB of others, none above 1 MiB.
+    /// Whether the router may decode a message of `size` bytes on its own thread. The limits each
+    /// second are 20,000 small messages and 16 MB of others, with none above 1 MiB.
     pub fn reads(&mut self, now: Duration, size: usize) -> bool {
         if size <= SMALL { self.pay(now, 5, 50) } else { self.pay(now, 6, size as u64 / 16) }
     }
 
-    /// Whether `frame` may pass.
+    /// Whether `frame` is within the rate limit of its queue.
     pub fn admits(&mut self, now: Duration, frame: &Frame) -> bool {
         let (queue, price_us) = match frame {
             Frame::Engine(Channel::Votes, _) => (0, 250),

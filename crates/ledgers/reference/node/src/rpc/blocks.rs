@@ -1,5 +1,7 @@
-//! `Follow`: every final block's outcomes, with no gap. One who keeps up gets the shared frames,
-//! one who is behind is served from the disk, and one who stops reading is dropped.
+//! The `Follow` stream, which sends every sealed block's events without gaps.
+//!
+//! A subscriber that keeps up gets frames that are encoded once for all. One that is behind is
+//! served from the disk, and one that stops reading is disconnected.
 
 use std::sync::Arc;
 
@@ -36,7 +38,7 @@ impl Blocks {
     }
 }
 
-/// All of a block's entries share one buffer.
+/// Encodes a block's events into one shared buffer.
 fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
     let mut all = Vec::with_capacity(entries.len() * 80);
     let spans = Vec::from_iter(entries.iter().map(|entry| {
@@ -49,7 +51,7 @@ fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
     pb::FinalBlock { finality: finality.to_bytes(), entries, block: Bytes::new() }
 }
 
-/// About the memory that a frame holds.
+/// The approximate memory that a frame uses.
 fn size(frame: &pb::FinalBlock) -> usize {
     let parts = frame.entries.iter().chain([&frame.finality, &frame.block]);
     parts.map(|part| part.len() + size_of::<Bytes>()).sum()

@@ -1,5 +1,5 @@
-//! The `Diagnostics` service: what is wrong with this replica. It answers before the replica has
-//! caught up, which is when an operator most needs it.
+//! The `Diagnostics` service, which reports a replica's health. It answers even before the replica
+//! has caught up.
 
 use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;

@@ -1,5 +1,5 @@
-//! An account's notices. Their bodies are read from the blocks that applied them, so they last as
-//! long as those do.
+//! The `Notices` query. Notice bodies are read from the blocks that applied them, so they are
+//! available for as long as those blocks are.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use super::history::Subject;
 use super::{Answer, Connection, RpcState};
 
 const NOTICES: usize = 256;
-/// A reply ends with the notice that takes it past so many bytes, or so many blocks read.
+/// A reply ends once it exceeds this many bytes, or this many blocks have been read.
 const NOTICE_BYTES: usize = 1 << 20;
 const NOTICE_BLOCKS: usize = 32;
 

@@ -1,8 +1,8 @@
-//! The [`crate::runtime::Runtime`] of a real process: tokio's tasks and timers.
+//! The [`crate::runtime::Runtime`] of a real process, on tokio's tasks and timers.
 //!
-//! It stands in for commonware's own, which syncs the whole file system when it starts
-//! (journal/engine-journal.md). Its clock never jumps, whatever the machine's does.
-//! It supervises nothing: tasks end with the tokio runtime, since a replica stops only as a whole.
+//! It replaces commonware's tokio runtime, which syncs the whole file system when it starts
+//! (journal/engine-journal.md). Its clock is monotonic. It does not supervise tasks: they end with
+//! the tokio runtime, because a replica only stops as a whole.
 
 use std::convert::Infallible;
 use std::pin::pin;
@@ -20,7 +20,8 @@ use tokio::sync::{oneshot, watch};
 struct Machine {
     tokio: tokio::runtime::Handle,
     started: (SystemTime, Instant),
-    /// Changes when the tokio runtime ends, which tasks on threads of their own would not notice.
+    /// Signals the end of the tokio runtime to tasks on dedicated threads, which would not
+    /// otherwise notice.
     ended: watch::Receiver<()>,
     never: (Signaler, Signal),
 }
@@ -29,13 +30,13 @@ struct Machine {
 enum Thread {
     Shared,
     Blocking,
-    /// A thread that the task shares only with those that it spawns.
+    /// A dedicated thread, which the task shares only with the tasks that it spawns.
     Own,
 }
 
 pub struct Host {
     machine: Arc<Machine>,
-    /// Where its shared tasks run.
+    /// The tokio runtime on which this context's shared tasks run.
     tasks: tokio::runtime::Handle,
     thread: Thread,
 }

@@ -1,4 +1,4 @@
-//! Work that would hold up the async threads: signatures, long hashes, the disk.
+//! Worker threads for blocking work: signature checks, hashing and disk I/O.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::runtime::Runtime;
 
 const MAX_THREADS: usize = 8;
 
-/// The runtime without its type, so that [`crate::Replica`] need not be generic.
+/// A type-erased runtime, so that [`crate::Replica`] need not be generic.
 trait Host: Send + Sync {
     fn start(&self, work: Box<dyn FnOnce() + Send>);
     fn launch(&self, task: BoxFuture<'static, ()>);
@@ -45,7 +45,7 @@ impl Workers {
         Self(Arc::new(context))
     }
 
-    /// Starts `work` on another thread. The caller bounds how much of it there is.
+    /// Starts `work` on a worker thread. The caller must bound the amount of such work.
     pub fn start(&self, work: impl FnOnce() + Send + 'static) {
         self.0.start(Box::new(work));
     }
@@ -60,7 +60,7 @@ impl Workers {
         }
     }
 
-    /// Starts a task that never blocks. The caller bounds how many there are.
+    /// Starts an async task, which must not block. The caller must bound the number of such tasks.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.0.launch(task.boxed());
     }
@@ -74,7 +74,7 @@ impl Workers {
     }
 }
 
-/// Maps `items` in order, on several threads if each would get `least` or more.
+/// A parallel map that preserves order. It uses several threads only if each gets `least` items.
 pub fn spread<T: Sync, U: Send>(
     items: &[T],
     least: usize,

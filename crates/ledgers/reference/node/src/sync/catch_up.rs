@@ -1,7 +1,8 @@
-//! Watches how far the peers have come, and catches up when this replica has fallen behind.
+//! Catch-up: downloads missed blocks, or starts a state sync, when this replica is behind its
+//! peers.
 //!
-//! Believes no peer: a block counts only with its finality proof, and a snapshot only if f + 1 vouch
-//! for it. A peer that claims more than it can show costs one question now and then.
+//! No peer is trusted. A block is accepted only with its finality proof, and a snapshot only if f +
+//! 1 peers offer it. A peer that claims more than it can prove costs an occasional request.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,12 +31,13 @@ use crate::runtime::Runtime;
 use crate::runtime::workers::Workers;
 use crate::timing::TIMERS;
 
-/// Further behind a snapshot than either of these, fetching it is quicker than executing the blocks.
+/// Beyond either of these distances behind a snapshot, a state sync is faster than executing
+/// blocks.
 const FAR_BEHIND_BLOCKS: u64 = 1000;
 const FAR_BEHIND_BYTES: u64 = 256 << 20;
 
-/// By peer, how long a request for blocks may take: twice as long as its last one took, within bounds.
-/// An answer that comes too late is lost whole, so on a narrow link a fixed timeout would admit none.
+/// The timeout of a block request, by peer: twice the duration of the last one, within bounds. A
+/// late response is lost entirely, so on a slow link a fixed timeout would admit none.
 #[derive(Default)]
 struct Timeouts(Mutex<BTreeMap<u16, Duration>>);
 
@@ -67,10 +69,12 @@ impl<R: Runtime> CatchUp<R> {
         loop {
             let before = self.settled();
             self.context.sleep(self.poll_interval()).await;
-            // While blocks keep coming by themselves, a small lead is only the age of our news.
+            // While consensus keeps delivering blocks, a small lead is normal and needs no
+            // download.
             let lead = if self.settled() == before { 0 } else { MAX_LAG };
             let is_behind = self.suppliers().any(|(_, sealed)| sealed.0 > self.settled().0 + lead);
-            // The blocks up to the snapshot may be too many, or pruned.
+            // The download stops short of the snapshot if the blocks before it are too many or are
+            // pruned.
             if is_behind && self.download(true, timeouts).await < self.snapshot() {
                 self.restore().await;
                 self.download(false, timeouts).await;
@@ -82,20 +86,21 @@ impl<R: Runtime> CatchUp<R> {
         if self.progress.is_voting() { TIMERS.status_poll / 2 } else { TIMERS.joining_status_poll }
     }
 
-    /// The newest block that needs no fetching.
+    /// The height up to which no block needs to be downloaded.
     fn settled(&self) -> Height {
         let executed = self.progress.executed().height;
         executed.max(self.progress.dispatched_height())
     }
 
-    /// Each peer with the newest block that it claims, and under our own index the quarantined stores.
+    /// Each peer with the sealed height that it claims. The quarantined stores appear under this
+    /// replica's index.
     fn suppliers(&self) -> impl Iterator<Item = (u16, Height)> {
         let (peers, salvageable) = (&self.peers, self.ledger.store.salvageable());
         let own = salvageable.map(|it| (peers.me(), it.sealed));
         own.into_iter().chain(peers.statuses().into_iter().map(|(peer, it)| (peer, it.sealed)))
     }
 
-    /// The newest snapshot that could be restored.
+    /// The height of the newest snapshot that could be restored.
     fn snapshot(&self) -> Height {
         let vouched = self.peers.vouched(|status| status.snapshot).unwrap_or_default();
         vouched.max(self.ledger.store.salvageable().unwrap_or_default().snapshot)
@@ -108,8 +113,9 @@ impl<R: Runtime> CatchUp<R> {
         }
     }
 
-    /// Fetches final blocks from all suppliers at once and hands them on in order, until none has the
-    /// next, or until a snapshot would be quicker if it `may_skip`. Returns the height that it reached.
+    /// Downloads sealed blocks from all sources in parallel, and passes them to the driver in
+    /// order. It stops when no source has the next block or, if `may_skip`, when a state sync would
+    /// be faster. Returns the height reached.
     async fn download(&self, may_skip: bool, timeouts: &Timeouts) -> Height {
         let mut download = Download::new(self.settled().next().0, self.peers.faults());
         let mut answers = FuturesUnordered::new();
@@ -143,7 +149,8 @@ impl<R: Runtime> CatchUp<R> {
         Height(download.next() - 1)
     }
 
-    /// As many of the first of these blocks as a supplier gives and proves, each with its size.
+    /// Requests `heights` from one source, and returns the valid prefix of the response, with
+    /// sizes.
     async fn fetch(
         &self,
         peer: u16,
@@ -176,7 +183,8 @@ impl<R: Runtime> CatchUp<R> {
     }
 }
 
-/// The block and its size, if its proof shows that it is this ledger's final one at `height`.
+/// Verifies that a downloaded block is this ledger's final block at `height` (protocol.md, section
+/// 4), and returns it with its size.
 fn check(
     ledger: &Ledger,
     mempool: &Mutex<Mempool>,

@@ -1,37 +1,39 @@
-//! Schedules the download of consecutive blocks from several peers at once. No I/O.
+//! A scheduler that downloads consecutive blocks from several peers in parallel. It does no I/O.
 //!
-//! Each peer has one request open, for the lowest heights that nobody else is asked for, so a quick
-//! peer serves more than a slow one. A peer with nothing new to serve repeats the request that all
-//! else waits for, as in BitTorrent's endgame mode. So one silent peer delays nothing.
-//! Once more than f peers have failed, the rest may be faulty and slow on purpose. The download then ends
-//! as soon as it has gained a block, so that the next one asks everybody again.
+//! Each peer has one open request, for the lowest heights that no other peer has been asked for, so
+//! a fast peer serves more than a slow one. A peer with nothing new to serve duplicates the request
+//! that is blocking progress, as in BitTorrent's endgame mode, so one silent peer delays nothing.
+//!
+//! Once more than f peers have failed, the rest may be Byzantine and deliberately slow. The
+//! download then ends as soon as it has gained a block, so that the next download asks every peer
+//! again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewater_ledger_store::state_sync::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
 
-/// With so many bytes waiting, only the next block is asked for.
+/// While this many bytes are buffered, only the next block is requested.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
-/// Of a longer answer, the later blocks are dropped and asked for again.
+/// Blocks beyond this size in one response are dropped and requested again.
 const MAX_ANSWER_BYTES: usize = 3 * RESPONSE_BYTES;
 /// How many heights a request covers until the size of the blocks is known.
 const FIRST_SPAN: usize = 16;
 
 pub struct Download<T> {
-    /// The height at which it began.
+    /// The height at which the download began.
     first: u64,
     /// How many peers may be faulty.
     faults: usize,
-    /// The height to hand on next.
+    /// The height of the next block to return.
     next: u64,
     /// Verified blocks from `next` on, each with its size.
     buffered: BTreeMap<u64, (T, usize)>,
-    /// By peer, the heights of its open request.
+    /// The heights of each peer's open request.
     requests: BTreeMap<u16, Range<u64>>,
-    /// By peer, the height that it failed to supply. It is asked only for lower ones.
+    /// The height that each peer failed to supply. That peer is asked only for lower heights.
     failed_at: BTreeMap<u16, u64>,
-    /// The mean size of the blocks in the last answer.
+    /// The mean size of the blocks in the last response.
     block_bytes: Option<usize>,
 }
 
@@ -41,18 +43,18 @@ impl<T> Download<T> {
         Self { first: next, faults, next, buffered, requests, failed_at, block_bytes: None }
     }
 
-    /// The height to hand on next.
+    /// The height of the next block to return.
     pub fn next(&self) -> u64 {
         self.next
     }
 
-    /// The blocks below `height` are no longer needed.
+    /// Discards the blocks below `height`, which are no longer needed.
     pub fn skip_to(&mut self, height: u64) {
         self.next = self.next.max(height);
         self.buffered = self.buffered.split_off(&self.next);
     }
 
-    /// What to ask now of a peer that claims to have the blocks up to `newest`.
+    /// The heights to request now from a peer that claims to have the blocks up to `newest`.
     pub fn request(&mut self, peer: u16, newest: u64) -> Option<Range<u64>> {
         let failed = self.failed_at.values().filter(|height| **height <= self.next).count();
         if self.requests.contains_key(&peer) || (failed > self.faults && self.next > self.first) {
@@ -67,7 +69,8 @@ impl<T> Download<T> {
         let awaited = (!self.is_ready() && self.askers(self.next) < 2).then_some(self.next);
         let start = unrequested.filter(may_have).or(awaited.filter(may_have))?;
 
-        // Half a response, so that blocks larger than the mean seldom cut one short.
+        // The request covers half a response, so that blocks larger than the mean rarely truncate
+        // it.
         let span = self.block_bytes.map_or(FIRST_SPAN, |bytes| RESPONSE_BYTES / 2 / bytes.max(1));
         let requested = self.requests.values().map(|heights| heights.start);
         let taken = requested.chain(self.buffered.keys().copied()).filter(|&it| it > start);
@@ -76,7 +79,7 @@ impl<T> Download<T> {
         Some(start..end)
     }
 
-    /// Takes the verified blocks, with their sizes, from the start of a peer's request on.
+    /// Records the verified prefix of a peer's response, with the size of each block.
     pub fn on_answer(&mut self, peer: u16, mut blocks: Vec<(T, usize)>) {
         let Some(heights) = self.requests.remove(&peer) else { return };
         let mut total = 0;
@@ -97,19 +100,20 @@ impl<T> Download<T> {
         self.buffered.contains_key(&self.next)
     }
 
-    /// Whether the next block has not arrived, and no request that could still be of use is open.
+    /// Whether the download has ended: the next block is missing, and no open request can supply
+    /// it.
     pub fn is_over(&self) -> bool {
         !self.is_ready() && self.requests.values().all(|heights| heights.end <= self.next)
     }
 
-    /// The next block, if it has arrived.
+    /// Takes the next block, if it has arrived.
     pub fn pop(&mut self) -> Option<T> {
         let (block, _) = self.buffered.remove(&self.next)?;
         self.next += 1;
         Some(block)
     }
 
-    /// About how many bytes the blocks below `height` will take, going by the last answer.
+    /// Estimates the total size of the remaining blocks below `height`, from the last response.
     pub fn bytes_below(&self, height: u64) -> u64 {
         height.saturating_sub(self.next).saturating_mul(self.block_bytes.unwrap_or(0) as u64)
     }
@@ -123,8 +127,9 @@ impl<T> Download<T> {
 mod tests {
     use super::*;
 
-    /// Downloads heights 1 to 500 in rounds. In each, every peer with a request answers it with at
-    /// most so many blocks, or with `None` stays silent. Returns the rounds and the most bytes buffered.
+    /// Downloads heights 1 to 500 in rounds. In each round a peer returns at most its number of
+    /// blocks, or stays silent for `None`. Returns the number of rounds and the peak of buffered
+    /// bytes.
     fn download(block_bytes: usize, answers: [Option<usize>; 3]) -> (usize, usize) {
         let (mut download, mut got, mut most_bytes) = (Download::new(1, 1), Vec::new(), 0);
         for round in 0..1000 {

@@ -1,19 +1,20 @@
-//! Decides when a replica that has just started may vote.
+//! The rejoin protocol, which decides when a restarted replica may vote without equivocating.
 //!
-//! It cannot tell by itself whether its disk is the one that it had, so it assumes not. It greets its
-//! peers with a random number and follows the ledger in silence until a final block carries that
-//! number. The block was made after this start, so no earlier life of this replica can have entered
-//! a view after the decision that covers it, and a replica votes only in views that it has entered.
-//! From there on voting is safe whatever the disk holds.
+//! A replica cannot tell whether its disk was replaced or restored, so it assumes that it was. It
+//! sends its peers a random *recovery nonce*, and follows the ledger without voting until a decided
+//! block carries that nonce. That block was built after this start, so no previous run of this
+//! replica can have entered a later view, and a replica votes only in views that it has entered.
+//! From then on, voting is safe whatever the disk holds.
 //!
-//! If no such block comes, the ledger needs this replica's vote: it is restarting as a whole, or is
-//! one short. Then the replica goes by its journal, and the worse that looks, the longer it first
-//! waits for the others. Where the peers show that the journal is not whole, it votes only to leave
-//! the views in doubt. A journal can also lack votes that nobody can show, so whenever the disk is
-//! not the one that it had, a replica that starts this way counts as the ledger's one fault.
+//! If no such block comes, the ledger needs this replica's vote, because it is restarting as a
+//! whole or lacks a quorum. The replica then relies on its write-ahead log, and waits longer for
+//! the others the less complete that log appears. If the peers prove that the log has lost votes,
+//! the replica only votes to end the views in doubt. A log can also lack votes that nobody can
+//! prove, so a replica that starts this way on a replaced disk counts as one of the ledger's f
+//! faults.
 //!
-//! That second way also needs somebody's word that the ledger as a whole has lost no block: that of
-//! f + 1 running peers, or else the validators' ([`crate::restore_check`]).
+//! This second path also requires confirmation that the ledger as a whole has lost no block, either
+//! from f + 1 running peers or from the validators' restore check.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,42 +34,44 @@ use crate::timing::TIMERS;
 use crate::validators;
 use crate::view::View;
 
-/// What a starting replica has found out. Every view here was proven by signatures.
+/// What a restarting replica has observed. Every view here is proven by signatures.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Findings {
-    /// The view of a final block that carries our greeting.
+    /// The view of an executed block that carries this replica's recovery nonce.
     pub greeted: Option<View>,
-    /// The newest decision.
+    /// The view of the newest decision.
     pub decided: View,
-    /// The view of the newest block that we executed. A block that was fetched comes with no decision.
+    /// The view of the newest executed block. A downloaded block comes without a decision.
     pub executed: View,
-    /// The newest view in our journal.
+    /// The newest view in this replica's write-ahead log.
     pub journalled: Option<View>,
-    /// The newest view in which a peer saw us vote.
+    /// The newest view in which a peer saw this replica vote.
     pub seen_voting: Option<View>,
-    /// The view that our journal had reached, by the votes that the peers saw.
+    /// The view that the log must have reached, according to the votes that the peers saw.
     pub seen_journalled: Option<View>,
-    /// Enough peers answer to make a quorum with us, and we have executed all that they vouch for.
+    /// Whether a quorum responds, and this replica has executed every block that f + 1 peers
+    /// report.
     pub is_level: bool,
-    /// All peers answer, and none of them has a block yet.
+    /// Whether all peers respond, and none has a block yet.
     pub is_new: bool,
-    /// More peers than can be lying are running, so one has checked that the ledger lost nothing.
+    /// Whether f + 1 peers are voting, so that an honest one has checked that the ledger lost
+    /// nothing.
     pub is_vouched: bool,
-    /// By the validators' reports we have every certified header.
+    /// Whether the validators' reports show that this replica has every certified header.
     pub is_current: bool,
-    /// We lack some, but hold a governance recovery that begins this era with the next block.
+    /// The era that a pending governance recovery would begin, if certified headers are missing.
     pub recovery: Option<Era>,
-    /// For how long nothing has been decided.
+    /// The time since the last decision.
     pub stalled: Duration,
 }
 
-/// Whether to vote.
+/// Whether a restarting replica may vote.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
     Wait,
-    /// Nothing shows that a vote of an earlier life is lost.
+    /// There is no sign that a vote of a previous run has been lost.
     Vote,
-    /// Up to this view an earlier life may have voted, and we do not know how.
+    /// A previous run may have cast unknown votes up to this view.
     VoteInDoubtThrough(View),
 }
 
@@ -83,7 +86,7 @@ impl Findings {
         let has_lost_votes =
             self.seen_journalled > self.journalled || (self.journalled.is_none() && past > 0);
         let is_current = self.journalled.unwrap_or(0) >= past;
-        // The peers whose journals are current go first.
+        // Replicas whose logs are current start first.
         let patience = TIMERS.restart_wait * if is_current { 1 } else { 2 };
         match (self.is_level, has_lost_votes) {
             (true, false) if (self.is_new && past == 0) || self.stalled >= patience => {
@@ -134,7 +137,8 @@ impl Rejoin {
             findings.greeted = self.progress.own_nonce_view();
             findings.executed = self.progress.executed_view();
             self.survey(&statuses, &mut findings);
-            // An old decision is no sign of life, or a liar could keep us waiting with its archive.
+            // Only a newer decision counts as progress, or a Byzantine peer could stall the restart
+            // by replaying old ones.
             let past = findings.decided.max(findings.executed);
             if past != progress.1 || !findings.is_level {
                 progress = (context.current(), past);
@@ -172,7 +176,8 @@ impl Rejoin {
     fn survey(&self, statuses: &[(u16, Status)], findings: &mut Findings) {
         let peers = &self.peers;
         let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
-        // We signed the headers in a quarantined store, so we must have them again before we vote.
+        // This replica signed the headers in a quarantined store, so it must recover them before it
+        // votes.
         let vouched = vouched.max(self.ledger.store.salvageable().unwrap_or_default().sealed);
         findings.is_level =
             statuses.len() + 1 >= peers.quorum() && self.progress.executed().height >= vouched;
@@ -181,7 +186,8 @@ impl Rejoin {
             statuses.iter().filter(|(_, status)| status.is_new).count() == peers.others().count();
     }
 
-    /// Tells the operator why the ledger does not start, once it is clear that no peer has more to give.
+    /// Tells the operator why the ledger does not restart, once it is clear that no peer has newer
+    /// data.
     fn report_hold(&self, findings: &Findings, check: RestoreCheck) {
         let hold = match check {
             _ if findings.is_vouched || findings.stalled < TIMERS.restart_wait_in_doubt => None,

@@ -25,7 +25,7 @@ use crate::runtime::{Runtime, unix_us};
 use crate::timing::TIMERS;
 use crate::view::View;
 
-/// Asks one peer for its status, for ever. An unanswered question does not hold up the next.
+/// Polls one peer for its status until the replica stops. A lost request does not delay the next.
 pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, peer: u16) {
     let mut asked = FuturesUnordered::new();
     let (mut next, mut newest_us) = (context.current(), 0);
@@ -46,7 +46,7 @@ pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, 
     }
 }
 
-/// When the question was asked, and what came of it.
+/// Sends one status request. Returns when it was sent, and the response if one arrived in time.
 async fn ask_status(
     clock: &impl Clock,
     peers: &Peers,

@@ -1,4 +1,4 @@
-//! What a faulty leader cannot do to the views of the honest ones. Times here are simulated.
+//! Tests that a Byzantine leader cannot disrupt the views of honest leaders. Time is simulated.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
@@ -27,8 +27,8 @@ fn vote_in(frame: &Frame) -> Option<Ballot> {
     Ballot::decode(vote.clone()).ok()
 }
 
-/// Keeps the ledger busy for `ms`, and calls `attack` in each millisecond.
-/// Returns the longest time for which replica 1 showed no new block.
+/// Keeps the ledger busy for `ms`, and calls `attack` every millisecond. Returns the longest time
+/// in which replica 1 published no block.
 async fn longest_stall_ms(rig: &mut Rig, ms: u64, mut attack: impl AsyncFnMut(&Rig)) -> u64 {
     let (mut tip, began_ms) = (rig.replica(1).tip(), rig.now_ms());
     let (mut shown_ms, mut paid_ms, mut longest_ms) = (began_ms, 0, 0);
@@ -48,8 +48,9 @@ async fn longest_stall_ms(rig: &mut Rig, ms: u64, mut attack: impl AsyncFnMut(&R
     longest_ms
 }
 
-/// The liar proposes late, and leaves one replica out. It casts no other vote, so the next view waits
-/// until that replica has fetched the block. From when it is asked for the block, it learns how late it may be.
+/// The Byzantine leader proposes late and omits one replica. It casts no other vote, so the next
+/// view waits until that replica has fetched the block. The time of that request tells it how late
+/// it may be.
 #[test]
 fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
     for left_out in [1, 2] {
@@ -90,8 +91,8 @@ fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
     }
 }
 
-/// Each leader holds a large delivery that begins one message earlier than the others' do, so that
-/// nobody can fill in its outline. No replica is faulty.
+/// Each leader holds a large delivery that starts at a different message, so no peer can rebuild
+/// its compact block. No replica is faulty.
 #[test]
 fn a_relayer_that_gives_each_leader_a_delivery_of_its_own_cannot_stretch_the_timeout() {
     play(async |rig| {
@@ -123,8 +124,9 @@ fn a_relayer_that_gives_each_leader_a_delivery_of_its_own_cannot_stretch_the_tim
     });
 }
 
-/// The liar has its view both notarized and given up, and shows one replica the first and two the second.
-/// That one still skips replica 0, whose view then lacks a vote and lasts as long as it may.
+/// The Byzantine leader gets its view both notarized and nullified, and shows the notarization to
+/// one replica and the nullification to two. The first still skips replica 0, whose view then lacks
+/// a vote and runs to its timeout.
 #[test]
 fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_timeout() {
     play(async |rig| {
@@ -164,7 +166,8 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
                         due.extend([0, early].map(|to| (split_ms, to, frame(&resignation))));
                         due.push((split_ms + 5, late, frame(&vote)));
                     }
-                    // It shows the timeout of the replica that will get the next proposal late.
+                    // This vote reveals the timeout of the replica that will get the next proposal
+                    // late.
                     Vote::Nullify(_) if (from, leader) == (early, 0) && split_ms > 0 => {
                         late_ms = 2 * late_ms.min(now_ms - std::mem::take(&mut split_ms));
                     }
@@ -180,8 +183,8 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
     });
 }
 
-/// Has the liar's next block hold `junk`, and hands `work` to every replica once that block is proposed.
-/// Says whether the honest leader who follows proposes that work.
+/// Puts `junk` in the Byzantine leader's next block, and submits `work` to every replica once that
+/// block is proposed. Returns whether the next honest leader proposes `work`.
 async fn successor_proposes(rig: &mut Rig, junk: Vec<Item>, work: Item) -> bool {
     rig.delay(|_, _| 10);
     let (notice, proposed) = channel();
@@ -243,7 +246,7 @@ fn transactions_forged_in_a_payers_name_keep_its_payment_out_of_no_block() {
                 Transaction::sign(network, HERE, AccountId(0), 0, action, &replica_key(HERE, LIAR));
             Item::from(forged.unwrap())
         };
-        // They would use up the payer's share of the lane to the last byte.
+        // If they counted, these forgeries would use up the payer's whole share of the lane.
         let junk = [8192; 15].into_iter().chain([512; 32]).chain([1; 1024]).map(forge).collect();
         rig.pay_through(0).await;
         let payment = rig.transfer_with(vec![0; 500_000].into());
@@ -264,12 +267,13 @@ fn a_leader_stores_no_more_padding_than_its_ledgers_users_could_store_transactio
             megabytes += 4 * blocks.filter(|it| leader_of(it.block.view, 4) == LIAR).count();
         };
         assert!(longest_stall_ms(rig, 6000, count).await < 333);
-        // That is 5 MiB a second, and as much again as 8 s allow.
+        // The limit is 5 MiB a second, plus a burst of 8 seconds.
         assert!(megabytes <= 80, "{megabytes} MB");
     });
 }
 
-/// One answer of each honest peer is lost. The liar prunes nothing, and answers with one true block a second.
+/// One response from each honest peer is lost. The Byzantine peer prunes nothing, and serves one
+/// valid block a second.
 #[test]
 fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_others() {
     play(async |rig| {
@@ -309,7 +313,7 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
     });
 }
 
-/// The liar answers each question about a snapshot truthfully, just before it would time out.
+/// The Byzantine peer answers each snapshot request correctly, just before it would time out.
 #[test]
 fn a_peer_that_is_slow_to_supply_a_snapshot_does_not_keep_a_replica_from_restoring_it() {
     play(async |rig| {

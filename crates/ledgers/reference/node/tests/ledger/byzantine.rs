@@ -1,4 +1,4 @@
-//! What one lying replica of four cannot do to its ledger. Times here are simulated.
+//! Tests of a ledger with one Byzantine replica out of four. Time is simulated.
 
 use tidewater_ledger_node::message::{Frame, Question};
 use tidewater_ledger_node::{Standing, leader_of};
@@ -9,12 +9,12 @@ use crate::cluster::{HERE, Rig, THERE, play};
 
 const LIAR: u16 = 3;
 
-/// Messages that the ledger has sent, by its newest sealed header.
+/// The number of messages that the ledger has sent, according to its newest sealed header.
 fn sent(rig: &Rig) -> u64 {
     rig.replica(0).tip().borrow().as_ref().unwrap().finality.header().outbound[1].size
 }
 
-/// `transaction` under another nonce, which its signature does not cover.
+/// A copy of `transaction` with another nonce, which invalidates its signature.
 fn forged(transaction: &Transaction, nonce: u64) -> Transaction {
     let mut bytes = transaction.bytes().to_vec();
     bytes[10..18].copy_from_slice(&nonce.to_be_bytes());
@@ -26,7 +26,7 @@ fn badly_signed_transactions_in_a_leaders_blocks_never_count_and_hold_up_nothing
     play(async |rig| {
         rig.pay_through(0).await;
         let model = rig.transfer();
-        // They have the nonces that the payer uses next.
+        // The forgeries have the nonces that the payer uses next.
         let forgeries = (3..63).map(|nonce| forged(&model, nonce)).chain([model.clone()]);
         let forgeries = Vec::from_iter(forgeries.map(Item::from));
         rig.edit(LIAR, move |block, _| block.items = forgeries.clone());
@@ -39,7 +39,8 @@ fn badly_signed_transactions_in_a_leaders_blocks_never_count_and_hold_up_nothing
     });
 }
 
-/// The liar greets without end. Its blocks hold no transaction, and cut only if it `cuts`.
+/// The Byzantine replica keeps sending new recovery nonces. Its blocks hold no transaction, and
+/// request a checkpoint only if `cuts`.
 async fn a_payment_is_checkpointed_though_a_liar_leads(rig: &mut Rig, cuts: bool) {
     rig.pay_through(0).await;
     rig.edit(LIAR, move |block, _| (block.checkpoint_requested, block.items) = (cuts, Vec::new()));

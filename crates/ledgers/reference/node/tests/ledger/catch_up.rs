@@ -1,4 +1,4 @@
-//! A replica that was away fetches what it missed from peers that may withhold or alter it.
+//! Tests of catch-up from peers that may withhold or alter blocks.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -8,7 +8,8 @@ use tidewater_ledger_store::state_sync::Response;
 
 use crate::cluster::{Rig, play};
 
-/// Keeps replica 3 down during a few payments, and says in how many milliseconds it then shows them.
+/// Keeps replica 3 down during a few payments, and returns the milliseconds that it takes to catch
+/// up.
 async fn return_ms(rig: &mut Rig) -> u64 {
     rig.pay_through(0).await;
     rig.crash(3).await;
@@ -53,7 +54,7 @@ fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
         rig.pay_through(0).await;
         rig.crash(3).await;
         rig.pay_through(0).await;
-        // It hears the proposals and the decisions, but cannot execute them yet.
+        // Replica 3 receives the proposals and the decisions, but cannot execute them yet.
         let missed = rig.replica(0).store().committed();
         rig.tamper(move |_, to, frame| {
             use Frame::{Answer as Answered, Block, Signature};

@@ -1,4 +1,4 @@
-//! Four replicas on simulated time, with disks in memory and links that can be cut.
+//! A test cluster of four replicas on simulated time, with in-memory disks and faulty links.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -28,13 +28,13 @@ const FLOOD: usize = 300;
 
 type Inboxes = Arc<Mutex<[Option<mpsc::Sender<(u16, Bytes)>>; 4]>>;
 
-/// What becomes of a frame between two replicas.
+/// A filter that may alter or drop each message between two replicas.
 type Tamper = Box<dyn FnMut(u16, u16, Frame) -> Option<Frame> + Send>;
 
-/// How a replica changes the block that it proposes, given its parent's time.
+/// A callback that alters a leader's proposal, given the parent's timestamp.
 type Edit = Box<dyn FnMut(u16, &mut Block, u64) + Send>;
 
-/// How many milliseconds a frame takes from one replica to another.
+/// The latency in milliseconds from one replica to another.
 type Delay = Arc<Mutex<Option<fn(u16, u16) -> u64>>>;
 
 struct Wires {
@@ -93,18 +93,19 @@ fn false_signature_like(frame: &Bytes) -> Option<Bytes> {
 pub struct Rig {
     pub context: Context,
     pub network: Testnet,
-    /// How fast the clocks that replicas show each other are, and so the ledger's time.
+    /// The offset added to the clocks that the replicas report to each other, and so to the
+    /// ledger's time.
     pub fast_ms: Arc<AtomicU64>,
-    /// Whether a crowd of false signatures from the [`FLOODER`] arrives just before each true one.
+    /// Whether a burst of invalid signatures from the [`FLOODER`] precedes each valid one.
     pub is_flooded: Arc<AtomicBool>,
-    /// The validators whom replicas ask from their next start on.
+    /// The validators that replicas consult from their next start on.
     pub committee: Option<Arc<Committee>>,
     charter: LedgerConfig,
     delay: Delay,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,
     edit: Arc<Mutex<Option<Edit>>>,
-    /// Each replica's store, and its journal.
+    /// Each replica's two disks: one for its store, and one for its write-ahead log.
     disks: [[MemoryDisk; 2]; 4],
     running: [Option<(Replica, Handle<()>)>; 4],
     nonce: u64,
@@ -114,7 +115,7 @@ fn payer() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }
 
-/// Plays a test on a ledger whose four replicas have started.
+/// Runs a test on a cluster whose four replicas have started.
 pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
     let config = Config::default().with_timeout(Some(Duration::from_secs(600)));
     Runner::new(config).start(async |context| {
@@ -182,7 +183,7 @@ impl Rig {
         self.running[index] = Some((replica.await.unwrap(), life));
     }
 
-    /// Cuts a replica's power.
+    /// Simulates a power failure of one replica.
     pub async fn crash(&mut self, index: usize) {
         let (_, life) = self.running[index].take().unwrap();
         life.abort();
@@ -214,12 +215,13 @@ impl Rig {
         self.disks[index] = Default::default();
     }
 
-    /// From now on `tamper` is given each frame's sender and receiver, and may change or drop it.
+    /// Passes every later message, with its sender and receiver, to `tamper`, which may alter or
+    /// drop it.
     pub fn tamper(&self, tamper: impl FnMut(u16, u16, Frame) -> Option<Frame> + Send + 'static) {
         *self.tamper.lock() = Some(Box::new(tamper));
     }
 
-    /// From now on `edit` is given each block that `leader` proposes, and its parent's time.
+    /// Passes every later proposal of `leader`, with its parent's timestamp, to `edit`.
     pub fn edit(&self, leader: u16, mut edit: impl FnMut(&mut Block, u64) + Send + 'static) {
         let its_own = move |me, block: &mut Block, parent_time_ms| {
             if me == leader {
@@ -229,7 +231,7 @@ impl Rig {
         *self.edit.lock() = Some(Box::new(its_own));
     }
 
-    /// Hands a transaction to every running replica, as a client does.
+    /// Submits a transaction to every running replica, as a client does.
     pub fn submit(&self, transaction: &Transaction) {
         for (replica, _) in self.running.iter().flatten() {
             let (replica, batch) = (replica.clone(), vec![transaction.clone()]);
@@ -237,7 +239,7 @@ impl Rig {
         }
     }
 
-    /// From now on a frame takes as many milliseconds as `delay` says for its sender and receiver.
+    /// Sets the latency in milliseconds for each sender and receiver.
     pub fn delay(&self, delay: fn(u16, u16) -> u64) {
         *self.delay.lock() = Some(delay);
     }
@@ -246,12 +248,12 @@ impl Rig {
         self.context.child("task").spawn(|_| task);
     }
 
-    /// Gives one replica a frame in the name of `liar`.
+    /// Delivers a message from `liar` to one replica.
     pub fn send(&self, liar: u16, to: usize, frame: &Frame) {
         let _ = self.inboxes.lock()[to].as_ref().unwrap().try_send((liar, frame.to_bytes()));
     }
 
-    /// Gives the others a frame in the name of `liar`.
+    /// Delivers a message from `liar` to all other replicas.
     pub fn inject(&self, liar: u16, frame: &Frame) {
         let inboxes = self.inboxes.lock();
         for (_, inbox) in (0..).zip(&*inboxes).filter(|(peer, _)| *peer != liar) {
@@ -283,7 +285,8 @@ impl Rig {
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
     }
 
-    /// Deploys the example contract, padded with a custom section of so many bytes (16 KiB to 2 MiB).
+    /// A transaction that deploys the example contract, with `padding` extra bytes (16 KiB to 2
+    /// MiB).
     pub fn deployment(&mut self, padding: usize) -> Transaction {
         let length = [padding as u8 | 0x80, (padding >> 7) as u8 | 0x80, (padding >> 14) as u8];
         let code = [&netting::code()[..], &[0], &length, &vec![0; padding]].concat().into();
@@ -292,7 +295,8 @@ impl Rig {
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
     }
 
-    /// Sends one more transfer, and waits until every running replica shows all that were sent.
+    /// Sends one more transfer, and waits until every running replica has published all transfers
+    /// so far.
     pub async fn pay_through(&mut self, index: usize) {
         let transfer = self.transfer();
         let sent = |replica: &Replica| {

@@ -1,4 +1,4 @@
-//! What a ledger does with the uploads of relayers, honest or not.
+//! Tests of how a ledger admits and applies deliveries from honest and Byzantine relayers.
 
 use tidewater_ledger_node::{Standing, SubmitResult};
 use tidewater_protocol::{Delivery, Submission, VerifyError};
@@ -210,7 +210,7 @@ fn a_relayer_cannot_have_an_honest_leader_skipped_by_uploading_only_to_the_other
 
 #[test]
 fn a_leader_that_leaves_deliveries_out_keeps_none_waiting() {
-    // One of these would have been the first to propose the delivery.
+    // One of these replicas would have been the first to propose the delivery.
     for liar in 1..4 {
         play(async |rig| {
             rig.pay_through(0).await;

@@ -1,4 +1,5 @@
-//! A ledger goes on through lost power, lost disks, wrong clocks and floods, and pays once.
+//! Tests that a ledger survives power failures, lost disks, wrong clocks and floods, and pays only
+//! once.
 
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -1,4 +1,4 @@
-//! Each block has another leader, and one that is dead or slow loses its turn. Times here are simulated.
+//! Tests of leader rotation, and of skipping dead or slow leaders. Time is simulated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::channel;
@@ -16,7 +16,8 @@ use tidewater_protocol::testing::replica_key;
 
 use crate::cluster::{HERE, Rig, play};
 
-/// Keeps the ledger busy for `ms`. Returns the leader and time of each checkpoint that replica 1 shows.
+/// Keeps the ledger busy for `ms`. Returns the leader and time of each checkpoint that replica 1
+/// publishes.
 async fn load(rig: &mut Rig, ms: u64) -> Vec<(u16, u64)> {
     let (mut sealed, end_ms) = (rig.replica(1).sealed(), rig.now_ms() + ms);
     let mut checkpoints = Vec::new();
@@ -31,7 +32,7 @@ async fn load(rig: &mut Rig, ms: u64) -> Vec<(u16, u64)> {
     checkpoints
 }
 
-/// Checks that nine ticks in ten have a checkpoint, for `ms`. Returns who led them.
+/// Asserts that nine ticks in ten have a checkpoint, for `ms`. Returns the leaders of those blocks.
 async fn keeps_pace(rig: &mut Rig, ms: u64) -> BTreeSet<u16> {
     let checkpoints = load(rig, ms).await;
     let ticks = (ms / rig.replica(1).charter().checkpoint_ms) as usize;
@@ -82,7 +83,8 @@ fn replicas_300_ms_apart_all_lead_and_checkpoint_in_every_round_trip() {
         rig.pay_through(0).await;
         rig.delay(|from, to| if from / 2 == to / 2 { 0 } else { 150 });
         load(rig, 4000).await;
-        // One leader may have failed while the timeout grew. No other does, and it gets its turns back.
+        // One leader may have failed while the timeout grew. No other fails, and that one leads
+        // again.
         let skipped = rig.replica(1).skipped_leaders();
         let checkpoints = load(rig, 3000).await;
         assert!(checkpoints.len() >= 9, "{checkpoints:?}");
@@ -126,7 +128,8 @@ fn a_replica_that_lost_its_disk_approves_no_second_block_where_leaders_tried_to_
                 cast.send((it.view().get(), it.proposal.payload)).unwrap();
             }
         };
-        // The leaders show replica 3 a chain of their own, of which the others hear only the votes.
+        // The leaders show replica 3 a separate chain, of which the other replicas receive only the
+        // votes.
         let its_watch = watch.clone();
         rig.tamper(move |from, to, frame| {
             its_watch(from, to, &frame);

@@ -1,4 +1,4 @@
-//! A replica returns with an empty disk to a ledger that cannot go on without it.
+//! Tests of a replica that restarts with an empty disk while the ledger needs its vote.
 
 use std::sync::mpsc::channel;
 
@@ -12,8 +12,9 @@ use tidewater_ledger_node::message::Frame;
 
 use crate::cluster::play;
 
-/// After the last vote that a peer saw, it may have entered the next view, and approved a block in the
-/// one after that before its log was synced. Each replica is dead in turn, so each view has a live leader once.
+/// After the last vote that a peer saw, the replica may have entered the next view, and notarized a
+/// block in the view after that, before its log was synced. Each peer is dead in turn, so every
+/// view has a live leader in some run.
 #[test]
 fn a_replica_that_lost_its_votes_abstains_through_every_view_in_which_it_may_have_voted() {
     for dead in 0..3 {

@@ -1,4 +1,4 @@
-//! One ledger, put through what its replicas promise to survive. A test that hangs fails.
+//! Fault tests of one ledger of four replicas, on a deterministic runtime. A test that hangs fails.
 
 #![allow(clippy::unwrap_used, reason = "a test may panic anywhere")]
 

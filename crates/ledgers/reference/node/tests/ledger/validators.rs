@@ -1,4 +1,5 @@
-//! A ledger that starts as a whole asks the validators whether it has lost blocks, and for the time.
+//! Tests of a whole-ledger restart, which asks the validators for the time and whether blocks were
+//! lost.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,7 +23,7 @@ use crate::cluster::{Rig, play};
 
 const HOUR_MS: u64 = 3_600_000;
 
-/// Four validators, of whom one claims to have signed a far height, and has a clock far ahead.
+/// Four validators, one of which claims a far later height and has a clock that is far ahead.
 pub struct Committee {
     clock: Context,
     liar: VerifyingKey,
@@ -32,7 +33,7 @@ pub struct Committee {
 #[derive(Clone, Default)]
 struct State {
     signed: Option<VerifiedHeader>,
-    /// They have restarted, and have only their write-ahead logs.
+    /// Whether the validators have restarted, and so have only their write-ahead logs.
     lack_proofs: bool,
     are_down: bool,
 }
@@ -142,8 +143,8 @@ fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof
     });
 }
 
-/// Lets the replicas from `first` on vote for a while, but learn of no decision. Returns the newest
-/// block that replica 0 has shown by then.
+/// Lets the replicas from `first` on vote for a while without learning of any decision. Returns the
+/// newest block that replica 0 has published by then.
 async fn hide_decisions_from(rig: &Rig, first: u16) -> VerifiedHeader {
     rig.tamper(move |_, to, frame| {
         let decides = match &frame {

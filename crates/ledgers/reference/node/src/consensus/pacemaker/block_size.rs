@@ -1,12 +1,13 @@
-//! Congestion control for a leader: its blocks shrink to what its links, and its peers' disks and
-//! processors, have lately carried in [`Timing::block_time`], and double while there is time to spare.
+//! Congestion control for block size. A leader's limit shrinks to what the links, disks and
+//! processors have recently carried in [`Timing::block_time`], and doubles while there is time to
+//! spare.
 //!
-//! As in TCP's slow start, a block is also no more than twice as large as its recent ones, so that
-//! links which have just become narrow are not first tried with the whole backlog.
+//! As in TCP's slow start, a block is also at most twice as large as the leader's recent ones.
+//! Links that have just become slow are therefore not first tried with the whole backlog.
 //!
-//! Only its own blocks count, so a faulty leader can shrink only its successor's, by slowing that view.
-//! The time that a small block takes is left out, because distance and slow syncs cost a smaller
-//! block just as much.
+//! A leader measures only its own blocks, so a faulty leader can shrink only its successor's limit,
+//! by slowing that view. The latency of a small block is subtracted, because shrinking cannot
+//! reduce it.
 
 use std::time::Duration;
 
@@ -14,19 +15,20 @@ use crate::mempool::block_limits;
 use crate::timing::Timing;
 use crate::view::{View, ViewEnd};
 
-/// Blocks shrink no further, though a single item may be larger.
+/// The lowest limit. A block with a single item may exceed it.
 const MIN_BYTES: usize = 64 << 10;
-/// So large a block may follow any other.
+/// A block of this size is allowed however small the recent ones were.
 const INITIAL_BYTES: usize = 256 << 10;
 
 pub struct BlockSize {
     timing: Timing,
     limit: usize,
-    /// The size of our recent blocks: the last one's, or three quarters of this before it.
+    /// The size of this leader's recent blocks: a maximum that decays by a quarter with each
+    /// proposal.
     recent: usize,
-    /// The view of our newest block, its size, and when it was proposed.
+    /// The view, size and time of this leader's outstanding proposal.
     proposed: Option<(View, usize, Duration)>,
-    /// How long our last small block took.
+    /// How long this leader's last small block took to be notarized.
     latency: Duration,
 }
 
@@ -36,12 +38,12 @@ impl BlockSize {
         Self { timing, limit: block_limits::BLOCK_BYTES, recent: 0, proposed, latency }
     }
 
-    /// The size that the ledger is believed to carry in time.
+    /// The block size that the ledger is estimated to carry within [`Timing::block_time`].
     pub fn limit(&self) -> usize {
         self.limit
     }
 
-    /// The most bytes of transactions, and of deliveries, in our next block.
+    /// The limit on transaction bytes, and on delivery bytes, for the next block.
     pub fn next(&self) -> usize {
         self.limit.min((2 * self.recent).max(INITIAL_BYTES))
     }
@@ -55,7 +57,7 @@ impl BlockSize {
             return;
         };
         let (taken, has_passed) = (now.saturating_sub(at), ours == view && end == ViewEnd::Block);
-        // A block at the least limit is a little larger than that, for its header.
+        // A block that is built to the lowest limit slightly exceeds it, because of its header.
         if has_passed && bytes <= MIN_BYTES + MIN_BYTES / 8 {
             self.latency = taken;
         }
@@ -63,7 +65,7 @@ impl BlockSize {
             (taken.saturating_sub(self.latency), self.timing.block_time.max(self.latency));
         if excess > target {
             let carried = (bytes as f64 * target.div_duration_f64(excess)) as usize;
-            // A block that was given up would have taken longer still.
+            // The view timed out, so the block would have taken even longer than was measured.
             self.limit = self.limit.min(if has_passed { carried } else { carried / 2 });
         } else if has_passed && excess <= target / 2 {
             self.limit *= 2;

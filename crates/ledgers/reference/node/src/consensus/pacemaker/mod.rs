@@ -1,13 +1,18 @@
-//! Decides when a view is given up, and how large this replica's blocks may be. No I/O: time is an argument.
+//! The pacemaker: an adaptive view timeout, leader skipping and the block size limit. It does no
+//! I/O, and takes the time as an argument.
 //!
-//! Each view has another leader, so whatever a leader omits, delays or misdates costs one view.
-//! Nothing here tries to recognise a bad leader, and safety depends on none of it.
+//! The leader changes with every view, so whatever a leader omits, delays or misdates costs one
+//! view. Nothing here tries to recognise a Byzantine leader, and safety does not depend on this
+//! module.
 //!
-//! - The timeout follows how long views take, so it grows until blocks pass. While more than f leaders
-//!   are quick it stays under a second, and nothing that an attacker can make a view wait for grows as fast as it does.
-//! - A view that f + 1 replicas have given up is given up at once, so no replica's long timeout holds the others.
-//! - The last f leaders whose views failed are skipped: their views are given up at once. All replicas
-//!   see the same certificates and forget at the same time, so they agree on this without a message.
+//! The timeout follows recent view times, so it grows until blocks are notarized. While more than f
+//! leaders are fast it stays under a second, and no wait that an attacker can cause grows as fast.
+//!
+//! Once f + 1 replicas have voted to skip a view, this replica does so too. No replica's long
+//! timeout can therefore hold up the others.
+//!
+//! The views of the last f leaders that failed are skipped at once. All replicas see the same
+//! certificates and reset the list at the same ledger time, so they agree on it without messages.
 //!
 //! See journal/rotating-leaders.md.
 
@@ -23,10 +28,10 @@ use crate::timing::Timing;
 use crate::view::{View, ViewEnd, leader_of};
 use block_size::BlockSize;
 
-/// The timeout allows a view to take this many times as long as views lately have.
+/// The timeout allows a view this multiple of the recent view time.
 const TIMEOUT_FACTOR: u32 = 3;
 
-/// The newest block that a quorum voted for.
+/// The newest notarized block.
 #[derive(Clone, Copy, Default)]
 struct Parent {
     view: View,
@@ -38,18 +43,18 @@ pub struct Pacemaker {
     timing: Timing,
     view: View,
     parent: Parent,
-    /// When the leader must propose, whether or not it has work.
+    /// The time by which the leader must propose, even if its block is empty.
     due: Duration,
-    /// When to give the view up.
+    /// The time at which the current view times out.
     deadline: Duration,
     has_given_up: bool,
-    /// By the engine's number for each replica, the newest view that it voted to give up.
+    /// The newest view that each replica has voted to skip, by the engine's participant index.
     given_up: Vec<View>,
-    /// By leader, how long its last view lasted beyond its due time.
+    /// For each leader, how long its last view lasted beyond the time at which its block was due.
     view_times: Vec<Duration>,
-    /// The leaders that are skipped, the oldest failure first.
+    /// The leaders whose views are skipped, oldest failure first.
     skipped: VecDeque<u16>,
-    /// The number of the [`Timing::skip_period_ms`] in which they failed.
+    /// The number of the [`Timing::skip_period_ms`] period to which `skipped` belongs.
     period: u64,
     block_size: BlockSize,
     /// When a view last ended with a block.
@@ -60,7 +65,7 @@ pub struct Pacemaker {
     base_round_trip: Duration,
     /// The recent time in congested views, less that in other views, up to [`Timing::overload_window`].
     congested_time: Duration,
-    /// How many views ended without a block, apart from the skipped ones.
+    /// The number of views that ended without a block, not counting those of skipped leaders.
     pub failed_views: u64,
 }
 
@@ -95,36 +100,36 @@ impl Pacemaker {
         leader_of(self.view, self.view_times.len())
     }
 
-    /// The leaders whose views are given up at once.
+    /// The leaders whose views are skipped without waiting for the timeout.
     pub fn skipped(&self) -> &VecDeque<u16> {
         &self.skipped
     }
 
-    /// How long a view may last beyond its due time.
+    /// How long a view may last beyond the time at which its block is due.
     pub fn timeout(&self) -> Duration {
         let timeout = self.timing.min_view_timeout + TIMEOUT_FACTOR * self.usual_view_time();
         timeout.min(self.timing.max_view_timeout)
     }
 
-    /// How long to wait for a block, or for its messages, before asking a peer for it.
+    /// How long to wait for a block, or for a compact block's messages, before requesting it.
     ///
-    /// An attacker can make every view include this wait. So it grows more slowly than the views that
-    /// it follows, or each round of views would lengthen the next.
+    /// An attacker can add this wait to every view. It therefore grows more slowly than the view
+    /// time on which it is based, or each round of views would lengthen the next.
     pub fn fetch_delay(&self) -> Duration {
         (self.timeout() / 2).min(2 * self.timing.min_view_timeout + self.usual_view_time() / 2)
     }
 
-    /// How long views lately took. The f slowest leaders do not count. A faulty leader can also slow
-    /// its successor's view, so this stays near the time in which more than f leaders had their blocks pass.
+    /// The recent view time, ignoring the f slowest leaders. A faulty leader can also slow its
+    /// successor's view, so the result is capped near the view time of the f + 1 fastest leaders.
     fn usual_view_time(&self) -> Duration {
         let (mut times, faults) = (self.view_times.clone(), faults(self.view_times.len()));
         times.sort_unstable();
-        // A view may seem quicker by this much, because its block was proposed before it was due.
+        // A view can appear shorter by this much, if its block was proposed before it was due.
         let earliness = Duration::from_millis(self.timing.idle_heartbeat_ms);
         times[times.len() - 1 - faults].min(times[faults] + earliness)
     }
 
-    /// How large this replica's blocks may be.
+    /// The size limit for this replica's blocks.
     pub fn block_size(&self) -> &BlockSize {
         &self.block_size
     }
@@ -150,18 +155,19 @@ impl Pacemaker {
 
     /// The latest time at which to propose, in a view that was entered at `entered_ms`.
     pub fn due_ms(&self, entered_ms: u64) -> u64 {
-        // A parent from the future must not make us wait.
+        // A parent with a timestamp in the future must not delay the proposal.
         let parent_ms = self.parent.time_ms.min(entered_ms);
         parent_ms + self.timing.heartbeat_ms(parent_ms, self.parent.is_empty)
     }
 
-    /// This replica begins to vote. Its peers may be starting too, so they get longer than usual.
+    /// Records that this replica begins to vote. The first deadline is longer than usual, because
+    /// the peers may be starting too.
     pub fn on_start(&mut self, now: Duration) {
         self.due = now + Duration::from_millis(self.timing.idle_heartbeat_ms);
         (self.deadline, self.block_at) = (self.due + self.timeout(), now);
     }
 
-    /// A quorum has voted for this block.
+    /// Records that a quorum has voted for `block`.
     pub fn on_notarized(&mut self, block: &Block) {
         if block.view > self.parent.view {
             let (view, time_ms, is_empty) = (block.view, block.time_ms, block.items.is_empty());
@@ -169,13 +175,13 @@ impl Pacemaker {
         }
     }
 
-    /// This replica has proposed a block of so many bytes.
+    /// Records that this replica has proposed a block of `bytes` bytes.
     pub fn on_proposed(&mut self, view: View, bytes: usize, now: Duration) {
         self.block_size.on_proposed(view, bytes, now);
     }
 
-    /// The engine has left `view`. `now_ms` is the ledger's time, and `round_trip` is the last one
-    /// measured to the peers. Returns false if the view had ended already.
+    /// Records that the engine has left `view`, and returns whether that was not yet known.
+    /// `now_ms` is the ledger's time.
     pub fn on_view_end(
         &mut self,
         view: View,
@@ -190,7 +196,8 @@ impl Pacemaker {
         let leader = leader_of(view, self.view_times.len());
         let was_skipped = self.skipped.contains(&leader);
         if view == self.view && !was_skipped {
-            // A view can outlast its timeout for want of a quorum, which says nothing about the links.
+            // A view outlasts its timeout only for lack of a quorum, which says nothing about the
+            // links.
             let taken = now.saturating_sub(self.due).min(self.timeout());
             self.view_times[usize::from(leader)] = taken;
         }
@@ -222,7 +229,7 @@ impl Pacemaker {
         true
     }
 
-    /// A replica has voted to give `view` up. Says whether we must now do the same.
+    /// Records a vote to skip `view`, and returns whether this replica must now skip it too.
     pub fn on_given_up(&mut self, voter: usize, view: View, now: Duration) -> bool {
         if let Some(newest) = self.given_up.get_mut(voter) {
             *newest = view.max(*newest);
@@ -230,7 +237,8 @@ impl Pacemaker {
         self.follow_others(now)
     }
 
-    /// Without the votes of f + 1 replicas the view's block cannot become final, and one of them is honest.
+    /// Times the view out if f + 1 replicas have voted to skip it. Its block cannot be finalized
+    /// without them, and at least one of them is honest.
     fn follow_others(&mut self, now: Duration) -> bool {
         let votes = self.given_up.iter().filter(|view| **view == self.view).count();
         let follows = !self.has_given_up && votes > faults(self.given_up.len());
@@ -240,18 +248,18 @@ impl Pacemaker {
         follows
     }
 
-    /// Whether to make the engine's view time out now.
+    /// Returns whether the engine's current view must be timed out now.
     pub fn poll(&mut self, now: Duration) -> bool {
         let is_over = now >= self.deadline;
         if is_over {
             self.has_given_up = true;
-            // Again, in case the engine had yet to set its own timer.
+            // The timeout is repeated later, in case the engine had not yet set its own timer.
             self.deadline = now + self.timeout().max(self.timing.vote_retry);
         }
         is_over
     }
 
-    /// When to poll next.
+    /// The time at which [`Self::poll`] must next be called.
     pub fn deadline(&self) -> Duration {
         self.deadline
     }

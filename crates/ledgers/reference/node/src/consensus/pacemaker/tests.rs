@@ -1,4 +1,4 @@
-//! One replica of four, on a clock that the test moves.
+//! Tests of the pacemaker of one replica out of four, on a manual clock.
 
 use super::*;
 
@@ -17,7 +17,8 @@ impl Views {
         Self { pacemaker, now: Duration::ZERO, round_trip: MS }
     }
 
-    /// Plays a view in which a block of the size limit would pass after `needed`, given its leader and size.
+    /// Simulates one view. `needed` gives the time to notarize a block, from its leader and its
+    /// size.
     fn play(&mut self, needed: impl Fn(u16, usize) -> Duration) -> (ViewEnd, Duration) {
         let Self { pacemaker, now, round_trip } = self;
         let (view, leader, bytes, began) =
@@ -36,7 +37,7 @@ impl Views {
         (end, *now - began)
     }
 
-    /// How many of so many views have a block.
+    /// Simulates `views` views, and returns how many ended with a block.
     fn blocks(&mut self, views: usize, needed: impl Fn(u16, usize) -> Duration) -> usize {
         (0..views).filter(|_| self.play(&needed).0 == ViewEnd::Block).count()
     }

@@ -1,4 +1,5 @@
-//! What the engine asks of the ledger, turned into messages for [`crate::consensus::driver`].
+//! The engine's application callbacks, which become requests to [`crate::consensus::driver`] and
+//! events for the pacemaker.
 
 use std::sync::Arc;
 
@@ -21,17 +22,17 @@ use crate::p2p::peers::Peers;
 use crate::progress::Wakeups;
 use crate::view::{View, ViewEnd};
 
-/// A question of the engine's. It drops the reply's other end when it no longer cares.
+/// A request from the engine, which closes the reply channel when it no longer needs the answer.
 pub enum Request {
-    /// It is our turn: make a block on `parent`.
+    /// This replica leads the view, and must build a block on `parent`.
     Propose { view: View, parent: Digest, reply: Proposal },
-    /// May we vote for this block?
+    /// The engine asks whether to cast a notarize vote for this block.
     Verify { view: View, parent: Digest, block: Digest, reply: oneshot::Sender<bool> },
-    /// A quorum voted for this block. Answer once it is on our disk, and we vote to finalize it.
+    /// This block is notarized. The reply, sent once it is on disk, releases the finalize vote.
     Keep { view: View, block: Digest, reply: oneshot::Sender<bool> },
 }
 
-/// Where the digest of a proposed block goes.
+/// The reply channel for the digest of a proposed block.
 pub struct Proposal(oneshot::Sender<sha256::Digest>);
 
 impl Proposal {
@@ -44,7 +45,7 @@ impl Proposal {
     }
 }
 
-/// The engine's end of the conversation.
+/// The application that the engine calls. It forwards requests and decisions to the driver.
 #[derive(Clone)]
 pub struct Application {
     requests: mpsc::Sender<Request>,
@@ -68,7 +69,7 @@ impl Application {
         self.decisions.borrow().clone()
     }
 
-    /// Passes on a decision, unless a later one is known: that covers it.
+    /// Publishes a decision, unless a later one, which implies it, is already known.
     pub fn decide(&self, decision: Decision) {
         self.decisions.send_if_modified(|newest| {
             let is_news = newest.as_ref().is_none_or(|known| known.view() < decision.view());
@@ -120,13 +121,14 @@ impl Relay for Application {
     type PublicKey = PublicKey;
     type Plan = Plan<PublicKey>;
 
-    /// A block was sent the moment that it was made, and whoever missed it asks for it.
+    /// Does nothing: the driver broadcasts a block when it builds it, and peers request what they
+    /// miss.
     fn broadcast(&mut self, _block: sha256::Digest, _plan: Self::Plan) -> Feedback {
         Feedback::Ok
     }
 }
 
-/// Those who hear what the engine has seen.
+/// Receives the engine's activity reports, and updates the pacemaker and the newest decision.
 #[derive(Clone)]
 pub struct Reports {
     pub application: Application,

@@ -1,6 +1,6 @@
-//! The engine's three channels, carried by the links between the ledger's replicas.
+//! The engine's three network channels, multiplexed over the links between the replicas.
 //!
-//! Like those links they may lose messages, which the engine repairs by repeating and asking.
+//! The links may lose messages. The engine recovers by resending votes and requesting certificates.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -26,7 +26,7 @@ const BACKLOG: NonZeroUsize = NZUsize!(1024);
 
 type Messages = mpsc::Receiver<(u16, Bytes)>;
 
-/// A channel's queue, and its receiving end until somebody listens.
+/// One channel's inbound queue, with its receiver until a listener takes that.
 struct Inlet(mpsc::Sender<(u16, Bytes)>, Option<Messages>);
 
 impl Default for Inlet {
@@ -36,13 +36,13 @@ impl Default for Inlet {
     }
 }
 
-/// Where arriving messages go. The first of them wait for a channel's first listener, so a leader
-/// that starts a moment before its peers does not lose its first proposal, and with it its view.
+/// The inbound queues of the three channels. Messages are buffered until a channel has a listener,
+/// so a leader that starts just before its peers does not lose its first view.
 #[derive(Clone, Default)]
 pub struct Inlets(Arc<Mutex<[Inlet; 3]>>);
 
 impl Inlets {
-    /// Takes a channel over from its previous listener.
+    /// Returns the receiver for `channel`, and disconnects the previous listener.
     pub fn listen(&self, channel: Channel) -> Messages {
         let inlet = &mut self.0.lock()[channel as usize];
         inlet.1.take().unwrap_or_else(|| {
@@ -102,7 +102,8 @@ impl CheckedSender for Addressed<'_> {
         self.to.iter().filter_map(|&replica| self.sender.seats.key(replica).cloned()).collect()
     }
 
-    /// Blocks the engine while a vote is synced, or it could act on a certificate that holds the vote.
+    /// Blocks the engine while a vote is synced to the write-ahead log. The engine could otherwise
+    /// act on a certificate that contains a vote which is not durable.
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let Sender { channel, peers, journal, .. } = self.sender;
         let message = Bytes::from(message.into().coalesce());
@@ -142,8 +143,8 @@ impl commonware_p2p::Receiver for Receiver {
     }
 }
 
-/// The engine asks to shut out a replica that broke its rules. We go on listening: the culprit may
-/// be an honest replica that lost its disk, and the ledger will need it again.
+/// Ignores the engine's requests to block a replica that violated the protocol. The offender may be
+/// an honest replica that lost its disk, and the ledger will need it again.
 #[derive(Clone)]
 pub(super) struct NeverBlock;
 

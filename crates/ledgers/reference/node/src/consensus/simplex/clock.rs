@@ -1,8 +1,8 @@
-//! The clock that the engine runs on: the replica's, plus what the pacemaker has skipped.
+//! The engine's clock, through which the pacemaker triggers view timeouts.
 //!
-//! The engine has no call that ends a view, and fixes its timeouts when it starts. So they are set
-//! long, and this clock jumps past them when the pacemaker gives a view up. The engine then votes to skip the
-//! view by its own rules, as it would after a pause of the process.
+//! The engine has no call that ends a view, and its timeouts are fixed at the start. They are
+//! therefore set very long, and this clock jumps past them when the pacemaker times a view out. The
+//! engine then votes to skip the view by its own rules, as it would after a pause of the process.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -16,7 +16,8 @@ use crate::runtime::workers::Workers;
 pub struct EngineClock {
     real: Workers,
     skipped: Arc<Mutex<Duration>>,
-    /// Not a `watch`, which wakes its readers in an order that no simulation's seed fixes.
+    /// This is not a `watch` channel, whose wake-up order would not be deterministic in the
+    /// simulation.
     has_skipped: Arc<Notify>,
 }
 

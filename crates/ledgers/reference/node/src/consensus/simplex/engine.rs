@@ -21,11 +21,11 @@ use crate::p2p::message::Channel;
 use crate::runtime::Runtime;
 use crate::timing::Timing;
 
-/// Where the engine begins, unless its journal has come further.
+/// Where the engine starts, unless its write-ahead log is further ahead.
 pub enum Start {
-    /// At the digest that the ledger's first block names as its parent.
+    /// The engine starts at the digest that the ledger's first block names as its parent.
     Genesis(Digest),
-    /// After a final block. The engine votes in no view up to that block's.
+    /// The engine starts after a decided block, and votes in no view up to that block's.
     After(Decision),
 }
 
@@ -40,7 +40,7 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Starts voting, until the handle is aborted or the calling task ends. Its thread waits for syncs.
+    /// Starts voting, until the handle is aborted or the calling task ends. Syncs block the thread.
     pub fn start(self, context: impl Runtime, start: Start) -> Handle<()> {
         let Self { seats, wal, inlets, clock, reports, timing } = self;
         let peers = reports.peers.clone();
@@ -63,13 +63,15 @@ impl Engine {
             replay_buffer: NZUsize!(4096),
             write_buffer: NZUsize!(4096),
             page_cache: CacheRef::new(page_size(256), NZUsize!(64)),
-            // Both are longer than the pacemaker's, which ends a view by advancing the engine's clock.
+            // Both timeouts exceed the pacemaker's, which ends a view by advancing the engine's
+            // clock.
             leader_timeout: timing.engine_timeout() * 2 / 3,
             certification_timeout: timing.engine_timeout(),
             timeout_retry: timing.vote_retry,
             view_retention: ViewDelta::new(8),
-            // Lets a leader resign at once. The engine also skips a leader that was silent while its clock
-            // was advanced twice, so a dead one costs nothing when another takes its place among the skipped.
+            // This lets a leader skip its own view at once. The engine also skips a leader that was
+            // silent during two clock jumps, so a dead leader costs nothing after it leaves the
+            // pacemaker's list.
             skip: SkipPolicy::Enabled {
                 timeout: timing.engine_timeout() * 2,
                 budget: SkipBudget::default(),

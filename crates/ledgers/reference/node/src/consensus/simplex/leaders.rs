@@ -1,4 +1,4 @@
-//! The replicas lead one view each, in turn, so a term is a single block.
+//! Round-robin leader election: each replica leads one view in turn.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use commonware_utils::ordered::Set;
 use super::signing_scheme::SigningScheme;
 use crate::view::leader_of;
 
-/// Tells the engine who leads each view. It numbers the replicas by their sorted keys.
+/// The engine's participant index (by sorted key) for each replica index.
 #[derive(Clone)]
 pub(super) struct Leaders(Arc<[Participant]>);
 

@@ -1,8 +1,8 @@
-//! The BFT engine, commonware's `simplex`, which puts the digests of blocks in order.
+//! The adapter for commonware's Simplex BFT engine, which orders block digests.
 //!
-//! Promises that all honest replicas are told of one chain of final digests, while at most f lie.
-//! Assumes that it is started only when the replica may vote (see [`crate::sync::rejoin`]).
-//! Never sees a block: making, fetching and keeping those is [`crate::consensus::driver`]'s work.
+//! While at most f replicas are Byzantine, all honest replicas decide the same chain of digests.
+//! The engine must be started only when the replica may vote (see [`crate::sync::rejoin`]). It
+//! never sees a block: [`crate::consensus::driver`] builds, fetches and stores those.
 
 mod application;
 mod channels;

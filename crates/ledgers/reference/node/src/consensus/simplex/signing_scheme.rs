@@ -1,6 +1,7 @@
-//! The ledger's replicas as the engine knows them, and its signed statements as we read them.
+//! The engine's Ed25519 signing scheme for one ledger, and the decoding of its votes and
+//! certificates.
 //!
-//! A [`Decision`] is made only by the engine or by checking a quorum's signatures.
+//! A [`Decision`] comes only from the engine or from verifying a quorum's signatures.
 
 use std::sync::Arc;
 
@@ -21,11 +22,11 @@ use tidewater_protocol::{Digest, Genesis, LedgerId, SigningKey};
 use crate::p2p::message::Channel;
 use crate::view::View;
 
-/// A vote for a block may leave unsynced if the disk holds a view at most this far before it.
-/// The rules for restarting depend on it, so a release may lower it only with a new log version.
+/// A notarize vote may be sent without a sync if the log durably holds a view at most this far
+/// before it. The restart rules depend on this, so lowering it needs a new version of the log.
 pub const UNSYNCED_VIEWS: View = 1;
 
-/// The engine's proof that a block, and so each of its ancestors, is final.
+/// A finalization certificate, which proves that a block and all its ancestors are decided.
 #[derive(Clone, Debug)]
 pub struct Decision(pub(super) Finalization<Scheme, sha256::Digest>);
 
@@ -38,7 +39,7 @@ impl Decision {
         Digest(self.0.proposal.payload.0)
     }
 
-    /// The bytes that [`SigningScheme::read_decision`] reads.
+    /// The encoding that [`SigningScheme::read_decision`] accepts.
     pub fn to_bytes(&self) -> Bytes {
         Certificate::Finalization(self.0.clone()).encode()
     }
@@ -48,7 +49,7 @@ impl Decision {
     }
 }
 
-/// The view that a vote or certificate claims to be about, among so many replicas.
+/// The view that a vote or certificate names, without verifying it.
 pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Option<View> {
     match channel {
         Channel::Votes => Cast::claimed_by(message.clone()).map(Cast::view),
@@ -61,17 +62,17 @@ pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Optio
     }
 }
 
-/// What a vote is, and its view.
+/// The kind of a vote, and its view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cast {
-    /// It approves the leader's block.
+    /// A notarize vote, which approves the leader's block.
     ForBlock(View),
-    /// It ends the view, with that block or with none.
+    /// A finalize or nullify vote, which ends the view with or without that block.
     ToEnd(View),
 }
 
 impl Cast {
-    /// What a message of [`Votes`](Channel::Votes) claims to be.
+    /// Decodes a message from [`Channel::Votes`], without verifying its signature.
     pub fn claimed_by(message: Bytes) -> Option<Self> {
         Vote::decode(message).ok().as_ref().map(Self::of)
     }
@@ -88,7 +89,7 @@ impl Cast {
         view
     }
 
-    /// The view that the voter's journal had reached, at least, when this vote left.
+    /// The lowest view that the voter's log can have durably held when this vote was sent.
     pub fn journalled(self) -> View {
         match self {
             Self::ForBlock(view) => view.saturating_sub(UNSYNCED_VIEWS),
@@ -97,7 +98,7 @@ impl Cast {
     }
 }
 
-/// Every replica's key, and our own secret one.
+/// The public keys of a ledger's replicas, and this replica's secret key.
 #[derive(Clone)]
 pub struct SigningScheme {
     keys: Arc<[PublicKey]>,
@@ -118,12 +119,12 @@ impl SigningScheme {
         Some(Self { keys: keys.into(), scheme })
     }
 
-    /// What signs and checks the engine's votes.
+    /// The commonware scheme that signs and verifies votes.
     pub fn scheme(&self) -> &Scheme {
         &self.scheme
     }
 
-    /// The engine's number for each replica.
+    /// The engine's participant index for each replica, in replica order.
     pub(super) fn participants(&self) -> impl Iterator<Item = Participant> {
         let sorted = self.scheme.participants();
         self.keys.iter().filter_map(|key| sorted.position(key)).map(Participant::from_usize)
@@ -137,7 +138,8 @@ impl SigningScheme {
         (0..).zip(self.keys.iter()).find_map(|(replica, known)| (known == key).then_some(replica))
     }
 
-    /// The decision in a message of [`Certificates`](Channel::Certificates), if it is a true one.
+    /// Decodes a message from [`Channel::Certificates`]. Returns `None` unless it is a valid
+    /// finalization.
     pub fn read_decision(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Decision> {
         match Certificate::decode_cfg(message, &self.scheme.certificate_codec_config()).ok()? {
             Certificate::Finalization(proof) => {
@@ -147,7 +149,7 @@ impl SigningScheme {
         }
     }
 
-    /// A vote, if our own key signed it.
+    /// Decodes a vote. Returns `None` unless it has a valid signature by this replica's key.
     pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Cast> {
         let vote = Vote::<Scheme, sha256::Digest>::decode(message).ok()?;
         let scheme = &self.scheme;

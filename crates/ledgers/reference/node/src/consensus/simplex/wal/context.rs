@@ -1,4 +1,5 @@
-//! Any runtime, with a [`ConsensusWal`] for its storage and an [`EngineClock`] for its time. All else is passed through.
+//! The runtime that the engine sees: storage is the [`ConsensusWal`], time is the [`EngineClock`],
+//! and everything else is delegated to the inner runtime.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};

@@ -1,13 +1,13 @@
-//! The engine's storage: a few small blobs in memory, whose changes go to a [`Wal`].
+//! The consensus write-ahead log. It implements the engine's storage as a few small blobs in
+//! memory, whose changes are logged.
 //!
-//! The engine asks for a sync at each of its four steps in a view, and gets one: before the vote
-//! that ends the view leaves. What that keeps across a crash is enough (journal/one-sync-a-view.md):
+//! The engine requests a sync at each of its four steps in a view, but only one is performed,
+//! before the vote that ends the view is sent (journal/one-sync-a-view.md). A crash therefore
+//! preserves every finalize or nullify vote, and everything written before it. For a notarize vote
+//! it preserves a view at most [`UNSYNCED_VIEWS`] earlier, so a restarted replica abstains [that
+//! far](ConsensusWal::may_have_voted_through) beyond the newest view in its log.
 //!
-//! - Every vote to finalize or to skip a view, and all that the engine wrote before it.
-//! - Of any vote for a block, a view at most [`UNSYNCED_VIEWS`] before it. So a replica that starts
-//!   again approves no block [that far](Journal::may_have_voted_through) beyond the newest it finds.
-//!
-//! Certificates may be lost, as peers repeat them. Assumes small blobs, as each is logged whole.
+//! Certificates may be lost, because peers resend them. Blobs must be small: each is logged whole.
 
 mod context;
 mod storage;
@@ -32,21 +32,21 @@ use tidewater_wal::Wal;
 use super::signing_scheme::UNSYNCED_VIEWS;
 use crate::view::View;
 
-/// How long a lap of the log is, unless a test wants it shorter.
+/// The default size of one segment of the log.
 const LAP_BYTES: u64 = 2 << 20;
-/// How many changed blobs may wait for a vote.
+/// The log is synced without waiting for a vote once more than this many blobs have changed.
 const MAX_CHANGED: usize = 64;
 
 /// A blob's partition and name. The engine names each after its view.
 type Key = (Bytes, Bytes);
-/// Blobs and their new contents, or `None` for those that are gone.
+/// Changed blobs with their new contents, or `None` for those that were removed.
 type Changes = Vec<(Key, Option<Bytes>)>;
 
 #[derive(Default)]
 struct Blobs {
     contents: BTreeMap<Key, Vec<u8>>,
     changed: BTreeSet<Key>,
-    /// The newest view of which the disk holds anything.
+    /// The newest view that has a durable record.
     durable: Option<View>,
 }
 
@@ -61,7 +61,7 @@ impl Blobs {
     }
 }
 
-/// What a replica remembers of its own votes.
+/// The write-ahead log in which a replica records its consensus votes.
 #[derive(Clone)]
 pub struct ConsensusWal {
     blobs: Arc<Mutex<Blobs>>,
@@ -71,13 +71,13 @@ pub struct ConsensusWal {
 }
 
 impl ConsensusWal {
-    /// Reads what the disk holds. A damaged journal reads as an older one, which a starting replica
-    /// must reckon with in any case.
+    /// Opens the log. A damaged log is read as an older one, which a starting replica must allow
+    /// for in any case.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         Self::with_laps_of(LAP_BYTES, disk)
     }
 
-    /// The same, in files of so many bytes, a whole number of pages.
+    /// Like [`Self::open`], with segments of `bytes` bytes, which must be a whole number of pages.
     pub fn with_laps_of(bytes: u64, disk: &dyn Disk) -> io::Result<Self> {
         let (mut log, found) =
             storage::open(disk, storage::format(bytes as usize), &Changes::new().to_bytes())?;
@@ -109,17 +109,17 @@ impl ConsensusWal {
         self.was_damaged
     }
 
-    /// The newest view of which the disk holds anything.
+    /// The newest view that has a durable record.
     pub(crate) fn view(&self) -> Option<View> {
         self.blobs.lock().durable
     }
 
-    /// Up to this view a vote for a block may have left without being written down.
+    /// The newest view in which a notarize vote may have been sent without a durable record.
     pub(crate) fn may_have_voted_through(&self) -> Option<View> {
         self.view().map(|view| view.saturating_add(UNSYNCED_VIEWS))
     }
 
-    /// Whether a message of the engine's may leave. If it is a vote, this may block for a sync.
+    /// Syncs the log if `message` requires it, and returns whether the message may be sent.
     pub(crate) fn lets_out(&self, message: Outgoing) -> bool {
         if message.needs_sync(self.may_have_voted_through()) {
             drop(self.sync());
@@ -131,7 +131,7 @@ impl ConsensusWal {
         self.failure.borrow().is_none()
     }
 
-    /// Waits for a sync to fail. The engine would panic at that, so it is left waiting instead.
+    /// Resolves when a sync has failed. The engine would panic on the error, so it never sees it.
     pub(crate) async fn failure(&self) -> io::Error {
         let mut failure = self.failure.subscribe();
         let cause = failure.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
@@ -157,7 +157,8 @@ impl ConsensusWal {
 
     fn sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
-        // A later record would lack the changes of the one that failed.
+        // Nothing is written after a failure, because a later record would lack the failed one's
+        // changes.
         if let Some(cause) = self.failure.borrow().clone() {
             return Err(io::Error::other(cause));
         }
@@ -233,7 +234,8 @@ impl commonware_runtime::Blob for Blob {
         self.change(|content| content.resize(len as usize, 0))
     }
 
-    /// After a failed sync this never returns, so the engine reports nothing that rests on its vote.
+    /// After a failed sync this never returns, so the engine reports nothing that depends on its
+    /// vote.
     async fn sync(&self) -> Result<(), Error> {
         if self.journal.blobs.lock().changed.len() > MAX_CHANGED {
             drop(self.journal.sync());

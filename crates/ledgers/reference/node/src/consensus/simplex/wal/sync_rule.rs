@@ -6,12 +6,12 @@ use crate::consensus::simplex::signing_scheme::Cast;
 use crate::p2p::message::Channel;
 use crate::view::View;
 
-/// What a message that the engine sends commits this replica to.
+/// The classification of a message that the engine is about to send.
 #[derive(Clone, Copy, Debug)]
 pub enum Outgoing {
     /// A vote.
     Vote(Cast),
-    /// A message on the vote channel that does not decode. It may be any vote.
+    /// A message on the vote channel that does not decode. It must be treated as any possible vote.
     UnknownVote,
     /// A certificate, a request or an answer.
     NoVote,
@@ -27,8 +27,8 @@ impl Outgoing {
         }
     }
 
-    /// Whether the log must be synced before it leaves. After a restart, the replica approves no
-    /// block up to view `abstains_through`, whatever the log holds.
+    /// Whether the log must be synced before the message is sent. After a restart, the replica
+    /// casts no notarize vote up to view `abstains_through`, so those votes need no record.
     pub fn needs_sync(self, abstains_through: Option<View>) -> bool {
         match self {
             Self::Vote(Cast::ForBlock(view)) => Some(view) > abstains_through,
