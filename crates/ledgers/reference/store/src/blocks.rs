@@ -1,8 +1,9 @@
-//! Every block that the replica kept, final or not, written once. Commits point into this log.
+//! The block log: every block that the replica stored, final or not, written once. History records
+//! point into this log.
 //!
-//! A segment's name holds the greatest height in all the segments before it. That tells a start
-//! how far back recent blocks can be, and pruning which segments no commit points at.
-//! Assumes that a kept block's height was checked: an absurd one would stop both from forgetting.
+//! A segment's name includes the greatest height in all earlier segments. Recovery uses that to
+//! find the recent blocks, and pruning uses it to find the segments that no commit refers to. The
+//! caller must have checked each block's height, because an absurdly high one would defeat both.
 
 use std::collections::BTreeMap;
 
@@ -15,14 +16,15 @@ use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
-/// For so many heights after it is settled, a block can still be found by its digest,
-/// after a restart too: until it has a finality proof, a peer can ask for it in no other way.
+/// A block can be found by digest for this many heights after its height is committed, even after a
+/// restart. Until it has a finality proof, a peer can request it in no other way.
 const RECENT: u64 = 256;
 
-/// A frame begins with its block's height and digest, so that a start decodes no block.
+/// The size of the height and digest that begin each frame, so that recovery need not decode
+/// blocks.
 const LABEL: usize = 8 + 32;
 
-/// Where a block was kept.
+/// The location of a block in the block log.
 #[derive(Clone, Copy, Debug)]
 pub struct Place {
     segment: u64,
@@ -35,7 +37,7 @@ pub struct Blocks {
     volume: Volume,
     segment_bytes: u64,
     writer: Mutex<Writer>,
-    /// For each segment's number, the greatest height before it.
+    /// For each segment number, the greatest height in the earlier segments.
     segments: RwLock<BTreeMap<u64, u64>>,
     recent: RwLock<BTreeMap<Digest, (Height, Place)>>,
 }
@@ -114,7 +116,7 @@ impl Blocks {
             return Ok(());
         }
         let writer = &mut *self.writer.lock();
-        // Another thread may have kept them while this one waited.
+        // Another thread may have written the blocks while this one waited for the lock.
         let new: Vec<_> = new.into_iter().filter(is_new).collect();
         if new.is_empty() {
             return Ok(());
@@ -123,7 +125,8 @@ impl Blocks {
         let log = match &mut writer.log {
             Some(log) if log.end() < self.segment_bytes => log,
             full => {
-                // The next segment then takes this one's memory. See journal/backlog.md.
+                // The next segment can then reuse the full one's page cache. See
+                // journal/backlog.md.
                 full.iter().for_each(|full| full.frames.retire());
                 let name = self.volume.name(Kind::Blocks, &[writer.segment + 1, highest_before]);
                 let draft = Log::draft(&self.volume, &name)?;
@@ -161,12 +164,12 @@ impl Blocks {
         if found == *digest { Ok(block) } else { Err(lost()) }
     }
 
-    /// The blocks above a height, lowest first.
+    /// The stored blocks above `height`, lowest first.
     pub fn above(&self, height: Height) -> Result<Vec<Block>> {
         self.read_above(height).collect()
     }
 
-    /// The same, without those that cannot be read.
+    /// Like [`Self::above`], but skips the blocks that cannot be read.
     pub fn intact_above(&self, height: Height) -> Vec<Block> {
         self.read_above(height).flatten().collect()
     }

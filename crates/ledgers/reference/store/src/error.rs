@@ -1,27 +1,27 @@
-//! Why the store cannot do as it was asked. That it lacks something is no error: see `Lookup`.
+//! The store's errors. Absent data is not an error: see [`crate::Lookup`].
 
 use std::io;
 use std::path::PathBuf;
 
 use tidewater_protocol::{Height, LedgerId, NetworkId};
 
-/// The result of anything that touches the disk.
+/// The result of a store operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// A reason for the replica to stop.
+/// A storage error, after which the replica must stop.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message explains its fields")]
 pub enum Error {
     /// Data that had been synced is gone or changed. See [`crate::Store::quarantine`].
     #[error("{file} is corrupt ({problem})")]
     Corrupt { file: String, problem: String },
-    /// Damage keeps appearing faster than it is repaired.
+    /// Damage is appearing faster than it is repaired.
     #[error(
         "the disk is failing: four damaged stores already await repair. Copy the folder to a sound \
          disk, and move its `damaged-*` files away if the ledger's other replicas are healthy"
     )]
     FailingDisk,
-    /// The folder is sound, and somebody else's.
+    /// The directory holds the store of another network or ledger.
     #[error("this folder holds ledger {ledger} of network {network}; choose another folder")]
     Foreign { network: NetworkId, ledger: LedgerId },
     /// The data was written by another release.
@@ -30,16 +30,16 @@ pub enum Error {
          run the release that wrote it"
     )]
     UnknownVersion { what: &'static str, found: u16, known: u16 },
-    /// Two processes were given one folder.
+    /// Another process has locked the directory.
     #[error("another process is using {folder}; stop it or choose another folder")]
     Locked { folder: PathBuf },
-    /// The operating system refused.
+    /// The operating system reported an I/O error.
     #[error("the disk failed at {file}: {cause}")]
     Disk { file: String, cause: io::Error },
     /// An earlier failure left the disk in an unknown state.
     #[error("the store writes nothing after a failure ({cause}); start the replica again")]
     Poisoned { cause: String, is_corruption: bool },
-    /// The caller skipped a step.
+    /// The caller skipped a required step.
     #[error("height {height} is out of order: {missing}")]
     OutOfOrder { height: Height, missing: &'static str },
     /// The caller's header contradicts what is stored.
@@ -56,7 +56,8 @@ impl Error {
         Self::Disk { file: file.to_owned(), cause }
     }
 
-    /// The store reads only what it knows that it wrote, so a missing byte is a lost one.
+    /// Classifies a read error. The store reads only what it has written, so missing data is
+    /// corruption.
     pub(crate) fn reading(file: &str, cause: io::Error) -> Self {
         match cause.kind() {
             io::ErrorKind::NotFound => Self::corrupt(file, "it is missing"),
@@ -65,7 +66,7 @@ impl Error {
         }
     }
 
-    /// Whether the cure is to quarantine the store and rebuild it.
+    /// Whether the store must be quarantined and rebuilt.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Poisoned { is_corruption: true, .. })
     }

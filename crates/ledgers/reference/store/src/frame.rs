@@ -1,12 +1,11 @@
-//! A file of checksummed frames. A frame that reads back is the one that was written there.
+//! The on-disk record format: a file of checksummed frames.
 //!
-//! ```text
-//! length: u32 | durable: u64 | CRC of the payload: u32 | CRC of the above: u32 | payload
-//! ```
-//! `durable` is how much of the file had been synced when the frame was written. The header's CRC
-//! also covers the store's secret salt, the file's name and the frame's offset, so neither a frame
-//! from elsewhere nor one that a stranger hid in a message passes for one of this file's.
-//! CRCs catch accidents: they are no defence against someone who can write to the disk.
+//! A frame is `length: u32 | durable: u64 | payload CRC: u32 | header CRC: u32 | payload`.
+//!
+//! `durable` is the length of the file that had been synced when the frame was written. The header
+//! CRC also covers the store's secret salt, the file's name and the frame's offset. A frame from
+//! elsewhere, or one that an attacker embedded in a message, is therefore not accepted. CRCs detect
+//! accidents, and are no defence against someone who can write to the disk.
 
 use std::sync::Arc;
 
@@ -20,7 +19,7 @@ use crate::{Error, File, Result};
 /// The bytes that a frame adds to its payload.
 pub const OVERHEAD: usize = 20;
 
-/// Lengths above this are held against the file's before memory is set aside for them.
+/// A length above this is checked against the file's size before memory is allocated for it.
 const MODEST: usize = 1 << 20;
 
 #[derive(Clone)]
@@ -62,7 +61,7 @@ impl Frames {
         check.copy_from_slice(&self.check(offset, fields).to_be_bytes());
     }
 
-    /// The header that `bytes` begin with, if one was written at `offset`.
+    /// Parses the header at the start of `bytes`, if it is a valid header for `offset`.
     pub fn header(&self, offset: u64, bytes: &[u8]) -> Option<FrameHeader> {
         let mut cursor = bytes.get(..OVERHEAD)?;
         let (length, durable) = (cursor.get_u32() as usize, cursor.get_u64());
@@ -78,7 +77,7 @@ impl Frames {
         hasher.finalize()
     }
 
-    /// The payload of the frame at `offset`, and where the next frame begins.
+    /// Reads the payload of the frame at `offset`, and returns it with the next frame's offset.
     pub fn payload(&self, offset: u64) -> Result<(Bytes, u64)> {
         let header = self.header(offset, &self.bytes(offset, OVERHEAD)?);
         let header = header.ok_or_else(|| self.damaged(offset))?;
@@ -102,7 +101,7 @@ impl Frames {
         Error::corrupt(&self.name, format!("the frame at byte {offset} is damaged"))
     }
 
-    /// Bytes as they are, unchecked.
+    /// Reads raw bytes, without verifying a checksum.
     pub fn bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
         let absurd = offset > u64::MAX / 4;
         if absurd || length > MODEST && offset + length as u64 > self.size()? {
@@ -121,8 +120,8 @@ impl Frames {
         self.volume.change(&self.name, |_| self.file.write(offset, bytes))
     }
 
-    /// Drops all from `size` on, and syncs the rest: what a killed process wrote may be readable
-    /// and not yet durable.
+    /// Truncates the file to `size`, and syncs it, because what a killed process wrote may be
+    /// readable but not durable.
     pub fn cut(&self, size: u64) -> Result<()> {
         if self.size()? < size {
             return Err(Error::corrupt(&self.name, "it is too short"));

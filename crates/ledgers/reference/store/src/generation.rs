@@ -1,7 +1,8 @@
-//! History, outbox and snapshots that belong together. A restore replaces all three at once.
+//! A generation: a history, an outbox and snapshots that belong together. A state sync replaces all
+//! three at once.
 //!
-//! Each is sound by itself when it opens. Here they are held against each other, since a copy of
-//! a live folder can catch them at different moments.
+//! Each part checks itself when it is opened. This module checks them against each other, because a
+//! backup of a live directory can capture them at different moments.
 
 use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
@@ -14,7 +15,7 @@ use crate::{Error, Lookup, Options, Result};
 pub struct Generation {
     pub volume: Volume,
     pub history: History,
-    /// By destination.
+    /// The outbound lanes, by destination.
     pub lanes: Vec<LaneLog>,
     pub snapshots: Snapshots,
 }
@@ -54,7 +55,7 @@ impl Generation {
         Ok(generation)
     }
 
-    /// Opens what is intact of a damaged generation, on a read-only volume.
+    /// Opens the intact parts of a damaged generation, on a read-only volume.
     pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
         let history = History::salvage(volume.clone(), options)?;
         let snapshots = Snapshots::salvage(volume.clone())?;
@@ -95,14 +96,15 @@ impl Generation {
         if self.lanes.iter().zip(&header.outbound).any(|(lane, head)| lane.size() < head.size) {
             return Err(Error::OutOfOrder { height, missing: "its replay" });
         }
-        // Replay begins after the snapshot, so a seal that was lost before it would never be made again.
+        // Replay begins after the snapshot, so an earlier finality proof that was lost would never
+        // be rebuilt.
         self.history.sync()?;
         let manifest = Manifest::new(height, header.digest(), acknowledged, books);
         self.snapshots.save(&manifest, books, &self.sync_lanes()?, Pace::Leisurely)
     }
 
-    /// History goes once it is older than both the horizon and the older snapshot. A message goes
-    /// once the history of its acknowledgement has.
+    /// Prunes the history that is older than both `horizon_ms` and the older snapshot. A message is
+    /// pruned once the history of its acknowledgement has been.
     pub fn prune(&self, horizon_ms: u64, keep: &[LedgerId]) -> Result<()> {
         let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(()) };
         self.history.prune(older.manifest.height, horizon_ms)?;

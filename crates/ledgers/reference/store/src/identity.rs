@@ -1,8 +1,9 @@
-//! The one file that says whose data this is, and which generation of it counts.
+//! The identity file, which names the store's network and ledger, its format version and its
+//! current generation.
 //!
-//! Replacing it is the single step that installs a restored generation. Its version is that of
-//! every file in the folder, since their checksums depend on its salt and no other folder's file
-//! can pass among them. Nothing can be read without the salt, so the file holds two copies.
+//! Replacing this file atomically installs a restored generation. Its version applies to every file
+//! in the directory, because their checksums depend on its salt. Nothing can be read without the
+//! salt, so the file holds two copies.
 
 use tidewater_protocol::{LedgerId, NetworkId, canonical};
 
@@ -25,7 +26,7 @@ pub struct Identity {
 canonical!(struct Identity { network, ledger, salt, generation });
 
 impl Identity {
-    /// Reads the identity, or gives one to a folder that holds no store.
+    /// Reads the identity, or creates one if the directory holds no store.
     pub fn establish(root: &Volume, options: &Options) -> Result<Self> {
         let (names, name) = (root.names()?, root.name(Kind::Identity, &[]));
         let (network, ledger) = (options.network, options.ledger);
@@ -36,7 +37,7 @@ impl Identity {
         }
         let found = Self::salvage(root, options)?;
         Log::replay(&root.open(&name)?, |_, _| Ok(()))?;
-        // A killed process may have left names that are visible and not yet durable.
+        // A killed process may have left directory entries that are visible but not durable.
         root.sync()?;
         let is_draft = |name: &&String| name.strip_suffix(DRAFT).and_then(volume::parse).is_some();
         names.iter().filter(is_draft).try_for_each(|name| root.remove(name))?;

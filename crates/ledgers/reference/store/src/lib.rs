@@ -1,13 +1,13 @@
-//! What a ledger's replica keeps on disk: blocks, history, the outbox and snapshots.
+//! The storage engine of a reference ledger replica: blocks, history, the outbox and snapshots.
 //!
 //! Start at [`Store`]. Beneath it are append-only files of checksummed frames:
 //!
 //! | module | keeps | synced |
 //! | --- | --- | --- |
 //! | `blocks` | every block that the replica voted for | before the vote |
-//! | `history` | what each final block did, its finality proof, and the indexes | before any receipt |
-//! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay remakes it |
-//! | `snapshots` | the books at two recent heights | in the background |
+//! | `history` | each final block's events and finality proof, and the indexes | before any receipt |
+//! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay rebuilds it |
+//! | `snapshots` | the ledger state at two recent heights | in the background |
 //!
 //! [`state_sync`] brings an empty or old store up to date from peers that it does not trust.
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.

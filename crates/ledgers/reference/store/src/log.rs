@@ -1,8 +1,8 @@
-//! Appends frames to a file, and finds where they end after a crash.
+//! An append-only log of frames, with crash recovery.
 //!
-//! A bad frame is a torn tail, and is cut, unless a later frame was written after it had been
-//! synced: then it is corruption. So damage to the very last write cannot be told from a crash
-//! during it, and leaves the store as a slightly old copy would.
+//! An invalid frame is treated as a torn tail and truncated, unless a later frame shows that it had
+//! been synced, in which case it is corruption. Damage to the very last write cannot be
+//! distinguished from a crash during that write, and leaves the store like a slightly old backup.
 
 use std::ops::Range;
 
@@ -13,13 +13,13 @@ use crate::frame::{Frames, OVERHEAD};
 use crate::volume::Volume;
 use crate::{Error, Result};
 
-/// Ends the name of a file that is not complete. Such files are removed at the next start.
+/// The suffix of an incomplete file. Such files are removed at the next start.
 pub const DRAFT: &str = ".draft";
 
-/// A buffer that grew beyond this is kept only while the writes stay large.
+/// The write buffer shrinks back to this size when writes become small again.
 const KEPT_BUFFER: usize = 256 << 10;
 
-/// About a millisecond of the disk's time.
+/// The unsynced bytes after which a large file is synced: about a millisecond of disk time.
 const BURDEN: u64 = 256 << 10;
 
 pub struct Log {
@@ -31,18 +31,18 @@ pub struct Log {
 }
 
 impl Log {
-    /// A new file, which appears under its name only with all that precedes its first sync.
+    /// Creates a file under a temporary name. The first sync renames it to `name`.
     pub fn draft(volume: &Volume, name: &str) -> Result<Self> {
         let frames = volume.create(name, &format!("{name}{DRAFT}"))?;
         Ok(Self { is_draft: true, ..Self::at(frames, 0) })
     }
 
-    /// Goes on with a file that is durable up to `end`.
+    /// Continues a file that is durable up to `end`.
     pub fn at(frames: Frames, end: u64) -> Self {
         Self { frames, pending: Vec::new(), written: end, durable: end, is_draft: false }
     }
 
-    /// Goes on with a file that began as a draft, after showing each frame and its offset.
+    /// Recovers a log after a crash: visits each frame with its offset, and truncates a torn tail.
     pub fn recover(frames: Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<Self> {
         let (contents, end) = walk(&frames, visit)?;
         let vouches = |at: usize| {
@@ -57,13 +57,13 @@ impl Log {
         Ok(Self::at(frames, end as u64))
     }
 
-    /// Shows each frame of a file that was synced whole.
+    /// Visits each frame of a file that was completely synced. Any invalid frame is corruption.
     pub fn replay(frames: &Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
         let (contents, end) = walk(frames, visit)?;
         if end == contents.len() && end > 0 { Ok(()) } else { Err(frames.damaged(end as u64)) }
     }
 
-    /// Shows each intact frame of a damaged file, searching byte by byte for the next after a bad one.
+    /// Visits each intact frame of a damaged file, searching byte by byte after an invalid one.
     pub fn salvage(frames: &Frames, mut visit: impl FnMut(u64, Bytes)) -> Result<()> {
         let (contents, mut at) = (contents(frames)?, 0);
         while at < contents.len() {
@@ -78,12 +78,12 @@ impl Log {
         Ok(())
     }
 
-    /// Where the next frame will begin.
+    /// The offset of the next frame.
     pub fn end(&self) -> u64 {
         self.written + self.pending.len() as u64
     }
 
-    /// Adds a frame, so far only in memory, and tells its offset.
+    /// Buffers a frame in memory, and returns its offset.
     pub fn push(&mut self, value: &impl Encode) -> u64 {
         self.push_with(|payload| value.encode(payload))
     }
@@ -96,7 +96,7 @@ impl Log {
         offset
     }
 
-    /// Hands the new frames to the operating system: readers can find them.
+    /// Writes the buffered frames without syncing them, which makes them visible to readers.
     pub fn flush(&mut self) -> Result<()> {
         if !self.pending.is_empty() {
             self.frames.write(self.written, &self.pending)?;
@@ -107,7 +107,7 @@ impl Log {
         Ok(())
     }
 
-    /// Syncs a big file as it grows, so that no other writer queues behind all of it.
+    /// Syncs a large file in steps as it grows, so that no other writer waits for all of it.
     pub fn sync_if_burdened(&mut self) -> Result<()> {
         if self.end() - self.durable >= BURDEN { self.sync_contents() } else { Ok(()) }
     }
@@ -121,7 +121,7 @@ impl Log {
         Ok(())
     }
 
-    /// Makes all frames durable, under the file's own name.
+    /// Makes all frames durable, and gives a new file its final name.
     pub fn sync(&mut self) -> Result<()> {
         self.sync_contents()?;
         if std::mem::take(&mut self.is_draft) {
@@ -133,7 +133,8 @@ impl Log {
     }
 }
 
-/// The file's contents, and the offset of the first thing in them that is not a frame.
+/// Visits the valid frames, and returns the file's contents and the offset at which those frames
+/// end.
 fn walk(
     frames: &Frames,
     mut visit: impl FnMut(u64, Bytes) -> Result<()>,
@@ -151,7 +152,7 @@ fn contents(frames: &Frames) -> Result<Bytes> {
     frames.bytes(0, size.map_err(|huge| Error::corrupt(&frames.name, huge))?)
 }
 
-/// Where the payload lies, if an intact frame begins at `at`.
+/// The range of the payload, if an intact frame begins at `at`.
 fn payload_at(frames: &Frames, contents: &[u8], at: usize) -> Option<Range<usize>> {
     let header = frames.header(at as u64, &contents[at..])?;
     let payload = at + OVERHEAD..at + OVERHEAD + header.length;

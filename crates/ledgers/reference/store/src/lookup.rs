@@ -1,22 +1,24 @@
-//! What the store says when asked about the past.
+//! The result types of the store's queries.
 
 use tidewater_ledger_state::LedgerEvent;
 use tidewater_protocol::{Header, Height, MessageId, SignedHeader};
 
-/// An answer that tells "not yet" from "not here".
+/// The result of a query, which distinguishes data that is pruned from data that does not exist
+/// yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[must_use]
 pub enum Lookup<T> {
-    /// The store has it.
+    /// The store has the value.
     Found(T),
-    /// It lies, or may lie, before what this store holds: pruned, or not fetched since a restore.
+    /// The value is, or may be, older than what the store holds: pruned, or not backfilled after a
+    /// state sync.
     Pruned,
-    /// It has not happened in any committed block.
+    /// No committed block has produced the value.
     NotYet,
 }
 
 impl<T> Lookup<T> {
-    /// The value, if the store has it.
+    /// The value, if it was found.
     pub fn here(self) -> Option<T> {
         match self {
             Self::Found(value) => Some(value),
@@ -24,7 +26,7 @@ impl<T> Lookup<T> {
         }
     }
 
-    /// Changes the value and keeps the reason for its absence.
+    /// Maps the value, and keeps the reason for its absence.
     pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Lookup<U> {
         match self {
             Self::Found(value) => Lookup::Found(change(value)),
@@ -33,12 +35,12 @@ impl<T> Lookup<T> {
         }
     }
 
-    /// Like [`Self::map`], with a change that can fail.
+    /// Like [`Self::map`], with a function that can fail.
     pub fn try_map<U, E>(self, change: impl FnOnce(T) -> Result<U, E>) -> Result<Lookup<U>, E> {
         self.and_then(|value| change(value).map(Lookup::Found))
     }
 
-    /// Goes on to a question that depends on this answer.
+    /// Chains a second query that depends on the value.
     pub fn and_then<U, E>(
         self,
         ask: impl FnOnce(T) -> Result<Lookup<U>, E>,
@@ -51,31 +53,31 @@ impl<T> Lookup<T> {
     }
 }
 
-/// What one final block did.
+/// The stored results of one final block.
 #[derive(Clone, Debug)]
 pub struct Record {
-    /// The header that execution gave.
+    /// The header that execution produced.
     pub header: Header,
-    /// The replicas' signatures on it, once it is sealed.
+    /// The finality proof, once the block is sealed.
     pub finality: Option<SignedHeader>,
-    /// The outcomes that the header commits to.
+    /// The events that the header commits to.
     pub entries: Vec<LedgerEvent>,
 }
 
-/// Where a notice stands among its recipient's. Its body is in the block of that height.
+/// The position of a notice in its recipient's list. Its body is in the block at that height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Notice {
-    /// The block that applied it.
+    /// The height of the block that applied the notice.
     pub height: Height,
-    /// The message that carried it.
+    /// The message that carried the notice.
     pub id: MessageId,
 }
 
-/// Some of an account's notices, oldest first.
+/// A page of an account's notices, oldest first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Notices {
-    /// Notices applied below this height are not held here.
+    /// The store has no notices from below this height.
     pub since: Height,
-    /// Those that were found.
+    /// The notices that were found.
     pub notices: Vec<Notice>,
 }

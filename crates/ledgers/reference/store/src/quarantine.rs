@@ -1,9 +1,9 @@
-//! Damaged stores, kept until their replacement is complete.
+//! Quarantine and repair of damaged stores.
 //!
-//! A store in which damage is found is renamed to `damaged-N.*`, and a new one is built beside it by
-//! state transfer. Every intact frame of the old one is still served, to this replica's own transfer
-//! and to its peers'. So a ledger recovers from damage on any number of replicas, as long as each
-//! block and snapshot chunk that it needs is intact on one of them.
+//! A damaged store is renamed to `damaged-N.*`, and a new one is built beside it by state sync. The
+//! intact frames of the old store are still served, to this replica and to its peers. A ledger
+//! therefore recovers from damage on any number of replicas, as long as each block and snapshot
+//! chunk that it needs is intact on one of them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,17 +20,17 @@ use crate::{Disk, Error, Lookup, Options, Result, Store};
 
 const PREFIX: &str = "damaged-";
 
-/// A disk that is damaged this often before one repair has ended is failing, and must not fill up.
+/// The limit on quarantined stores. A disk that reaches it is failing, and must not be filled up.
 const MOST_QUARANTINED: usize = 4;
 
-/// What can still be read of one damaged store.
+/// The readable remains of one damaged store.
 pub struct Quarantined {
     number: u64,
-    /// `None` if even its identity is lost.
+    /// The store, or `None` if it cannot be opened at all.
     pub store: Option<Store>,
 }
 
-/// How far the quarantined stores of a replica reach.
+/// The newest data that a replica's quarantined stores can supply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Salvageable {
     /// The newest height that has a finality proof.
@@ -60,7 +60,8 @@ impl Quarantined {
         Ok(numbers(&names).into_iter().rev().map(open).collect())
     }
 
-    /// Whether `store` holds all that this one does, except what has outlived its retention.
+    /// Whether `store` holds everything that this one does, except data beyond the retention
+    /// period.
     fn is_replaced_by(&self, store: &Store, horizon_ms: u64) -> Result<bool> {
         let Some(old) = &self.store else { return Ok(true) };
         let is_old_enough = store.oldest() <= old.oldest()
@@ -91,14 +92,14 @@ impl Store {
         let failed = |cause| Error::disk("the folder", cause);
         let names = disk.list().map_err(failed)?;
         let mut live: Vec<_> = names.iter().filter(|name| volume::parse(name).is_some()).collect();
-        // The identity goes first, so that a store that is half renamed does not open.
+        // The identity file is renamed first, so that a half-renamed store cannot be opened.
         let is_identity = |name: &&String| name.starts_with("identity");
         live.sort_by_key(|name| !is_identity(name));
 
         let earlier = numbers(&names);
         let is_free = |number| !live.iter().any(|name| names.contains(&(prefix(number) + name)));
         let number = match earlier.last() {
-            // A crash interrupted the last renaming.
+            // A crash interrupted the last quarantine, so this one completes it.
             Some(&last) if !live.iter().any(is_identity) && is_free(last) => last,
             _ if earlier.len() >= MOST_QUARANTINED => return Err(Error::FailingDisk),
             last => last.map_or(1, |last| last + 1),
@@ -118,7 +119,7 @@ impl Store {
         })
     }
 
-    /// Takes over the blocks that have no finality proof yet. The replica may have voted for them,
+    /// Copies the unsealed blocks from the quarantined stores. The replica may have voted for them,
     /// and they cannot be fetched by height.
     pub(crate) fn keep_unsealed_of_quarantined(&self) -> Result<()> {
         for old in self.quarantined.read().iter().flat_map(|it| &it.store) {
@@ -127,13 +128,14 @@ impl Store {
         Ok(())
     }
 
-    /// Removes the quarantined stores that this one has replaced, and says whether that ended the
-    /// repair. Call it only once the replica has caught up with its ledger.
+    /// Removes the quarantined stores that this one has replaced, and returns whether that
+    /// completed the repair. Call it only once the replica has caught up with its ledger.
     pub fn discard_replaced(&self, now_ms: u64) -> Result<bool> {
         let quarantined = self.quarantined.read().clone();
         for old in &quarantined {
             if old.is_replaced_by(self, self.horizon_ms(now_ms))? {
-                // The seals that the replacement relies on are not durable until now.
+                // The finality proofs in the new store must be durable before the old store is
+                // removed.
                 self.current().history.sync()?;
                 self.quarantined.write().retain(|it| it.number != old.number);
                 let mut names = self.root.names()?;

@@ -1,5 +1,5 @@
-//! All that can be asked of the store, from any thread.
-//! An answer is what was committed, or says why it is absent, or is an error: never a guess.
+//! The store's read methods, which any thread may call. Each returns committed data, the reason for
+//! its absence, or an error.
 
 use std::ops::Range;
 
@@ -13,12 +13,12 @@ use crate::outbox::Reader;
 use crate::{Lookup, Notice, Notices, Record, Result, Store};
 
 impl Store {
-    /// The newest durable height: 0 before the first commit.
+    /// The newest durable height, which is 0 before the first commit.
     pub fn committed(&self) -> Height {
         self.current().history.view().committed
     }
 
-    /// The oldest height that is held, or will be.
+    /// The oldest height in the history, or 1 if the history is empty.
     pub fn oldest(&self) -> Height {
         self.current().history.view().oldest()
     }
@@ -33,7 +33,7 @@ impl Store {
         self.current().snapshots.newest().map(|snapshot| snapshot.manifest.height)
     }
 
-    /// The newest snapshot of the books.
+    /// The height and bytes of the newest state snapshot.
     pub fn latest_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
         self.root.read(|| {
             let newest = self.current().snapshots.newest();
@@ -41,12 +41,12 @@ impl Store {
         })
     }
 
-    /// The kept blocks above the last commit, lowest first.
+    /// The stored blocks above the last commit, lowest first.
     pub fn unsettled_blocks(&self) -> Result<Vec<Block>> {
         self.root.read(|| self.blocks.above(self.committed()))
     }
 
-    /// A block that was kept and is unsettled or recent, or else the last committed.
+    /// Finds a block by digest, among the uncommitted and recently committed blocks.
     pub fn block(&self, digest: &Digest) -> Result<Option<Block>> {
         self.ask(|view| match self.blocks.place(digest) {
             Some(place) => self.blocks.read(place, digest).map(Some),
@@ -82,7 +82,7 @@ impl Store {
         })
     }
 
-    /// What the block at a height did.
+    /// The header, finality proof and events at a height.
     pub fn record(&self, height: Height) -> Result<Lookup<Record>> {
         self.ask(|view| {
             view.stored(height)?.try_map(|stored| {
@@ -92,13 +92,13 @@ impl Store {
         })
     }
 
-    /// The height that used a nonce. Once any history is gone, a miss is `Pruned`: only the books
-    /// know whether the nonce was ever used.
+    /// The height that used a nonce. Once any history is pruned, a miss is `Pruned`, because only
+    /// the ledger state knows whether the nonce was ever used.
     pub fn find_transaction(&self, account: AccountId, nonce: u64) -> Result<Lookup<Height>> {
         self.ask(|view| view.find(Key::nonce(account, nonce)))
     }
 
-    /// The height with a transaction's entry. Once any history is gone, a miss is `Pruned`.
+    /// The height with a transaction's event. Once any history is pruned, a miss is `Pruned`.
     pub fn find_transaction_id(&self, id: &Digest) -> Result<Lookup<Height>> {
         self.ask(|view| view.find(Key::transaction(id)))
     }
@@ -108,8 +108,8 @@ impl Store {
         self.ask(|view| view.find_applied(source, sequence))
     }
 
-    /// The height that applied an inbound message which the cursor only passed over at `passed`,
-    /// on its way back from a recovery.
+    /// The height that applied an inbound message which the cursor only skipped at height `passed`,
+    /// after a governance recovery.
     pub fn find_applied_earlier(
         &self,
         source: LedgerId,
@@ -124,7 +124,7 @@ impl Store {
         self.ask(|view| view.find_sent(destination, sequence))
     }
 
-    /// The first `limit` of an account's notices that come after one.
+    /// The first `limit` notices of `account` after the position `after`.
     pub fn notices(
         &self,
         account: AccountId,
@@ -134,8 +134,8 @@ impl Store {
         self.ask(|view| view.notices(account, after, limit))
     }
 
-    /// The start of `range`, proven in the lane as it was at `size`: as many messages as fit in
-    /// `max_bytes`, and at least one. A range with none of that lane's messages is `NotYet`.
+    /// A prefix of `range`, with a range proof for the lane at `size`. It has as many messages as
+    /// fit in `max_bytes`, and at least one. A range with none of the lane's messages is `NotYet`.
     pub fn excerpt(
         &self,
         destination: LedgerId,
@@ -146,7 +146,7 @@ impl Store {
         self.ask_lane(destination, |lane| lane.excerpt(range.start.0..range.end.0, size, max_bytes))
     }
 
-    /// The proof that a lane at size `new` extends itself at size `old`.
+    /// The consistency proof between a lane at size `old` and at size `new`.
     pub fn consistency(
         &self,
         destination: LedgerId,

@@ -10,15 +10,15 @@ use crate::frame::{Frames, OVERHEAD};
 use crate::volume::{self, LASTING, Volume};
 use crate::{Error, Result, Store};
 
-/// Opening a file counts as reading this much.
+/// The budget that opening a file uses, in bytes.
 const OPENING_BYTES: u64 = 4096;
 
-/// Where a pass over the store stands.
+/// The position of the scrubber in its current pass over the store.
 #[derive(Debug, Default)]
 pub struct Scrubber {
     file: String,
     offset: u64,
-    /// How many passes have ended.
+    /// The number of completed passes.
     pub passes: u64,
 }
 
@@ -47,7 +47,7 @@ impl Scrubber {
                 return Ok(Some((name.clone(), start)));
             }
             let file = match volume.open(name) {
-                // It was pruned since the listing.
+                // The file was pruned after the directory was listed.
                 Err(_) if !store.root.names()?.contains(name) => continue,
                 file => file?,
             };
@@ -64,7 +64,8 @@ impl Scrubber {
     }
 }
 
-/// Whether nothing will be appended to a file: it was written whole, or its log has a later one.
+/// Whether a file will no longer grow, because it was written at once or its log has a later
+/// segment.
 fn is_complete(name: &str, names: &[String]) -> bool {
     let Some((kind, generation, numbers)) = volume::parse(name) else { return false };
     let is_later = |(other_kind, other_generation, other): (&str, u64, Vec<u64>)| {
@@ -75,7 +76,7 @@ fn is_complete(name: &str, names: &[String]) -> bool {
         || names.iter().filter_map(|name| volume::parse(name)).any(is_later)
 }
 
-/// Checks the frames that begin in the `budget` bytes from `start`. Returns where the next begins,
+/// Checks the frames that begin within `budget` bytes of `start`. Returns the next frame's offset,
 /// and whether that is the end of the file.
 fn frames(file: &Frames, is_complete: bool, start: u64, budget: u64) -> Result<(u64, bool)> {
     let size = file.size()?;
@@ -101,13 +102,15 @@ fn frames(file: &Frames, is_complete: bool, start: u64, budget: u64) -> Result<(
     if is_complete && (at < size || size == 0) {
         return Err(file.damaged(at));
     } else if is_complete && !file.name.starts_with("index") {
-        // The next pass then reads the disk and not the cache, which scrubbing must not fill.
+        // Evicting the file keeps scrubbing from filling the page cache, and makes the next pass
+        // read the disk.
         file.retire();
     }
     Ok((at, true))
 }
 
-/// The same for a lane's offsets, which have no checksums: each must lead to a frame's header.
+/// Like [`frames`], for a lane's offset file. It has no checksums, so each offset must lead to a
+/// valid frame header.
 fn offsets(
     volume: &Volume,
     file: &Frames,

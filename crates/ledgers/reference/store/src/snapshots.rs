@@ -1,7 +1,8 @@
-//! The two newest snapshots of the books. Each appears whole or not at all.
+//! The two newest snapshots of the ledger state. Each is written atomically.
 //!
-//! A file is the manifest, the chunks, and the lanes' marks, a frame each. The manifest and the
-//! chunks are the same on every honest replica. The marks are this one's own.
+//! A snapshot file holds a frame for the manifest, one for each chunk, and one for the outbox
+//! positions. The manifest and chunks are identical on every honest replica, while the positions
+//! are local.
 
 use std::time::Duration;
 
@@ -16,35 +17,37 @@ use crate::outbox::Mark;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
-/// A peer that is fetching the older one has until the next is saved.
+/// The number of snapshots kept. A peer can download the older one until the next is saved.
 pub const KEPT: usize = 2;
 
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// All replicas on a machine save at about the same moment. Pausing after each chunk leaves room
-/// for their blocks, and the limit on the sum ends each save long before the next is due.
+/// The pause after each chunk, and the limit on the sum of the pauses. All replicas on a machine
+/// save at about the same time, so the pauses leave the disk free for their blocks. The limit ends
+/// each save long before the next is due.
 const PAUSE: Duration = Duration::from_millis(80);
 const ALL_PAUSES: Duration = Duration::from_secs(6);
 
-/// Whether anyone is waiting for a snapshot to be saved.
+/// Whether a snapshot is saved at full speed, or with pauses.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
     Hurried,
     Leisurely,
 }
 
-/// All that must be believed about a snapshot. Its chunks and its lanes then prove themselves.
+/// The description of a snapshot. Once it is trusted, the chunks and lanes can be verified against
+/// it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
-    /// The last block that it includes.
+    /// The height of the last block that the snapshot includes.
     pub height: Height,
     /// The digest of that block's header.
     pub header: Digest,
-    /// How much of each outbound lane had been acknowledged.
+    /// The acknowledged count of each outbound lane.
     pub acknowledged: Vec<u64>,
-    /// Its length in bytes.
+    /// The snapshot's length in bytes.
     pub length: u64,
-    /// The digest of each 256 KiB.
+    /// The digest of each 256 KiB chunk.
     pub chunks: Vec<Digest>,
 }
 
@@ -97,7 +100,7 @@ impl Snapshot {
     }
 }
 
-/// Fails unless this release can read the state that begins with these bytes.
+/// Fails unless this release can read a state snapshot that begins with these bytes.
 pub fn check_version(state: &[u8]) -> Result<()> {
     let known = SNAPSHOT_VERSION.into();
     match state.first().map(|&version| version.into()) {
@@ -122,7 +125,7 @@ impl Snapshots {
         snapshots.remove_surplus().map(|()| snapshots)
     }
 
-    /// Opens those whose manifests are intact, and removes none.
+    /// Opens the snapshots whose manifests are intact, and removes none.
     pub fn salvage(volume: Volume) -> Result<Self> {
         let heights = volume.list::<1>(Kind::Snapshot)?.concat();
         let kept = heights.into_iter().flat_map(|height| Snapshot::open(&volume, height));
@@ -143,7 +146,8 @@ impl Snapshots {
         self.kept.read().last().cloned()
     }
 
-    /// Saves a snapshot newer than any other. The lanes have been synced up to their marks.
+    /// Saves a snapshot that is newer than all others. The lanes must have been synced up to
+    /// `marks`.
     pub fn save(
         &self,
         manifest: &Manifest,

@@ -1,8 +1,7 @@
-//! The store, and all that changes it. What a method calls durable survives any crash.
+//! [`Store`] and its write methods. Whatever a method calls durable survives any crash.
 //!
-//! Keeping blocks, committing and background work each have their own files and their own lock, so
-//! none waits for another's sync. After any failed write, or any corruption found, nothing more
-//! is written.
+//! Block writes, commits and background work each have their own files and their own lock, so none
+//! waits for another's sync. After a failed write or detected corruption, nothing more is written.
 
 use std::sync::Arc;
 
@@ -20,7 +19,7 @@ use crate::snapshots::Snapshots;
 use crate::volume::{LASTING, Volume};
 use crate::{Disk, Error, Lookup, Result};
 
-/// Whose data a store holds, and for how long.
+/// The identity and retention settings of a store.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The network.
@@ -33,20 +32,21 @@ pub struct Options {
     pub retention_ms: u64,
     /// The nodes for consistency proofs are kept this much longer than their messages.
     pub proof_retention_ms: u64,
-    /// A file of blocks or messages ends at this size, and one of history at a quarter of it.
-    /// Pruning removes whole files.
+    /// The size of a segment of blocks or messages. A history segment is a quarter of this. Pruning
+    /// removes whole segments.
     pub segment_bytes: u64,
 }
 
 impl Options {
-    /// A day's retention and a week's for consistency proofs, in files of 32 MiB.
+    /// The defaults: one day's retention, one week's for consistency proofs, and segments of 32
+    /// MiB.
     pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
         let (retention_ms, proof_retention_ms) = (86_400_000, 7 * 86_400_000);
         Self { network, ledger, ledgers, retention_ms, proof_retention_ms, segment_bytes: 32 << 20 }
     }
 }
 
-/// All that a replica keeps on disk, but for its consensus engine's journal.
+/// All of a replica's persistent data, except for the consensus write-ahead log.
 pub struct Store {
     pub(crate) options: Options,
     identity: Identity,
@@ -54,7 +54,8 @@ pub struct Store {
     pub(crate) blocks: Blocks,
     current: RwLock<Arc<Generation>>,
     committing: Mutex<()>,
-    /// Held during slow work. Lists the files of replaced generations, which go a few at a time.
+    /// The lock for background work. It guards the list of obsolete files, which are removed a few
+    /// at a time.
     pub(crate) background: Mutex<Vec<String>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
@@ -62,7 +63,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens or creates a store, cuts torn tails, and syncs what it keeps.
+    /// Opens or creates a store, truncates torn tails, and syncs the rest.
     ///
     /// The outbox then reaches at least to [`Self::latest_snapshot`]. To refill it, execute and
     /// [`Self::commit`] each block from there to [`Self::committed`] again.
@@ -78,7 +79,7 @@ impl Store {
         let replaced = root.files_of(LASTING + 1..identity.generation)?;
         let store = Self::assemble(options, identity, root, blocks, current);
         *store.background.lock() = replaced;
-        // A block log that is older than the history shows here.
+        // This read detects a block log that is older than the history.
         store.block_at(committed)?.here();
         *store.quarantined.write() = Quarantined::open_all(&disk, options)?;
         store.keep_unsealed_of_quarantined()?;
@@ -116,20 +117,20 @@ impl Store {
         }
     }
 
-    /// Keeps a block that may or may not become final. Durable on return, and free the second time.
-    /// Assumes that its height is its parent's plus one, and that its deliveries prove themselves.
+    /// Durably stores a block that may or may not become final. Storing it again does nothing. The
+    /// caller must have checked its height and the range proofs of its deliveries.
     pub fn keep_block(&self, block: &Block) -> Result<()> {
         self.keep_blocks([block])
     }
 
-    /// Keeps several blocks with one sync.
+    /// Like [`Self::keep_block`], for several blocks with one sync.
     pub fn keep_blocks<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
         self.root.healthy()?;
         self.blocks.keep(blocks)
     }
 
-    /// Records what the next block, which was kept, did. Durable on return.
-    /// For a height that is already committed, it only refills the outbox.
+    /// Durably records the results of the next block, which must have been stored. For a height
+    /// that is already committed, it only refills the outbox.
     pub fn commit(&self, executed: &ExecutedBlock) -> Result<()> {
         self.commit_all([executed], &Bytes::new())
     }
@@ -177,7 +178,7 @@ impl Store {
         self.current().history.sync()
     }
 
-    /// Puts a committed block's messages in the outbox.
+    /// Appends a committed block's messages to the outbox.
     fn post(current: &Generation, executed: &ExecutedBlock) -> Result<()> {
         let height = executed.header.height;
         for run in &executed.sent {
@@ -203,8 +204,8 @@ impl Store {
         self.current().history.seal(finality)
     }
 
-    /// Saves the books as they were at a committed height, and forgets all but two snapshots.
-    /// It takes seconds on purpose, and is meant for a background thread.
+    /// Saves a snapshot of the state at a committed height, and removes all but the newest two. It
+    /// is throttled to take seconds, so call it on a background thread.
     pub fn save_snapshot(&self, height: Height, books: Bytes) -> Result<()> {
         let _background = self.background.lock();
         self.current().save_snapshot(height, &books)
@@ -226,12 +227,12 @@ impl Store {
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
     }
 
-    /// How long history is kept.
+    /// The retention period of the history.
     pub fn retention_ms(&self) -> u64 {
         self.options.retention_ms
     }
 
-    /// Blocks from this time or before have outlived the retention.
+    /// The timestamp up to which blocks are beyond the retention period.
     pub fn horizon_ms(&self, now_ms: u64) -> u64 {
         now_ms.saturating_sub(self.options.retention_ms)
     }
@@ -240,14 +241,15 @@ impl Store {
         self.current.read().clone()
     }
 
-    /// An empty volume for a restore to fill. It counts for nothing until it is installed.
+    /// An empty volume for a state sync to fill. It has no effect until it is installed.
     pub(crate) fn next_generation(&self) -> Result<Volume> {
         let next = self.current().volume.generation + 1;
         self.root.files_of(next..u64::MAX)?.iter().try_for_each(|name| self.root.remove(name))?;
         Ok(self.root.with(next, self.identity.salt))
     }
 
-    /// Makes a filled volume the store's, unless the store has got as far by itself meanwhile.
+    /// Makes a filled volume the current generation, unless the store has reached its height
+    /// meanwhile.
     pub(crate) fn install(&self, volume: Volume) -> Result<Option<Height>> {
         let generation = Generation::open(volume, self.options)?;
         let height = generation.history.view().committed;

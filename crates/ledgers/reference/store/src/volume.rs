@@ -1,7 +1,7 @@
-//! One generation's view of the disk: names made of numbers, and no write after a failed one.
+//! A volume: one generation's view of the disk, with its file naming scheme and fail-stop writes.
 //!
-//! After a failed sync the kernel may have dropped the data and still report the next sync as a
-//! success, so the first failure poisons every volume of the store until it is opened again.
+//! After a failed sync the kernel may have dropped the data, and still report the next sync as a
+//! success. The first failure therefore poisons every volume of the store until it is reopened.
 
 use std::io;
 use std::ops::Range;
@@ -13,10 +13,10 @@ use std::time::Duration;
 use crate::frame::Frames;
 use crate::{Disk, Error, Result};
 
-/// Files that outlive a restore belong to this generation.
+/// The generation of the files that survive a state sync.
 pub const LASTING: u64 = 0;
 
-/// What a file holds. Its name is `kind-generation-number-number..`.
+/// The kind of a file, whose name has the form `kind-generation-number-number..`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Identity,
@@ -32,7 +32,7 @@ pub enum Kind {
 const KINDS: [&str; 8] =
     ["identity", "blocks", "history", "index", "pages", "offsets", "snapshot", "archive"];
 
-/// The generation of one of the store's files, and the rest of its name's numbers.
+/// Parses a file name into its kind, its generation and its remaining numbers.
 pub fn parse(name: &str) -> Option<(&str, u64, Vec<u64>)> {
     let mut words = name.split('-');
     let kind = words.next().filter(|kind| KINDS.contains(kind))?;
@@ -49,7 +49,7 @@ pub struct Volume {
 
 struct Shared {
     disk: Arc<dyn Disk>,
-    /// Its message, and whether it was corruption.
+    /// The first error's message, and whether it was corruption.
     first_failure: OnceLock<(String, bool)>,
     removals: AtomicU64,
 }
@@ -94,13 +94,13 @@ impl Volume {
         Ok(Frames::new(self.clone(), name, file, self.salt))
     }
 
-    /// Makes a file that will be called `name`, and until then `working_name`.
+    /// Creates a file as `working_name`, with checksums for its final name, `name`.
     pub fn create(&self, name: &str, working_name: &str) -> Result<Frames> {
         let file = self.change(name, |disk| disk.create(working_name))?;
         Ok(Frames::new(self.clone(), name, file, self.salt))
     }
 
-    /// Removes a file for good. New readers must already be unable to find it.
+    /// Durably removes a file. It must already be unreachable for new readers.
     pub fn remove(&self, name: &str) -> Result<()> {
         self.shared.removals.fetch_add(1, SeqCst);
         self.change(name, |disk| match disk.remove(name) {
@@ -117,14 +117,15 @@ impl Volume {
         self.shared.disk.pause(time);
     }
 
-    /// Every write goes through here.
+    /// Performs a write, and poisons the store if it fails. Every write must use this.
     pub fn change<T>(&self, name: &str, act: impl FnOnce(&dyn Disk) -> io::Result<T>) -> Result<T> {
         self.healthy()?;
         act(&*self.shared.disk).map_err(|cause| self.poison(Error::disk(name, cause)))
     }
 
-    /// Every query goes through here. Readers hold no lock against pruning: one that fails while
-    /// files are being removed asks again, and then learns that what it wanted was pruned.
+    /// Performs a query. Every query must use this. Readers hold no lock against pruning, so a
+    /// query that fails while files are being removed is retried, and then finds that its data was
+    /// pruned.
     pub fn read<T>(&self, query: impl Fn() -> Result<T>) -> Result<T> {
         loop {
             let removals = self.shared.removals.load(SeqCst);

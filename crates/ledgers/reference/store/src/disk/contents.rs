@@ -1,5 +1,5 @@
-//! One file of a disk in memory, and what a power cut leaves of it.
-//! Each sector that changed since the last sync is kept or lost by itself, and so is the length.
+//! The contents of one in-memory file, with a model of power failure. Each sector that changed
+//! since the last sync survives or is lost independently, and so does the file's length.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ const SECTOR: usize = 512;
 pub struct Contents {
     pub bytes: Vec<u8>,
     durable_size: usize,
-    /// What each sector that has changed held at the last sync.
+    /// The contents at the last sync of each sector that has changed since.
     undo: BTreeMap<usize, Vec<u8>>,
 }
 
@@ -49,7 +49,7 @@ impl Contents {
     }
 }
 
-/// SplitMix64, so that a seed means the same for ever.
+/// SplitMix64, implemented here so that a seed always gives the same sequence.
 pub struct Dice(pub u64);
 
 impl Dice {

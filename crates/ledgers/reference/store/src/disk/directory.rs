@@ -1,5 +1,5 @@
-//! A real folder, locked against other processes for as long as the value lives.
-//! Assumes that the file system and the drive honour `fdatasync`.
+//! A [`Disk`] on a real directory, which is locked against other processes while it is open. The
+//! file system and the drive must honour `fdatasync`.
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::hash::{BuildHasher, RandomState};
@@ -13,9 +13,10 @@ use super::{Disk, File};
 use crate::{Error, Result};
 
 const LOCK: &str = "lock";
-/// A large write goes in such pieces, so that the drive takes one while the next is copied.
+/// A large write is split into pieces of this size, so that writeback overlaps with copying.
 const PIECE: usize = 1 << 20;
-/// It is synced after so many, so that others' small syncs never queue behind much of it.
+/// A large write is synced after this many pieces, so that other writers' syncs never wait for much
+/// data.
 const PIECES_PER_SYNC: usize = 2;
 
 /// The [`Disk`] of a running replica.
@@ -27,7 +28,8 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// Makes the folder if it is missing, and locks it. The lock ends with the process.
+    /// Creates the directory if it is missing, and locks it. The lock is released when the process
+    /// ends.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let failed = |cause| Error::disk(&path.display().to_string(), cause);
@@ -130,15 +132,15 @@ impl File for fs::File {
     }
 }
 
-/// Starts writing what is unwritten of `length` bytes, or of all if that is 0, and drops the rest
-/// from the cache. Only advice: nothing is lost if it is not taken.
+/// Advises the kernel to write back `length` bytes, or the whole file if that is 0, and to drop
+/// clean pages from the cache. Correctness does not depend on it.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
 fn release(file: &fs::File, offset: u64, length: u64) {
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::fadvise(file, offset, length.try_into().ok(), rustix::fs::Advice::DontNeed);
 }
 
-/// The kernel refuses to sync `/dev/null`, so an error shows that it was asked to.
+/// The kernel refuses to sync `/dev/null`, so an error shows that the sync was really requested.
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;

@@ -1,7 +1,7 @@
-//! A disk in memory that is as unkind as a real one may be, and that a seed replays.
+//! An in-memory [`Disk`] with deterministic fault injection.
 //!
-//! A crash keeps an arbitrary subset of the unsynced sectors and of the unsynced changes of name.
-//! It never harms what was synced: [`MemoryDisk::damage`] does that.
+//! A crash keeps an arbitrary subset of the unsynced sectors and of the unsynced directory changes.
+//! It never harms synced data: [`MemoryDisk::damage`] does that.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,14 +13,15 @@ use parking_lot::{Mutex, MutexGuard};
 use super::contents::{Contents, Dice};
 use super::{Disk, File};
 
-/// What goes wrong with an operation that changes the disk.
+/// A fault to inject into an operation that changes the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// It and all later operations fail, until [`MemoryDisk::crash`] or [`MemoryDisk::restart`].
+    /// The operation and all later ones fail, until [`MemoryDisk::crash`] or
+    /// [`MemoryDisk::restart`].
     Crash,
-    /// It fails as on a full disk. Later ones succeed.
+    /// The operation fails as on a full disk. Later ones succeed.
     Full,
-    /// It fails with an I/O error. Later ones succeed.
+    /// The operation fails with an I/O error. Later ones succeed.
     Broken,
 }
 
@@ -36,13 +37,13 @@ struct State {
     operations: u64,
     fault: Option<(u64, Fault)>,
     down: bool,
-    /// Files opened before the last restart are dead.
+    /// The number of restarts. Handles that were opened before the last restart fail.
     boot: u64,
 }
 
 type Inode = Arc<Mutex<Contents>>;
 
-/// An unsynced change of name: the name that goes, and the one that comes.
+/// An unsynced directory change: the entry that is removed, and the entry that is added.
 type Renaming = (Option<String>, Option<(String, Inode)>);
 
 impl MemoryDisk {
@@ -56,20 +57,20 @@ impl MemoryDisk {
         self.0.lock().operations
     }
 
-    /// Lets so many more operations succeed, and then plays the fault.
+    /// Lets `operations` more operations succeed, and then injects `fault`.
     pub fn fail_after(&self, operations: u64, fault: Fault) {
         let mut state = self.0.lock();
         state.fault = Some((state.operations.saturating_add(operations), fault));
     }
 
-    /// The process dies and the machine lives: unsynced writes stay, and stay unsynced.
+    /// Simulates a process crash: unsynced writes remain visible, and remain unsynced.
     pub fn restart(&self) {
         let mut state = self.0.lock();
         (state.fault, state.down) = (None, false);
         state.boot += 1;
     }
 
-    /// The power fails and returns. The seed decides which unsynced writes survive.
+    /// Simulates a power failure. The seed decides which unsynced writes survive.
     pub fn crash(&self, seed: u64) {
         self.restart();
         let (state, mut dice) = (&mut *self.0.lock(), Dice(seed));
@@ -88,7 +89,7 @@ impl MemoryDisk {
         Some(self.0.lock().names.get(name)?.lock().bytes.clone())
     }
 
-    /// Durably changes a file behind the store's back, making it if it is missing.
+    /// Durably changes a file from outside the store, and creates it if it is missing.
     pub fn damage(&self, name: &str, change: impl FnOnce(&mut Vec<u8>)) {
         let mut state = self.0.lock();
         let inode = state.names.entry(name.to_owned()).or_default().clone();
@@ -98,7 +99,7 @@ impl MemoryDisk {
         contents.settle();
     }
 
-    /// Another disk that durably holds what this one shows now.
+    /// A new disk that durably holds the current contents of this one.
     pub fn copy(&self) -> Self {
         let copy = Self::new();
         for (name, inode) in &self.0.lock().names {
@@ -216,7 +217,7 @@ impl File for Handle {
         match self.changing() {
             Ok(mut contents) => contents.write(offset as usize, bytes),
             Err(error) => {
-                // A write that fails may have begun.
+                // A failed write may have been partly applied.
                 self.contents()?.write(offset as usize, &bytes[..bytes.len() / 2]);
                 return Err(error);
             }

@@ -1,7 +1,7 @@
-//! A flat folder of files: all that the store asks of the machine.
+//! The file system interface of the store: one flat directory of files.
 //!
-//! A file's contents last once the file is synced, and its name once the folder is.
-//! Until then a crash may keep any part of a change, or none.
+//! A file's contents are durable once the file is synced, and its name once the directory is
+//! synced. Until then, a crash may keep any part of a change.
 
 mod contents;
 mod directory;
@@ -16,23 +16,23 @@ pub use directory::Folder;
 pub use memory::{Fault, MemoryDisk};
 pub(crate) use read_only::ReadOnly;
 
-/// A folder that one store has to itself.
+/// A directory that one store uses exclusively.
 pub trait Disk: Send + Sync {
     /// The names of the files, sorted.
     fn list(&self) -> io::Result<Vec<String>>;
     /// Opens a file that exists.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
-    /// Makes an empty file, in place of any that has the name.
+    /// Creates an empty file, replacing any file with that name.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
-    /// Gives a file another name in one step, in place of any that has it.
+    /// Renames a file atomically, replacing any file with the new name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
-    /// Removes a name. Whoever has the file open can still read it.
+    /// Removes a file. Open handles can still read it.
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// Makes the names durable.
+    /// Makes the directory's entries durable.
     fn sync(&self) -> io::Result<()>;
-    /// Leaves the disk to others for about so long, between the pieces of a large write.
+    /// Sleeps between the pieces of a large write, to leave the disk to other writers.
     fn pause(&self, time: Duration);
-    /// A number that no stranger can guess.
+    /// An unpredictable number, with which the store salts its checksums.
     fn salt(&self) -> u64;
 }
 
@@ -42,12 +42,12 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills the whole buffer, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// Writes all the bytes, and grows the file if it must.
+    /// Writes all the bytes, and extends the file if necessary.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Shortens the file.
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes the contents durable.
     fn sync(&self) -> io::Result<()>;
-    /// Says that the synced contents will seldom be read, so the memory that caches them can go.
+    /// Advises that the synced contents will rarely be read, so they can leave the page cache.
     fn retire(&self) {}
 }

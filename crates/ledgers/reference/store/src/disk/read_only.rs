@@ -1,7 +1,7 @@
 //! A read-only view of the files whose names begin with a prefix.
 //!
-//! Changes are ignored instead of refused, so that the code that opens a store, which cuts tails
-//! and removes surplus files, can open a quarantined one without harming it.
+//! Changes are ignored instead of failing. The code that opens a store truncates torn tails and
+//! removes surplus files, and can thus open a quarantined store without altering it.
 
 use std::io;
 use std::sync::Arc;

@@ -1,6 +1,7 @@
-//! Finds things in one segment of history: a sorted map from keys to numbers.
+//! The on-disk index of one history segment: a sorted map from keys to numbers.
 //!
-//! It is in memory while its segment grows, and afterwards a file that is searched where it lies.
+//! The index is in memory while its segment grows. It is then written to a file, which is searched
+//! in place by binary search.
 
 use std::ops::RangeInclusive;
 
@@ -14,7 +15,7 @@ use crate::frame::{Frames, OVERHEAD};
 use crate::log::Log;
 use crate::volume::Volume;
 
-/// The file is a frame with the number of pages, then a frame for each page of so many rows.
+/// The file is one frame with the number of pages, then one frame for each page of this many rows.
 const PAGE_ROWS: usize = 32;
 const ROW_BYTES: usize = 1 + 8 + 8 + 8;
 const FIRST_PAGE: u64 = OVERHEAD as u64 + 8;
@@ -30,34 +31,35 @@ pub struct Key {
 canonical!(struct Key { kind, major, minor });
 
 impl Key {
-    /// Leads to the offset of a height's commit.
+    /// The key of the offset of a height's commit record.
     pub fn commit(height: Height) -> Self {
         Self { kind: 0, major: height.0, minor: 0 }
     }
 
-    /// Leads to the offset of a height's seal.
+    /// The key of the offset of a height's seal record.
     pub fn seal(height: Height) -> Self {
         Self { kind: 1, major: height.0, minor: 0 }
     }
 
-    /// Leads to the height that used a nonce.
+    /// The key of the height that used a nonce.
     pub fn nonce(account: AccountId, nonce: u64) -> Self {
         Self { kind: 2, major: account.0, minor: nonce }
     }
 
-    /// Leads to a transaction's height. Half of an id is too much to match someone else's.
+    /// The key of a transaction's height. It uses 128 bits of the id, too many to match another's
+    /// on purpose.
     pub fn transaction(id: &Digest) -> Self {
         let mut id = &id.0[..];
         Self { kind: 3, major: id.get_u64(), minor: id.get_u64() }
     }
 
-    /// Leads to that same height, if it brought the account any notice.
+    /// A key that is present if `height` delivered a notice to `account`. Its value is that height.
     pub fn notice(account: AccountId, height: Height) -> Self {
         Self { kind: 4, major: account.0, minor: height.0 }
     }
 
-    /// Leads to that same height, if the source's committee changed in it: only then can the
-    /// cursor of its lane have moved back.
+    /// A key that is present if the committee of `source` changed at `height`. Only then can the
+    /// lane's cursor have moved back. Its value is that height.
     pub fn followed(source: LedgerId, height: Height) -> Self {
         Self { kind: 5, major: source.0.into(), minor: height.0 }
     }

@@ -1,7 +1,7 @@
-//! Questions to the history as it stood at one moment. None of them holds up a commit.
+//! Queries on a consistent view of the history. They never block a commit.
 //!
-//! A transaction is sought in each segment's index, newest first, so a miss costs one search for
-//! each segment kept. Messages need no index: the headers count them.
+//! A transaction is searched for in each segment's index, newest first, so a miss costs one search
+//! for each segment. Messages need no index, because the headers count them.
 
 use std::sync::Arc;
 
@@ -64,7 +64,8 @@ impl View {
         })
     }
 
-    /// A recovery can move a lane's cursor back, and then it is the last application that counts.
+    /// The height that applied a message. A governance recovery can move a cursor back, and then
+    /// the last application counts.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
         let covers = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
@@ -83,7 +84,8 @@ impl View {
         Ok(self.unless_inherited(found))
     }
 
-    /// Like [`Self::find_applied`], as things stood before the last handover followed by `height`.
+    /// Like [`Self::find_applied`], but as of just before the last handover that was followed up to
+    /// `height`.
     pub fn find_applied_earlier(
         &self,
         source: LedgerId,
@@ -111,12 +113,13 @@ impl View {
         Ok(found.map_or(Lookup::NotYet, |found| self.unless_inherited(found)))
     }
 
-    /// If the newest header is `past` something, a height at which it came to be, or else `start`.
+    /// Finds a height at which the predicate `past` became true, or `start` if it was already true
+    /// there. Returns `None` if it is false for the newest header.
     fn crossing(&self, start: Height, past: impl Fn(&Header) -> bool) -> Result<Option<Height>> {
         let before = |height| {
             Ok(!self.stored(Height(height))?.here().is_some_and(|at| past(&at.commit.header)))
         };
-        // Most questions are about the last few blocks, so the search widens from the tip.
+        // Most queries concern the last few blocks, so this is an exponential search from the tip.
         let (mut low, mut high) = (self.committed.0, self.committed.0);
         while !before(low)? {
             if low <= start.0 {
@@ -127,7 +130,8 @@ impl View {
         (low < high).then(|| partition_point(low + 1..high, before).map(Height)).transpose()
     }
 
-    /// The oldest header, which is beyond the retention, also counts all that was pruned.
+    /// Reports a match at the oldest header as `Pruned`, because its counts include everything that
+    /// was pruned.
     fn unless_inherited(&self, found: Height) -> Lookup<Height> {
         if found == self.oldest() && found > Height(1) {
             Lookup::Pruned

@@ -1,7 +1,7 @@
-//! What each final block did, for consecutive heights from the oldest kept to the newest.
+//! The history: the header, events and finality proof of each final block, for consecutive heights.
 //!
-//! A commit is visible only once it is durable. A start reads the newest segment, and any whose
-//! index had not been filed yet, however long the history is.
+//! A commit is visible only once it is durable. Recovery reads only the newest segment, and any
+//! whose index had not been written yet, however long the history is.
 
 mod index;
 mod lookup;
@@ -26,14 +26,15 @@ use crate::log::Log;
 use crate::volume::Volume;
 use crate::{Error, Lookup, Options, Result};
 
-/// Indexes are filed in the background. If so many are still in memory, a commit does it.
+/// Indexes are normally written in the background. If this many are still in memory, a commit
+/// writes them.
 const MOST_UNFILED: usize = 4;
 
 pub struct History {
     volume: Volume,
     options: Options,
     active: Mutex<Option<Active>>,
-    /// Held while anything but the newest segment changes.
+    /// The lock that is held while anything but the newest segment changes.
     upkeep: Mutex<()>,
     view: RwLock<View>,
 }
@@ -44,7 +45,7 @@ struct Active {
     began_ms: u64,
 }
 
-/// A sealed height that a peer supplied, verified.
+/// A sealed block from a peer, after verification.
 pub struct Fetched {
     pub finality: SignedHeader,
     pub block: Block,
@@ -102,7 +103,8 @@ impl History {
         Ok(())
     }
 
-    /// Segments end by age too, or a quiet ledger would outstay its retention.
+    /// Whether the active segment has room. Segments also end by age, or a quiet ledger could never
+    /// prune.
     fn has_room(&self, active: &Active, time_ms: u64) -> bool {
         active.log.end() < self.options.segment_bytes / 4
             && time_ms.saturating_sub(active.began_ms) <= (self.options.retention_ms / 4).max(1000)
@@ -135,7 +137,7 @@ impl History {
         self.active.lock().as_mut().map_or(Ok(()), |active| active.log.sync())
     }
 
-    /// Moves `first_unsealed` over the heights that are sealed or pruned.
+    /// Advances `first_unsealed` past the heights that are sealed or pruned.
     fn pass_seals(&self) -> Result<()> {
         let reached = self.volume.read(|| {
             let view = self.view();
@@ -150,7 +152,8 @@ impl History {
         Ok(())
     }
 
-    /// Writes a whole segment of heights, given oldest first, that no open history has yet.
+    /// Writes a complete segment from `heights`, oldest first, without adding it to any open
+    /// history.
     pub fn write_segment(volume: &Volume, heights: &[Fetched]) -> Result<Option<Arc<Segment>>> {
         let Some(oldest) = heights.first() else { return Ok(None) };
         let index = Index::Memory(Default::default());
@@ -172,7 +175,7 @@ impl History {
         Ok(Some(Arc::new(segment)))
     }
 
-    /// Puts older heights in front, unless pruning has moved the front away from them.
+    /// Prepends older heights, and returns false if they no longer adjoin the oldest stored height.
     pub fn prepend(&self, heights: &[Fetched]) -> Result<bool> {
         let _upkeep = self.upkeep.lock();
         let end = self.view().oldest();
@@ -191,7 +194,7 @@ impl History {
         self.view().segments.windows(2).try_for_each(|pair| pair[0].file_index(pair[1].first))
     }
 
-    /// Removes the segments that lie wholly below `needed` and ended by `horizon_ms`.
+    /// Removes the segments that are entirely below `needed` and no newer than `horizon_ms`.
     pub fn prune(&self, needed: Height, horizon_ms: u64) -> Result<()> {
         let _upkeep = self.upkeep.lock();
         for pair in self.view().segments.windows(2) {
@@ -207,7 +210,7 @@ impl History {
     }
 }
 
-/// The first number in the range that is not `before`, where all that are come first.
+/// A binary search for the first number in `range` for which `before` is false.
 fn partition_point(range: Range<u64>, before: impl Fn(u64) -> Result<bool>) -> Result<u64> {
     let Range { mut start, mut end } = range;
     while start < end {

@@ -1,4 +1,4 @@
-//! Finds the history that is on disk, and refuses one with a hole in it.
+//! Opens the history on disk, recovers its newest segment, and reports any gap as corruption.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,7 +30,8 @@ impl History {
             segment.file_index(Height(end))?;
             segments.push(Arc::new(segment));
         }
-        // An index is filed only once a later segment is durable, and is removed before its own.
+        // An index is written only once a later segment is durable, and is removed before its own
+        // segment.
         if let Some(orphan) = ends.pop_first() {
             let name = volume.name(Kind::Index, &<[u64; 2]>::from(orphan));
             return Err(Error::corrupt(&name, "history that it follows or precedes is missing"));
@@ -55,7 +56,8 @@ impl History {
         Ok(history)
     }
 
-    /// Opens a damaged history for reading by height. It trusts no index file, and may have holes.
+    /// Opens a damaged history for reading by height. It ignores index files, and the result may
+    /// have gaps.
     pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
         let (mut view, mut segments) = (View::default(), Vec::new());
         for first in volume.list::<1>(Kind::History)?.concat() {

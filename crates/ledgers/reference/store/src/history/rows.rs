@@ -1,7 +1,9 @@
-//! The index of a segment that still grows: a few sorted lists, each over twice the size of the next.
+//! The in-memory index of the active segment: a few sorted lists, each more than twice the size of
+//! the next, as in a log-structured merge tree.
 //!
-//! A commit brings thousands of rows with random keys. A tree would miss the cache for each of
-//! them, where sorting and merging go through memory in order. Of rows with one key, the last counts.
+//! A commit adds thousands of rows with random keys. A search tree would miss the cache for each,
+//! while sorting and merging access memory sequentially. Among rows with the same key, the last one
+//! wins.
 
 use std::ops::RangeInclusive;
 
@@ -40,7 +42,8 @@ impl Rows {
     }
 }
 
-/// The standard sort is stable, and only merges what is already in sorted stretches.
+/// Sorts rows, and keeps the last for each key. The standard sort is stable, and merges sorted runs
+/// cheaply.
 fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
     rows.sort_by_key(|(key, _)| *key);
     rows.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 = later.1).is_some());

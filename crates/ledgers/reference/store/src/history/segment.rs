@@ -1,7 +1,8 @@
-//! One file of history, for a run of heights, and what its frames mean.
+//! One history segment, which is a file for a range of heights, and its record types.
 //!
-//! A height is its outcomes followed by its commit; only the commit makes it count. Its seal
-//! comes later, and may land in a later segment.
+//! A height consists of an outcomes record followed by a commit record, and counts only once the
+//! commit record is there. Its seal record, the finality proof, comes later and may be in a later
+//! segment.
 
 use std::ops::RangeInclusive;
 
@@ -18,7 +19,7 @@ use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
-// Each frame's first byte.
+// The record types, one of which is the first byte of each frame.
 const OUTCOMES: u8 = 0;
 const COMMIT: u8 = 1;
 const SEAL: u8 = 2;
@@ -29,11 +30,11 @@ pub type Signatures = Vec<(u16, Signature)>;
 #[derive(Clone)]
 pub struct Commit {
     pub header: Header,
-    /// How much of each outbound lane was acknowledged, at least.
+    /// A lower bound on the acknowledged count of each outbound lane.
     pub acknowledged: Vec<u64>,
-    /// All heights below this had been sealed.
+    /// All heights below this one were sealed when the commit was written.
     pub first_unsealed: Height,
-    /// The block's place in the block log, unless it came from a peer along with its outcomes.
+    /// The block's location in the block log, or `None` if it came from a peer with its outcomes.
     pub kept: Option<Place>,
     /// The offset of the outcomes. A block that was not kept follows the commit.
     pub outcomes: u64,
@@ -50,7 +51,7 @@ pub struct Outcomes {
 
 canonical!(struct Outcomes { entries, notices });
 
-/// The rows that find a height's outcomes.
+/// The index rows for a height's events and notices.
 fn rows(
     entries: &[LedgerEvent],
     notices: &[(AccountId, MessageId)],
@@ -67,7 +68,7 @@ fn rows(
     entries.flatten().chain(notices).map(move |key| (key, height.0))
 }
 
-/// Adds frames to a segment's log, and gathers the rows that will find them.
+/// Appends records to a segment, and collects their index rows.
 pub struct SegmentWriter<'a> {
     pub log: &'a mut Log,
     pub rows: Vec<Row>,
@@ -103,7 +104,7 @@ impl SegmentWriter<'_> {
     }
 }
 
-/// Remakes a segment's index from its frames.
+/// Rebuilds a segment's index from its records.
 #[derive(Default)]
 pub struct Scan {
     pub rows: Rows,
@@ -117,7 +118,8 @@ impl Scan {
         match payload[0] {
             OUTCOMES => self.outcomes = Some(file.decode(value)?),
             COMMIT => {
-                // A copy, since the newest commit must not keep the whole file in memory.
+                // The bytes are copied, so that the newest commit does not keep the whole file in
+                // memory.
                 let commit: Commit = file.decode(Bytes::copy_from_slice(&value))?;
                 let height = commit.header.height;
                 self.rows.extend([(Key::commit(height), offset)]);
@@ -136,7 +138,7 @@ impl Scan {
     }
 }
 
-/// A frame that is looked up by its height.
+/// A record that is indexed by its height.
 pub enum Landmark {
     Commit(Height),
     Seal(Height),
@@ -181,7 +183,7 @@ impl Segment {
         matches!(*self.index.read(), Index::File(_))
     }
 
-    /// Moves the index of a segment that ends before `end`, and no longer grows, to its file.
+    /// Writes the index of a finished segment, whose heights end before `end`, to its file.
     pub fn file_index(&self, end: Height) -> Result<()> {
         let name = self.volume.name(Kind::Index, &[self.first.0, end.0]);
         match &*self.index.read() {
@@ -225,7 +227,7 @@ impl Segment {
     }
 }
 
-/// A commit that has been read, and the way to the rest of its height.
+/// A commit record that has been read, with access to the other records of its height.
 pub struct Stored {
     pub commit: Commit,
     file: Frames,
@@ -237,7 +239,8 @@ impl Stored {
         Ok(self.file.get::<(u8, Outcomes)>(self.commit.outcomes)?.1)
     }
 
-    /// The block, where the commit points at none in the block log.
+    /// Reads the block that follows the commit record, for a commit with no location in the block
+    /// log.
     pub fn fetched_block(&self) -> Result<Block> {
         Ok(self.file.get::<(u8, Block)>(self.next)?.1)
     }

@@ -1,9 +1,9 @@
-//! Fetches the nodes for consistency proofs from before a restored snapshot, newest first, so that a
-//! validator can return after every replica has lost its disk in turn.
+//! Backfills the Merkle nodes for consistency proofs from before a restored snapshot, newest first.
+//! A validator can then return even after every replica has lost its disk in turn.
 //!
-//! Each chunk must hash to the tree at which the lane's own nodes begin, so no peer can supply a false
-//! node. A Byzantine peer can supply fewer than it should. This replica then lacks some proofs, and
-//! validators get those from another.
+//! Each chunk must hash to the tree at which the lane's stored nodes begin, so no peer can supply a
+//! false node. A Byzantine peer can withhold nodes, and validators then get those proofs from
+//! another replica.
 
 use tidewater_protocol::{Frontier, Genesis, LedgerId};
 
@@ -12,8 +12,8 @@ use super::{ArchiveChunk, Peers, Request, Response};
 use crate::outbox::CHUNK_PAGES;
 use crate::{Lookup, Result, Store};
 
-/// Extends each lane's archive backwards until no peer of replica `me` has more. What was fetched
-/// stays if it is interrupted. It asks nothing about a lane whose archive is complete or old.
+/// Extends each lane's archive backwards until no peer of replica `me` has more. An interruption
+/// keeps what was fetched. It sends no request for a lane whose archive is complete or old enough.
 pub async fn backfill_archive(
     store: &Store,
     peers: &impl Peers,
@@ -21,7 +21,8 @@ pub async fn backfill_archive(
     me: u16,
     now_ms: u64,
 ) -> Result<()> {
-    // Waiting for the full time would fetch again what has just expired here.
+    // Only half of the retention is backfilled, or nodes that have just expired would be fetched
+    // again.
     let old_ms = store.horizon_ms(now_ms).saturating_sub(store.options.proof_retention_ms / 2);
     for destination in genesis.ledger_ids() {
         if store.current().lanes[destination.index()].is_archived_back_to(old_ms) {
@@ -31,7 +32,7 @@ pub async fn backfill_archive(
         while let Lookup::Found(mut chunk) =
             store.ask_lane(destination, |lane| lane.archive_start().map(Lookup::Found))?
         {
-            // Small answers are joined, so that no peer can fill the folder with small files.
+            // Small responses are merged, so that no peer can fill the directory with small files.
             let mut pruned_ms = None;
             while chunk.pages().count() < CHUNK_PAGES as usize
                 && let Some(older) = fetch(&suppliers, destination, &chunk).await

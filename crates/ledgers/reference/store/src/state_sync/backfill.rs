@@ -1,8 +1,8 @@
-//! Fetches the history from before a restored snapshot, newest first, so that receipts and
-//! notices outlive the loss of every replica's disk in turn.
+//! Backfills the history from before a restored snapshot, newest first, so that receipts and
+//! notices survive the loss of every replica's disk in turn.
 //!
-//! Each header must be the parent of the one above it, so one honest peer is enough.
-//! Acknowledged messages are not fetched: only their transactions and entries are.
+//! Each header must be the parent of the one above it, so one honest peer is enough. Acknowledged
+//! messages are not fetched, but their transactions and events are.
 
 use tidewater_protocol::{Encode, Genesis, Header, Height};
 
@@ -12,9 +12,9 @@ use super::{Peers, Request, Response};
 use crate::history::Fetched;
 use crate::{Lookup, Result, Store};
 
-/// Extends the history downwards until it is as old as the retention, or no peer of replica `me`
-/// has more, and tells the oldest height held. What was fetched stays if it is interrupted.
-/// It asks nothing when nothing is missing.
+/// Extends the history backwards until it covers the retention period, or no peer of replica `me`
+/// has more. Returns the oldest stored height. An interruption keeps what was fetched, and no
+/// request is sent if nothing is missing.
 pub async fn backfill(
     store: &Store,
     peers: &impl Peers,
@@ -48,7 +48,7 @@ pub async fn backfill(
     Ok(store.oldest())
 }
 
-/// One or more of the heights just below a header, going down.
+/// Fetches and verifies one or more of the blocks just below the header `above`, newest first.
 async fn below(
     suppliers: &PeerSet<'_, impl Peers>,
     above: &Header,

@@ -1,17 +1,17 @@
-//! A height from a peer's history, and how it is checked without executing it.
-//! Assumes that an honest replica votes for no block with a delivery that does not prove itself.
+//! A block from a peer's history, and its verification without execution. This assumes that an
+//! honest replica never votes for a block with an invalid range proof.
 
 use tidewater_ledger_state::{AccountId, Applied, Block, Body, LedgerEvent, events_head};
 use tidewater_protocol::{Delivery, Digest, Genesis, MessageId, SignedHeader, canonical};
 
 use crate::history::{Fetched, Outcomes};
 
-/// A sealed block and what it did, as a peer tells it.
+/// A sealed block and its events, as sent by a peer and not yet verified.
 #[derive(Clone, Debug)]
 pub struct HistoricBlock {
-    /// Its header, signed.
+    /// The block's finality proof.
     pub finality: SignedHeader,
-    /// Its outcomes.
+    /// The block's events.
     pub entries: Vec<LedgerEvent>,
     /// The block.
     pub block: Block,
@@ -20,8 +20,9 @@ pub struct HistoricBlock {
 canonical!(struct HistoricBlock { finality, entries, block });
 
 impl HistoricBlock {
-    /// Checks every byte against the digest of a header that is already trusted.
-    /// No header commits to the notices, so they are worked out from the messages.
+    /// Verifies the block, its events and its finality proof against a trusted header digest
+    /// (protocol.md, section 4). No header commits to the notices, so they are derived from the
+    /// messages.
     pub(super) fn verify(self, trusted: &Digest, genesis: &Genesis) -> Option<Fetched> {
         let Self { finality, entries, block } = self;
         let proves = |delivery: &Delivery| {

@@ -1,4 +1,5 @@
-//! What replicas ask each other about their stores. No request can raise the bound on its response.
+//! The requests and responses of state sync. Every response has a size limit that no request can
+//! raise.
 
 use std::ops::Range;
 
@@ -7,46 +8,46 @@ use tidewater_protocol::{BatchWithProof, Height, LedgerId, Sequence, canonical};
 
 use super::{ArchiveChunk, HistoricBlock, Manifest};
 
-/// A response ends once it is this long. One large block may take it beyond.
+/// A response ends once it reaches this size. Its last block may exceed the limit.
 pub const RESPONSE_BYTES: usize = 4 << 20;
 
-/// A response has no more heights than this.
+/// The most blocks in one response.
 pub const RESPONSE_HEIGHTS: usize = 256;
 
-/// A question to a peer.
+/// A state sync request to a peer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// Which snapshots it holds.
+    /// Requests the manifests of the peer's snapshots.
     Manifests,
-    /// A part of a snapshot.
+    /// Requests one chunk of a snapshot.
     Chunk {
         /// The snapshot's height.
         height: Height,
-        /// Which of its manifest's chunks.
+        /// The chunk's index in the manifest.
         index: u32,
     },
-    /// The start of some outbound messages.
+    /// Requests a prefix of a range of outbound messages, with a range proof.
     Excerpt {
-        /// Their lane.
+        /// The destination of the lane.
         destination: LedgerId,
-        /// The messages. The proof is for the lane as it was when it ended with them.
+        /// The sequence numbers. The proof is for the lane at the size at which this range ends.
         range: Range<Sequence>,
     },
-    /// Sealed blocks, going up, for a replica that will execute them.
+    /// Requests sealed blocks in ascending order, for catch-up.
     Blocks {
-        /// Their heights. The response may end sooner.
+        /// The heights of the blocks. The response may cover only a prefix.
         heights: Range<Height>,
     },
-    /// Sealed blocks and what they did, going down, for a replica that is already past them.
+    /// Requests sealed blocks with their events in descending order, for backfill.
     History {
-        /// The first height, and the greatest.
+        /// The first and greatest height.
         from: Height,
     },
-    /// The nodes for consistency proofs, going back from where the asker's own begin.
+    /// Requests the Merkle nodes for consistency proofs that precede the requester's own.
     Archive {
-        /// Their lane.
+        /// The destination of the lane.
         destination: LedgerId,
-        /// The page of the lane before which they end.
+        /// The page of the lane before which the nodes end.
         end: u64,
     },
 }
@@ -60,7 +61,8 @@ canonical!(enum Request {
     5 => Archive { destination, end },
 });
 
-/// A peer's answer, unverified. No honest list of heights is empty.
+/// A peer's response, which is not yet verified. An honest peer never sends an empty list of
+/// blocks.
 #[derive(Clone, Debug)]
 pub enum Response {
     /// Answers [`Request::Manifests`].
@@ -69,15 +71,15 @@ pub enum Response {
     Chunk(Bytes),
     /// Answers [`Request::Excerpt`].
     Excerpt(BatchWithProof),
-    /// Answers [`Request::Blocks`]. A block's entries are left out if they cannot be read.
+    /// Answers [`Request::Blocks`]. A block's events are omitted if they cannot be read.
     Blocks(Vec<HistoricBlock>),
     /// Answers [`Request::History`].
     History(Vec<HistoricBlock>),
-    /// The peer does not hold anything so old.
+    /// The peer has pruned the data.
     Pruned,
-    /// The peer has not got so far.
+    /// The peer does not have the data yet.
     NotYet,
-    /// The peer is being repaired and lacks this, but may hold whatever is asked for next.
+    /// The peer is under repair and lacks this data, but may be able to serve the next request.
     Damaged,
     /// Answers [`Request::Archive`].
     Archive(ArchiveChunk),

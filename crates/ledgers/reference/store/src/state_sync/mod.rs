@@ -1,11 +1,11 @@
-//! Brings an empty or old store up to date from the ledger's other replicas.
+//! State sync: brings an empty or outdated store up to date from the ledger's other replicas.
 //!
-//! Nothing that a peer says is believed unless it proves itself, or f + 1 peers say the same.
-//! The replica's own quarantined stores are a further supplier, and their manifests are trusted.
-//! A liar or a silent peer costs one wasted question. Each answer that is accepted is a step
-//! towards a goal that was vouched for, so every transfer ends.
+//! Data from a peer is accepted only with a proof, or if f + 1 peers agree on it. The replica's own
+//! quarantined stores are a further source, and their manifests are trusted. A Byzantine or silent
+//! peer costs one wasted request. Each accepted response makes progress towards a trusted target,
+//! so every sync ends.
 //!
-//! [`restore`] and [`backfill`] write to the disk as they go, blocking the thread that polls them.
+//! [`restore`] and [`backfill`] write to the disk, and so block the thread that polls them.
 
 mod archive;
 mod backfill;

@@ -1,8 +1,8 @@
-//! The peers that one transfer still listens to.
+//! Peer selection for one state sync.
 //!
-//! Each question goes to the peer that has taken the least time so far, so a slow one gets few and
-//! does not set the pace. One that fails a question, by silence,
-//! ignorance or a lie, is not asked again until the next transfer, unless it says that it is damaged.
+//! Each request goes to the peer that has used the least time so far, so a slow peer gets few
+//! requests. A peer that times out, lacks the data or sends invalid data is not asked again during
+//! this sync, unless it reports that it is under repair.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,12 +15,12 @@ use super::{Manifest, Request, Response, serve_quarantined};
 use crate::Store;
 use crate::snapshots::KEPT;
 
-/// The way to a ledger's other replicas.
+/// The transport to a ledger's other replicas.
 pub trait Peers {
-    /// The answer of the replica with this index, or `None` if it sends none in good time.
+    /// Sends a request to the replica with index `peer`. Returns `None` on a timeout.
     fn ask(&self, peer: u16, request: Request) -> impl Future<Output = Option<Response>>;
 
-    /// The time since any fixed moment.
+    /// The time on a monotonic clock.
     fn now(&self) -> Duration;
 }
 
@@ -28,7 +28,7 @@ pub(super) struct PeerSet<'a, P> {
     store: &'a Store,
     peers: &'a P,
     turns: Mutex<VecDeque<u16>>,
-    /// By peer, how long its answers have taken together.
+    /// The total response time of each peer.
     taken: Mutex<BTreeMap<u16, Duration>>,
     liars: usize,
 }
@@ -40,8 +40,8 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         Self { store, peers, turns, taken: Mutex::default(), liars: faults(replicas) }
     }
 
-    /// The newest manifest that more peers offer than can be lying, or that a quarantined store
-    /// holds. From then on only peers that answered are asked.
+    /// The newest manifest that f + 1 peers offer, or that a quarantined store holds. Peers that do
+    /// not respond are dropped from the set.
     pub async fn vouched_manifest(&mut self) -> Option<Manifest> {
         let asked = std::mem::take(self.turns.get_mut());
         let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
@@ -70,8 +70,8 @@ impl<'a, P: Peers> PeerSet<'a, P> {
             .cloned()
     }
 
-    /// The first answer that `verify` accepts, or `None` once every peer has been asked.
-    /// Calls that overlap begin with different peers.
+    /// The first response that `verify` accepts, or `None` once every peer has been asked.
+    /// Concurrent calls begin with different peers.
     pub async fn fetch<T>(
         &self,
         request: Request,
@@ -97,7 +97,7 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         }
     }
 
-    /// The peer that has taken least, of those not `asked`. Equals take turns.
+    /// The peer that has used the least time, among those not in `asked`. Ties rotate.
     fn next_turn(&self, asked: &[u16]) -> Option<u16> {
         let (mut turns, taken) = (self.turns.lock(), self.taken.lock());
         let unasked = turns.iter().enumerate().filter(|(_, peer)| !asked.contains(peer));

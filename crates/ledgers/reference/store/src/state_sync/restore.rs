@@ -1,8 +1,9 @@
-//! Replaces a store's state with a snapshot that its peers vouch for.
+//! Restores a store from a snapshot that f + 1 peers offer.
 //!
-//! The new state is built beside the old, which is still served, and takes its place in one step:
-//! a crash or a failure on the way changes nothing. Kept blocks stay. The old history does not
-//! join the snapshot, so it goes, and [`super::backfill`] fetches it again.
+//! The new generation is built beside the old one, which is still served, and replaces it
+//! atomically. A crash or failure before that changes nothing. The block log is kept. The old
+//! history does not adjoin the snapshot, so it is discarded, and [`super::backfill`] fetches it
+//! again.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_protocol::{
@@ -19,14 +20,15 @@ use crate::snapshots::{Pace, Snapshots, check_version};
 use crate::volume::Volume;
 use crate::{Result, Store};
 
-/// How many chunks, or lanes, are fetched at once. It is fewer than one peer serves at once.
+/// The number of chunks or lanes fetched in parallel. It is below the number of requests that one
+/// peer serves at once.
 const IN_PARALLEL: usize = 5;
 
-/// Installs the newest snapshot that f + 1 of the peers of replica `me` offer, with its block, its
-/// finality proof and every message that was unacknowledged at it, and tells its height.
+/// Installs the newest snapshot that f + 1 peers of replica `me` offer, with its block, its
+/// finality proof and its unacknowledged messages. Returns the snapshot's height.
 ///
-/// `None` leaves the store as it was: either nothing newer than its own state is vouched for, or
-/// the peers fell silent or moved on. Asking again later may then succeed.
+/// `None` means that the store is unchanged, because no newer snapshot is offered or the peers
+/// stopped serving it. A later attempt may succeed.
 pub async fn restore(
     store: &Store,
     peers: &impl Peers,
@@ -87,7 +89,7 @@ async fn books(suppliers: &PeerSet<'_, impl Peers>, manifest: &Manifest) -> Opti
     Some(books)
 }
 
-/// Fetches and syncs all that a lane must hold.
+/// Fetches and syncs the unacknowledged messages of one lane.
 async fn refill(
     suppliers: &PeerSet<'_, impl Peers>,
     store: &Store,
@@ -115,7 +117,8 @@ async fn refill(
     Ok(Some(mark))
 }
 
-/// The messages from `first` on, and the tree before them.
+/// Fetches and verifies messages from `first` on, and returns them with the tree's frontier before
+/// them.
 async fn excerpt(
     suppliers: &PeerSet<'_, impl Peers>,
     lane: Lane,
@@ -125,7 +128,8 @@ async fn excerpt(
     let verify = |response| {
         let Response::Excerpt(excerpt) = response else { return None };
         let run = &excerpt.messages;
-        // A peer that doles out true messages a few at a time is no help either.
+        // A response must be full, or a peer could stall the sync by sending a few valid messages
+        // at a time.
         let is_full =
             run.end().0 == head.size || run.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
         let fits = is_full && run.lane() == lane && run.first().0 == first;

@@ -1,4 +1,5 @@
-//! Answers a peer. The work for one request is bounded; limiting their rate is up to the caller.
+//! Serves state sync requests. The work for one request is bounded, and the caller limits their
+//! rate.
 
 use tidewater_protocol::{Encode, Height};
 
@@ -7,8 +8,8 @@ use super::{HistoricBlock, Manifest, Request, Response};
 use crate::snapshots::KEPT;
 use crate::{Lookup, Result, Store};
 
-/// What this store has to say. An error is this replica's own trouble, and never the asker's doing.
-/// During a repair, what the new store lacks comes from the quarantined ones.
+/// Answers a request. An error means a local storage failure, and a request cannot cause one.
+/// During a repair, data that the new store lacks comes from the quarantined stores.
 pub fn serve(store: &Store, request: &Request) -> Result<Response> {
     Ok(match answer(store, request)? {
         response if store.salvageable().is_none() => response,
@@ -18,7 +19,7 @@ pub fn serve(store: &Store, request: &Request) -> Result<Response> {
     })
 }
 
-/// What the quarantined stores alone have to say.
+/// Answers a request from the quarantined stores only.
 pub fn serve_quarantined(store: &Store, request: &Request) -> Response {
     if *request == Request::Manifests {
         return newest_manifests(store, Vec::new());
@@ -31,7 +32,7 @@ pub fn serve_quarantined(store: &Store, request: &Request) -> Response {
         .unwrap_or(Response::Damaged)
 }
 
-/// The newest of `manifests` and of the quarantined stores' own.
+/// The newest among `manifests` and the manifests of the quarantined stores.
 fn newest_manifests(store: &Store, mut manifests: Vec<Manifest>) -> Response {
     for old in store.quarantined.read().iter().flat_map(|it| &it.store) {
         manifests.extend(old.current().snapshots.kept().into_iter().map(|it| it.manifest));
@@ -58,9 +59,11 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             .map(Response::Excerpt),
         Request::Blocks { ref heights } => {
             let sealed = |height| {
-                // They only save the asker work, so damage to them must not withhold the block.
+                // The events only save the requester work, so damage to them must not withhold the
+                // block.
                 let record = store.record(height).ok().and_then(Lookup::here);
-                // Nor must their size, so they get a third of a frame at most.
+                // Their size must not withhold it either, so they are omitted above a third of the
+                // largest message.
                 let entries = record.map(|record| record.entries);
                 let entries =
                     entries.filter(|it| it.to_bytes().len() <= 20 << 20).unwrap_or_default();
@@ -97,7 +100,8 @@ fn past(store: &Store, height: Height) -> Result<Lookup<HistoricBlock>> {
     })
 }
 
-/// As many of the first heights as are held and fit, or the reason that the very first is not.
+/// Reads the longest prefix of `heights` that is stored and fits in a response. If the first height
+/// is absent, returns the reason.
 fn gather<T: Encode>(
     heights: impl Iterator<Item = u64>,
     read: impl Fn(Height) -> Result<Lookup<T>>,

@@ -1,4 +1,4 @@
-//! Consistency proofs from checkpoints whose messages were pruned.
+//! Tests of consistency proofs from checkpoints whose messages were pruned.
 
 use futures::executor::block_on;
 use tidewater_ledger_store::state_sync::{backfill_archive, restore};
@@ -9,10 +9,11 @@ use crate::chain::*;
 use crate::peers::Conduct::*;
 use crate::peers::Three;
 
-/// When all of the chain has outlived the retention.
+/// A time at which the whole test chain is beyond the retention period.
 const LATER_MS: u64 = 100_000;
 
-/// Whether the store has the proof between the lane's heads at two heights. It must be valid.
+/// Whether the store has the proof between the lane's heads at two heights. Panics if it is
+/// invalid.
 fn proves(store: &Store, old: u64, new: u64) -> bool {
     let (old, new) = (head(old, PARTNER), head(new, PARTNER));
     let proof = store.consistency(PARTNER, old.size, new.size).unwrap().here();
@@ -42,7 +43,8 @@ fn every_checkpoint_is_proved_consistent_with_every_later_one_after_pruning_and_
 
 #[test]
 fn the_nodes_for_proofs_go_after_their_own_retention() {
-    // A new start, since the pages of so short a lane would all stay in memory.
+    // The store is reopened, because the pages of so short a lane would otherwise all stay in
+    // memory.
     let store = start(&played(HEIGHTS).0).unwrap();
     store.prune(LATER_MS, &[]).unwrap();
     store.prune(LATER_MS + options().proof_retention_ms, &[]).unwrap();

@@ -1,5 +1,5 @@
-//! Asks a store everything, and holds each answer against the chain. An error is passed on, and
-//! a wrong answer panics.
+//! Runs every query on a store, and compares each result with the test chain. An error is returned,
+//! and a wrong result panics.
 
 use tidewater_ledger_state::{AccountId, LedgerEvent, TransactionEvent};
 use tidewater_ledger_store::{Lookup, Notice, Result, Store};
@@ -64,7 +64,7 @@ fn notices(store: &Store, account: AccountId) -> Result<()> {
     Ok(())
 }
 
-/// Only what was acknowledged may be missing, and only from the front.
+/// Audits one lane. Only a prefix of acknowledged messages may be missing.
 fn lane(store: &Store, to: LedgerId) -> Result<()> {
     let committed = store.committed().0;
     let (tip, mut begun) = (head(committed, to), false);

@@ -1,5 +1,5 @@
-//! Sixty heights of ledger 0, a second apart. It trades notices with ledger 1, which acknowledges
-//! them, and sends to ledger 2, which never does.
+//! The test chain: sixty blocks of ledger 0, one second apart. It exchanges notices with ledger 1,
+//! which acknowledges them, and sends to ledger 2, which never does.
 
 use std::sync::{Arc, LazyLock};
 
@@ -34,7 +34,7 @@ pub struct Step {
     pub block: Block,
     pub executed: ExecutedBlock,
     pub finality: SignedHeader,
-    /// At every tenth height.
+    /// The state snapshot, at every tenth height.
     pub snapshot: Option<Bytes>,
 }
 
@@ -46,7 +46,7 @@ pub fn head(height: u64, destination: LedgerId) -> TreeHead {
     step(height).executed.header.outbound[destination.index()]
 }
 
-/// Files so small that a few heights fill one.
+/// Options with segments so small that a few heights fill one.
 pub fn options() -> Options {
     let options = Options::new(GENESIS.network, LedgerId(0), 3);
     Options { segment_bytes: 24 << 10, retention_ms: RETENTION_MS, ..options }
@@ -66,7 +66,7 @@ pub fn start(disk: &(impl Disk + Clone + 'static)) -> Result<Store> {
     Ok(store)
 }
 
-/// Plays the chain up to a height, with the clock standing at 0 so that nothing is pruned.
+/// Commits the chain up to height `to`, with the clock at 0 so that nothing is pruned.
 pub fn play(store: &Store, to: u64) -> Result<()> {
     for height in store.committed().0 + 1..=to {
         let Step { block, executed, finality, snapshot } = step(height);
@@ -146,7 +146,7 @@ impl Ledger {
         Step { block, executed, finality, snapshot }
     }
 
-    /// What the last block sent to a ledger.
+    /// A delivery of the messages that the last block sent to ledger `to`.
     fn delivery(&self, to: LedgerId) -> Option<Delivery> {
         let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];

@@ -1,4 +1,5 @@
-//! Damaged, missing and mismatched files give an error or the truth, and never a wrong answer.
+//! Tests that damaged, missing and mismatched files give an error or a correct result, never a
+//! wrong one.
 
 use tidewater_ledger_store::{Disk, Error, Fault, MemoryDisk, Scrubber, Store};
 use tidewater_protocol::Height;
@@ -6,7 +7,7 @@ use tidewater_protocol::Height;
 use crate::audit::audit;
 use crate::chain::{play, played, start, step};
 
-/// How far the store reaches if it is sound, or `None` if it is reported as corrupt.
+/// The store's committed height if it is intact, or `None` if it is reported as corrupt.
 fn verdict(disk: &MemoryDisk) -> Option<u64> {
     match start(disk).and_then(|store| audit(&store).map(|()| store.committed().0)) {
         Ok(committed) => Some(committed),
@@ -80,7 +81,8 @@ fn a_copy_of_a_live_folder_is_an_older_store_or_is_corrupt() {
     let moments: Vec<_> = (1..=45).map(moment).collect();
     let mut verdicts = Vec::new();
     for seed in 0..400_usize {
-        // The names are listed at one moment, and each file is read at that or a later one.
+        // The directory is listed at one moment, and each file is copied at that moment or a later
+        // one.
         let (listed, span, copy) = (seed % 35, 1 + seed % 11, MemoryDisk::new());
         for (n, name) in moments[listed].list().unwrap().iter().enumerate() {
             let read = &moments[listed + (seed * 31 + n * n * 17 + seed * n / 3) % span];

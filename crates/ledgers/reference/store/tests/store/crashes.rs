@@ -1,4 +1,5 @@
-//! The power fails, the process dies, or the disk refuses, at every step of a replica's work.
+//! Tests that inject a power failure, a process crash or a disk error at every step of a replica's
+//! work.
 
 use tidewater_ledger_store::{Error, Fault, MemoryDisk, Result, Store};
 use tidewater_protocol::Height;
@@ -8,7 +9,7 @@ use crate::chain::{Step, start, step};
 
 const LAST: u64 = 32;
 
-/// What the store has called durable.
+/// The heights that the store has reported as durable.
 #[derive(Default)]
 struct Promised {
     kept: u64,

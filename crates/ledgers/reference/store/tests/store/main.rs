@@ -1,4 +1,4 @@
-//! The store's promises, each held against a chain that real books executed.
+//! Tests of the store's guarantees, against a chain that the real state machine executed.
 
 #![allow(clippy::unwrap_used)]
 

@@ -1,4 +1,4 @@
-//! Three peers for replica 0, of whom any may misbehave.
+//! Three state sync peers for replica 0, any of which may be Byzantine.
 
 use std::cell::Cell;
 
@@ -11,15 +11,15 @@ use tidewater_protocol::{Decode, Digest, Encode, Height, MessageBatch, Submissio
 pub enum Conduct {
     Honest,
     Silent,
-    /// Offers a snapshot of the greatest height and length, and empty lists.
+    /// Offers a snapshot of the maximum height and length, and returns empty lists.
     Boaster,
-    /// Flips one bit of each response, somewhere else each time.
+    /// Flips one bit of each response, at a different position each time.
     Tamperer(usize),
-    /// Serves true messages one at a time.
+    /// Serves valid messages, but only one at a time.
     Nibbler,
     /// Changes the bodies in deliveries, which a block's digest does not cover.
     BodySnatcher,
-    /// Leaves out the entries that tell of applied messages.
+    /// Omits the events of applied messages.
     Censor,
 }
 

@@ -1,4 +1,4 @@
-//! What goes in comes out.
+//! Tests that committed data can be read back, before and after a restart.
 
 use std::sync::Arc;
 

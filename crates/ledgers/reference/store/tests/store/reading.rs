@@ -1,4 +1,5 @@
-//! What a reader is given at the edges: of a range, of the retention, of memory, of a recovery.
+//! Tests of reads in edge cases: range limits, concurrent pruning, large backlogs and governance
+//! recoveries.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

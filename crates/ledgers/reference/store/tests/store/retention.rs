@@ -1,4 +1,4 @@
-//! What goes, and what never does.
+//! Tests of what pruning removes and what it must keep.
 
 use tidewater_ledger_state::AccountId;
 use tidewater_ledger_store::{Disk, Lookup, Store};

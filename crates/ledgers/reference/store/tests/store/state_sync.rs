@@ -1,4 +1,4 @@
-//! A replica with an empty or old disk recovers from peers that have pruned, and may lie.
+//! Tests of state sync from peers that have pruned and may be Byzantine.
 
 use bytes::Bytes;
 use futures::executor::block_on;
@@ -12,7 +12,7 @@ use crate::chain::*;
 use crate::peers::Conduct::*;
 use crate::peers::Three;
 
-/// At height 55, with snapshots at 40 and 50, and no history from before 20 or so.
+/// A store at height 55, with snapshots at 40 and 50, and history pruned below about 20.
 fn veteran() -> Store {
     let (_, store) = played(55);
     store.prune(RETENTION_MS + 22_000, &[]).unwrap();
