@@ -21,7 +21,7 @@ use super::{
     extractors::{MessagePath, Path, Query},
     problem::{HttpResult, Problem, ProblemKind},
 };
-use crate::{MessageReceipt, Status, observer::applied, outcome::Resolution};
+use crate::{MessageReceipt, Status, observer::applied, observer::outcome::Resolution};
 
 /// The interval at which a waiting request polls the ledger.
 pub const POLL: Duration = Duration::from_millis(25);

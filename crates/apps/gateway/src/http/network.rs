@@ -11,7 +11,7 @@ use super::{
     paging::{Page, Paging},
     problem::HttpResult,
 };
-use crate::{EvidenceSummary, Health, time_series::Sample};
+use crate::{EvidenceSummary, Health, observer::time_series::Sample};
 
 /// The network's fixed parameters.
 #[derive(Serialize, ToSchema)]

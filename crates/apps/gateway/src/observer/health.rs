@@ -13,9 +13,9 @@ use utoipa::ToSchema;
 
 use crate::{
     LaneHealth, Lanes, LedgerHealth, Observer, PendingRecovery, ReplicaCondition,
-    header_cache::HeaderCache,
+    observer::header_cache::HeaderCache,
+    observer::validator_status::ValidatorReply,
     observer::{HEALTH_SEARCH_TIMEOUT, STALE_MS, now_ms},
-    validator_status::ValidatorReply,
 };
 
 /// The network's state.

@@ -17,9 +17,9 @@ use utoipa::ToSchema;
 
 use crate::{
     Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
-    diagnosis::Observations,
+    observer::diagnosis::Observations,
+    observer::outcome::Resolution,
     observer::{LedgerSnapshot, now_ms, sent},
-    outcome::Resolution,
 };
 
 /// The timeout for a search of headers. A lane's first search makes about forty requests in a row,

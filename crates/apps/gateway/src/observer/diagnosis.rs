@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidewater_protocol::{LedgerId, MessageId};
 use utoipa::ToSchema;
 
-use crate::{LaneHealth, observer::STALE_MS, vote_count::MissingVotes};
+use crate::{LaneHealth, observer::STALE_MS, observer::vote_count::MissingVotes};
 
 /// The reason for a message's delay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]

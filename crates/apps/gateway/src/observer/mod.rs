@@ -2,6 +2,25 @@
 //! says is verified, or agreed by f + 1 replicas. Nothing is assumed about a ledger that does not
 //! answer.
 
+pub mod aggregate_proof;
+pub mod cache;
+pub mod diagnosis;
+pub mod evidence;
+pub mod freeze;
+pub mod header_cache;
+pub mod health;
+pub mod lanes;
+pub mod limits;
+pub mod outcome;
+pub mod recovery;
+pub mod replica_problems;
+pub mod status;
+pub mod time_series;
+pub mod timeline;
+pub mod transaction;
+pub mod validator_status;
+pub mod vote_count;
+
 use std::{
     sync::Arc,
     time::{Duration, SystemTime},
@@ -18,12 +37,12 @@ use tokio::time::timeout;
 
 use crate::{
     EvidenceSummary, Health, Limits,
-    cache::Cached,
-    evidence::{RecordedEvidence, VerifiedCache},
-    header_cache::HeaderCache,
-    replica_problems::ReplicaDiagnostics,
-    time_series::TimeSeries,
-    validator_status::ValidatorPoller,
+    observer::cache::Cached,
+    observer::evidence::{RecordedEvidence, VerifiedCache},
+    observer::header_cache::HeaderCache,
+    observer::replica_problems::ReplicaDiagnostics,
+    observer::time_series::TimeSeries,
+    observer::validator_status::ValidatorPoller,
 };
 
 /// A ledger that has made no block for this long counts as stalled, and a validator this far behind

@@ -3,7 +3,7 @@
 
 use tidewater_protocol::Header;
 
-use crate::{Observer, validator_status::ValidatorReply};
+use crate::{Observer, observer::validator_status::ValidatorReply};
 
 /// The votes for a block that does not have a quorum yet.
 pub struct MissingVotes {
