@@ -167,7 +167,7 @@ def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_inv
     mallory.says({"next_nonce": 0})
     rent, fee = (victim.sign(payer, Send((Order(1, 2, None, Transfer(0, n)),))) for n in (500, 7))
     for payment in rent, fee:
-        mallory.says({"type": "/problems/turned-away"}, 422)
+        mallory.says({"type": "/problems/invalid"}, 422)
         with pytest.raises(Invalid):
             victim.submit(payment)
     client.submit(fee)  # Mallory has kept it.

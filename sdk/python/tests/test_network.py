@@ -102,13 +102,13 @@ def test_a_late_transaction_is_provably_not_sent(
     client.send(alice, 1, 2, Notice(b"so that the next nonce is known"))
     transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(0, 1)),)), deadline_ms=1)
     (network.folder / "late.proof").write_bytes(encode(client.receipt(transaction)))
-    about = f"--accept rejected --transaction {transaction.id()}"
+    about = f"--accept failed --transaction {transaction.id()}"
     verified = network.command(f"verify late.proof {about}")
     assert verified["transaction"] == transaction.id()
 
 
 def test_a_strangers_key_is_invalid_and_not_undecided(client: Client) -> None:
-    with pytest.raises(Invalid, match="turned-away"):
+    with pytest.raises(Invalid, match="invalid"):
         client.send(Account(0, 1, Key.generate()), 1, 2, Transfer(0, 1))
 
 

@@ -268,6 +268,6 @@ class Customers:
         for part, data in [(None, true), *((part, flip(true, at)) for part, at in places.items())]:
             file.write_bytes(data)
             code, *_ = await self.network.attempt(
-                "verify", file, "--accept", "delivered,failed", "--network", self.network.folder / "record/network.toml"
+                "verify", file, "--accept", "delivered,refused", "--network", self.network.folder / "record/network.toml"
             )
             self.record("verified", part, code)

@@ -6,7 +6,7 @@ from collections import namedtuple
 from .. import trust
 from ..formats import ACCEPTED, OPENED, Outcome, digest, read
 
-OUTCOMES = ("accepted", "deployed", "opened", "rejected", "removed")
+OUTCOMES = ("accepted", "deployed", "opened", "failed", "removed")
 
 
 class Answer(namedtuple("Answer", "time subject told wall")):

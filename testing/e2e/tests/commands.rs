@@ -131,8 +131,8 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
     proves("0/1/0", "sent, outcome not shown", "sent");
     workspace.run("nodes start relayer/0");
     let first = proves("0/1/0", "failed and refunded", "refunded");
-    let second = proves("0/1/1", "failed and refunded", "delivered,failed");
-    proves("0/1/2", "failed, nothing to refund", "failed");
+    let second = proves("0/1/1", "failed and refunded", "delivered,refused");
+    proves("0/1/2", "failed, nothing to refund", "refused");
     proves("0/1/3", "delivered", "delivered");
 
     let OutcomeProof::Settled { certified, receipt, .. } = first else { panic!() };
@@ -163,16 +163,13 @@ fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
     workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 250);
     drop(up);
     let verify = |file, outcome, id| format!("verify {file} --accept {outcome} --transaction {id}");
-    assert_eq!(
-        workspace.run(&verify("late", "rejected", late))["reason"],
-        "its deadline had passed"
-    );
+    assert_eq!(workspace.run(&verify("late", "failed", late))["reason"], "its deadline had passed");
     assert_eq!(workspace.run(&verify("timely", "accepted", &timely))["transaction"], timely);
     assert!(
         !workspace.attempt("verify late").0
-            && !workspace.attempt(&verify("timely", "rejected", &timely)).0
+            && !workspace.attempt(&verify("timely", "failed", &timely)).0
     );
-    workspace.assert_fails(&verify("late", "rejected", &timely), "proves nothing about");
+    workspace.assert_fails(&verify("late", "failed", &timely), "proves nothing about");
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub struct Args {
     accept: Vec<Accept>,
 
     /// The transaction that the file must be about, as LEDGER/HASH
-    #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "rejected")])]
+    #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "failed")])]
     transaction: Option<TransactionId>,
 
     /// The network file to trust [default: network.toml in --dir]
@@ -47,16 +47,16 @@ pub struct Args {
 enum Accept {
     /// The message took effect on its destination
     Delivered,
-    /// The message failed on its destination, and its value is back with its sender
+    /// The destination refused the message, and its value is back with its sender
     Refunded,
-    /// The message failed on its destination, with or without a refund
-    Failed,
+    /// The destination refused the message, with or without a refund
+    Refused,
     /// The message was sent, whatever its outcome
     Sent,
     /// The transaction took effect on its own ledger
     Accepted,
     /// The transaction failed on its own ledger, and will never have an effect
-    Rejected,
+    Failed,
 }
 
 impl Accept {
@@ -64,9 +64,9 @@ impl Accept {
         match self {
             Self::Delivered => outcome == ProvenOutcome::Delivered,
             Self::Refunded => matches!(outcome, ProvenOutcome::Refunded(_)),
-            Self::Failed => outcome.reason().is_some(),
+            Self::Refused => outcome.reason().is_some(),
             Self::Sent => true,
-            Self::Accepted | Self::Rejected => false,
+            Self::Accepted | Self::Failed => false,
         }
     }
 }
@@ -145,7 +145,7 @@ fn committee_size(proof: &OutcomeProof, genesis: &Genesis) -> usize {
     successor.unwrap_or(&genesis.committee).len()
 }
 
-/// The transaction's id, "accepted" or "rejected", and the reason for a failure. `None` if
+/// The transaction's id, "accepted" or "failed", and the reason for a failure. `None` if
 /// `receipt` is not a transaction's.
 pub fn transaction_outcome(
     receipt: &Receipt,
@@ -155,7 +155,7 @@ pub fn transaction_outcome(
         LedgerEvent::Transaction(TransactionEvent {
             result: TransactionResult::Failed(why),
             ..
-        }) => (id, "rejected", Some(why)),
+        }) => (id, "failed", Some(why)),
         _ => (id, "accepted", None),
     })
 }
@@ -181,6 +181,6 @@ fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<Ex
         "height": header.height,
     });
     out.result(&result, text)?;
-    let shown = if reason.is_some() { Accept::Rejected } else { Accept::Accepted };
+    let shown = if reason.is_some() { Accept::Failed } else { Accept::Accepted };
     Ok(if args.accept.contains(&shown) { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }

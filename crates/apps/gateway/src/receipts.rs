@@ -146,7 +146,7 @@ enum Outcome {
     Deployed,
     Opened,
     Removed,
-    Rejected,
+    Failed,
 }
 
 /// The sequence numbers from `start` up to `end`, which were given in order to a transaction's
@@ -177,7 +177,7 @@ impl TransactionReceipt {
             TransactionResult::Opened(account) => (Outcome::Opened, &[][..], Some(account.0), None),
             TransactionResult::Removed(_) => (Outcome::Removed, &[][..], None, None),
             TransactionResult::Failed(why) => {
-                (Outcome::Rejected, &[][..], None, Some(why.to_string()))
+                (Outcome::Failed, &[][..], None, Some(why.to_string()))
             }
         };
         let spans = spans.iter().map(|span| Span {

@@ -61,7 +61,7 @@ def one_box_finds_accounts_transactions_and_messages(page):
     transaction = page.url.split("#/transaction/")[1]
     for query, text in [
         ("1/7", "1,000,000,000,000"),
-        (transaction, "rejected"),
+        (transaction, "failed"),
         ("0/1/0", "transfer"),
         ("0/1/99999", "there is no message"),
         ("<b>", "Nothing found"),

@@ -45,7 +45,7 @@ function proofs({ message }) {
   return card(
     "Proof",
     "you need not believe this page",
-    html("p", {}, "Anyone who has the network's description can check the message and its outcome offline, with ", html("code", {}, `tidewater verify ${name}.proof`)),
+    html("p", {}, "Anyone who has the network file can check the message and its outcome offline, with ", html("code", {}, `tidewater verify ${name}.proof`)),
     html("a", { class: "button", href: `v1/messages/${message}/proof.bin`, download: "" }, "Download the proof"),
   );
 }

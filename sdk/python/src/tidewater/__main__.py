@@ -15,7 +15,7 @@ from .refusal import Refusal
 ACCEPTS = {
     "delivered": "delivered",
     "refunded": "failed and refunded",
-    "failed": "failed",
+    "refused": "failed",
     "sent": "",
 }
 """For each value of `--accept`, how the outcomes begin that it covers."""

@@ -127,7 +127,7 @@ class Client:
         except TooOld:
             raise
         except (Problem, Refusal, TimeoutError) as error:
-            if not (isinstance(error, Problem) and error.kind in ("turned-away", "malformed")):
+            if not (isinstance(error, Problem) and error.kind in ("invalid", "malformed")):
                 raise Undecided(transaction, error) from error
             with self._nonce_lock:
                 self._called_invalid[transaction.id()] = transaction

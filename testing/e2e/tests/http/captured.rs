@@ -134,11 +134,9 @@ fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
     }
     assert_eq!(workspace.run(&format!("proof {id}"))["outcome"], "accepted");
     std::fs::write(workspace.path("forged"), forged.to_bytes()).unwrap();
-    assert!(
-        !workspace.command("verify forged --accept rejected").output().unwrap().status.success()
-    );
+    assert!(!workspace.command("verify forged --accept failed").output().unwrap().status.success());
     workspace.assert_fails(
-        &format!("verify forged --accept rejected --transaction {id}"),
+        &format!("verify forged --accept failed --transaction {id}"),
         "proves nothing",
     );
 

@@ -72,7 +72,7 @@ fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_rest
     eventually(|| replica.get("/metrics").text().contains(suspense));
     workspace.run(&format!("proof {astray} --out suspended.proof"));
     assert!(!workspace.attempt("verify suspended.proof --accept delivered,refunded").0);
-    let verified = workspace.run("verify suspended.proof --accept failed");
+    let verified = workspace.run("verify suspended.proof --accept refused");
     assert_eq!(verified["outcome"], "failed, refund in suspense");
     workspace.run("audit");
 

@@ -179,14 +179,14 @@ pub async fn open_account(
     // Every transfer crosses a lane, so the gift comes from another ledger.
     let path = LanePath { source: u16::from(ledger == 0), destination: ledger };
     let lane = path.on(&gateway.observer.network)?;
-    let rejected = |it: &TransactionReceipt| {
-        ProblemKind::TurnedAway.because(it.reason.as_deref().unwrap_or_default())
+    let failed = |it: &TransactionReceipt| {
+        ProblemKind::Invalid.because(it.reason.as_deref().unwrap_or_default())
     };
     let opened = gateway.spend(&headers, (lane.destination, 0), Action::Open { key }).await?;
-    let account = opened.created.ok_or_else(|| rejected(&opened))?;
+    let account = opened.created.ok_or_else(|| failed(&opened))?;
     let funding = payment(lane, account, 0, INITIAL_BALANCE, String::new());
     let paid = gateway.spend(&headers, (lane.source, 0), funding).await?;
-    let sequence = Sequence(paid.spans.first().ok_or_else(|| rejected(&paid))?.start);
+    let sequence = Sequence(paid.spans.first().ok_or_else(|| failed(&paid))?.start);
     let id = MessageId { lane, sequence };
     let _permit = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
     let receipt =

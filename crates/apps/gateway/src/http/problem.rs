@@ -33,7 +33,7 @@ pub enum ProblemKind {
     NonceUsed,
     Displaced,
     Pruned,
-    TurnedAway,
+    Invalid,
     Unavailable,
 }
 
@@ -48,7 +48,7 @@ impl ProblemKind {
             Self::NonceUsed => (409, "/problems/nonce-used", "Nonce used"),
             Self::Displaced => (409, "/problems/displaced", "Displaced"),
             Self::Pruned => (410, "/problems/pruned", "Too old to know"),
-            Self::TurnedAway => (422, "/problems/turned-away", "Turned away"),
+            Self::Invalid => (422, "/problems/invalid", "Invalid transaction"),
             Self::Unavailable => (503, "/problems/unavailable", "Unavailable"),
         };
         Problem { kind, title, status, detail: detail.to_string(), retry_after_s: 1 }
@@ -112,7 +112,7 @@ impl From<Error> for Problem {
             Error::Unanswered(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
             Error::TurnedAway(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
             Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => {
-                ProblemKind::TurnedAway
+                ProblemKind::Invalid
             }
             Error::Unsignable(_) => ProblemKind::Malformed,
         };

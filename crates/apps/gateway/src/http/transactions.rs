@@ -50,7 +50,7 @@ pub async fn submit(
     // that all of this gateway's clients share.
     transaction
         .verify(gateway.observer.network.id())
-        .map_err(|why| ProblemKind::TurnedAway.because(why))?;
+        .map_err(|why| ProblemKind::Invalid.because(why))?;
     gateway.send(transaction).await.map(Json)
 }
 
