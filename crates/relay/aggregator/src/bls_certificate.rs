@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{AggregationOutcome, VoteAggregator, frame_limits::largest_frame, timing::TIMERS};
 
-/// A verified aggregate certificate by the `committee` of `epoch`, for a checkpoint of `source` that
-/// `is_wanted`. `validators` reach its members, in the order of their seats, and none is trusted.
+/// Returns a verified BLS certificate by the `committee` of `epoch`, for a checkpoint of `source`
+/// that `is_wanted`. `validators` are channels to the members, in committee order. None is trusted.
 pub async fn request_aggregate(
     genesis: &Genesis,
     source: &dyn Source,

@@ -1,7 +1,8 @@
-//! The network's one chain of committees, as far as its holder has verified it.
+//! The network's chain of committees, as far as this process has verified it (protocol.md, section
+//! 6).
 //!
-//! It begins at a trust anchor and grows only by valid [`CommitteeChange`]s. Nothing that a ledger
-//! or its governors sign can add to it or take from it.
+//! The chain begins at a trust anchor and grows only by valid [`CommitteeChange`]s. Nothing that a
+//! ledger or its governors sign can alter it.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use tidewater_protocol::{
     canonical,
 };
 
-/// The committee that a chain starts from: the founders, or one that the holder's own operator
+/// The committee that a chain starts from: the genesis committee, or one that this node's operator
 /// adopted after a governance recovery.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrustAnchor {
@@ -19,14 +20,14 @@ pub struct TrustAnchor {
     pub epoch: Epoch,
     /// The committee.
     pub committee: Committee,
-    /// Where its members listen.
+    /// The members' addresses.
     pub addresses: Addresses,
 }
 
 canonical!(struct TrustAnchor { epoch, committee, addresses });
 
 impl TrustAnchor {
-    /// The founders.
+    /// The genesis committee.
     pub fn of(genesis: &Genesis) -> Self {
         let Genesis { committee, addresses, .. } = genesis;
         Self { epoch: Epoch(0), committee: committee.clone(), addresses: addresses.clone() }
@@ -47,12 +48,13 @@ impl CommitteeChain {
         Self { genesis, anchor: Arc::new(anchor), changes: Arc::default() }
     }
 
-    /// A chain that holds only the founders.
+    /// A chain that holds only the genesis committee.
     pub fn from_genesis(genesis: &Arc<Genesis>) -> Self {
         Self::new(genesis.clone(), TrustAnchor::of(genesis))
     }
 
-    /// A chain whose changes this validator verified before it stored them.
+    /// Rebuilds a chain without verifying it. Use it only for changes that this node verified and
+    /// stored.
     pub fn restore(
         genesis: Arc<Genesis>,
         anchor: TrustAnchor,
@@ -61,7 +63,7 @@ impl CommitteeChain {
         Self { genesis, anchor: Arc::new(anchor), changes: Arc::new(changes) }
     }
 
-    /// Appends `change` if it ends the newest epoch, and says whether it does.
+    /// Verifies and appends `change` if it ends the newest epoch, and returns whether it does.
     pub fn extend(&mut self, change: &CommitteeChange) -> Result<bool, VerifyError> {
         if change.proposal.epoch != self.epoch() || self.epoch().next() == self.epoch() {
             return Ok(false);
@@ -71,12 +73,13 @@ impl CommitteeChain {
         Ok(true)
     }
 
-    /// Appends those of `changes`, which are in order, that continue the chain.
+    /// Appends each of `changes` that is valid and continues the chain. They must be in order.
     pub fn extend_with<'a>(&mut self, changes: impl IntoIterator<Item = &'a CommitteeChange>) {
         changes.into_iter().for_each(|change| _ = self.extend(change));
     }
 
-    /// Becomes `other` if that is this same chain, only longer, and says whether it is.
+    /// Extends this chain to `other` if it is a prefix of `other`, and returns whether the chain
+    /// grew.
     pub fn merge(&mut self, other: &Self) -> bool {
         let is_longer = other.epoch() > self.epoch()
             && other.anchor == self.anchor
@@ -129,7 +132,7 @@ impl CommitteeChain {
             .map_or(Vec::new(), |(committee, addresses)| ValidatorEntry::join(committee, addresses))
     }
 
-    /// The last epoch in which `key` had a seat, if a change has since dropped it.
+    /// The last epoch in which `key` was a member, if a change has since removed it.
     pub fn dropped_after(&self, key: &PublicKey) -> Option<Epoch> {
         let is_member =
             |epoch: &Epoch| self.committee(*epoch).is_some_and(|it| it.index_of(key).is_some());

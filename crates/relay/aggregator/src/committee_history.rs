@@ -1,9 +1,10 @@
-//! One source's committees in its newest known era, as far as they are on the holder's own
+//! One source's committees in its newest known era, as far as they are on this node's
 //! [`CommitteeChain`] (protocol.md, section 6).
 //!
-//! Its size is bounded by that chain, whatever the source or its governors sign. Of a recovery to
-//! another committee it keeps the proof alone, and it goes on from there once the chain has that committee.
-//! A complete handover in it is valid, and final on the source. The proof of a later era replaces all of it.
+//! That chain bounds the history's size, whatever the source or its governors sign. After a
+//! recovery to a committee that is not on the chain, only the recovery proof is kept until the
+//! chain has that committee. Every complete handover in the history is valid, and final on the
+//! source. The proof of a later era replaces the whole history.
 
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use tidewater_protocol::{
 
 use crate::CommitteeChain;
 
-/// How an epoch ended.
+/// The handover that ended an epoch: complete, or still awaiting its certificate.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly all endings are of the large kind")]
 enum EpochEnd {
@@ -29,20 +30,21 @@ enum EpochEnd {
 pub struct CommitteeHistory {
     chain: CommitteeChain,
     source: LedgerId,
-    /// What began the era, unless it is era 0.
+    /// The recovery that began the era, or `None` in era 0.
     recovery: Option<RecoveryProof>,
-    /// By epoch, from the first of the era. At most [`EPOCHS_PER_READ`] follow the last that is settled.
+    /// The era's handovers, oldest first. At most [`EPOCHS_PER_READ`] follow the unbroken run of
+    /// complete ones.
     epoch_ends: Vec<EpochEnd>,
 }
 
 impl CommitteeHistory {
-    /// Knows only the founding committee.
+    /// Starts with only the genesis committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         let chain = CommitteeChain::from_genesis(&genesis);
         Self { chain, source, recovery: None, epoch_ends: Vec::new() }
     }
 
-    /// Takes the holder's chain, and drops the handovers that are not on it.
+    /// Adopts this node's chain, and drops the handovers that are not on it.
     pub fn on_chain(&mut self, chain: &CommitteeChain) {
         let own = std::mem::replace(&mut self.chain, chain.clone());
         self.chain.merge(&own);
@@ -50,7 +52,7 @@ impl CommitteeHistory {
         self.epoch_ends.truncate(kept.saturating_sub(1));
     }
 
-    /// Takes in whatever continues the chain, and ignores the rest.
+    /// Verifies what a source reported, keeps whatever continues the history, and ignores the rest.
     pub fn update(&mut self, Handovers { certified, awaited, changes, recoveries }: Handovers) {
         let genesis = self.chain.genesis().clone();
         for proof in recoveries {
@@ -77,8 +79,8 @@ impl CommitteeHistory {
         }
     }
 
-    /// Of several sources' rosters, one whose committee the most have reached or passed through.
-    /// Among the committees that half have, it is the newest. So no one ledger decides it.
+    /// The history whose current committee the most sources have reached or passed. Among
+    /// committees that half of them have, the newest wins. So no single ledger decides the result.
     pub fn majority_view(all: &[Self]) -> Option<&Self> {
         all.iter().max_by_key(|committees| {
             let shares =
@@ -118,12 +120,13 @@ impl CommitteeHistory {
         self.epoch_ends.last().map_or(self.first_committee(), EpochEnd::next)
     }
 
-    /// Whether that committee is on the holder's chain. If not, nobody signs or delivers for the source.
+    /// Whether the current committee is on this node's chain. If not, the node neither signs nor
+    /// delivers for the source.
     pub fn is_on_chain(&self) -> bool {
         self.chain.contains(self.epoch(), self.current().digest())
     }
 
-    /// The holder's chain, with the changes that this source has shown.
+    /// This node's chain, extended by the changes that the source has reported.
     pub fn committee_chain(&self) -> &CommitteeChain {
         &self.chain
     }
@@ -133,8 +136,9 @@ impl CommitteeHistory {
         self.all_committees().nth(epoch.0.checked_sub(self.epoch_at(0).0)?.try_into().ok()?)
     }
 
-    /// The members of that committee with their addresses, or nobody if it is not on the chain.
-    /// The addresses are the chain's, so no ledger's governors choose whom the holder dials.
+    /// The members of `epoch` with their addresses, or nobody if that committee is not on the
+    /// chain. The addresses come from the chain, so no ledger's governors choose whom this node
+    /// dials.
     pub fn validators(&self, epoch: Epoch) -> Vec<ValidatorEntry> {
         match self.committee(epoch) {
             Some(it) if self.chain.contains(epoch, it.digest()) => self.chain.validators(epoch),
@@ -142,8 +146,8 @@ impl CommitteeHistory {
         }
     }
 
-    /// The newest committee's members, to show to people. Off the chain, the addresses are those
-    /// that the era began with.
+    /// The current committee's members, for display. Off the chain, the addresses are those that
+    /// the era began with.
     pub fn current_validators(&self) -> Vec<ValidatorEntry> {
         let (founders, recovery) = (&self.chain.genesis().addresses, self.recovery());
         match self.is_on_chain() || !self.epoch_ends.is_empty() {
@@ -184,12 +188,12 @@ impl CommitteeHistory {
         })
     }
 
-    /// The epoch from which the source's handovers are wanted, unless none would be kept.
+    /// The first epoch whose handover is wanted from the source, or `None` if none would be kept.
     pub(crate) fn next_to_read(&self) -> Option<Epoch> {
         self.may_keep(self.epoch(), self.current()).then(|| self.oldest_active_epoch())
     }
 
-    /// Those awaited handovers that `key` may sign.
+    /// The headers of the awaited handovers that `key` may sign.
     pub fn awaiting_vote_of(&self, key: &PublicKey) -> impl Iterator<Item = &VerifiedHeader> {
         self.awaited().map(|handover| &handover.finality).filter(|block| {
             self.committee(block.header().epoch).is_some_and(|it| it.index_of(key).is_some())
@@ -205,12 +209,13 @@ impl CommitteeHistory {
     }
 
     /// Whether handovers from and to this committee are kept. Those below the trust anchor lead up
-    /// to it, and the operator who chose the anchor's epoch has bounded their number.
+    /// to it, and the anchor's epoch bounds their number.
     fn may_keep(&self, epoch: Epoch, committee: &Committee) -> bool {
         epoch < self.chain.anchor().epoch || self.chain.contains(epoch, committee.digest())
     }
 
-    /// `next`, if it may follow `epoch`. The chain's copy has had its proofs of possession checked.
+    /// Returns `next` if it may follow `epoch`. The chain's copy is preferred, because its proofs
+    /// of possession are already verified.
     fn successor(&self, epoch: Epoch, next: &Committee) -> Option<Committee> {
         let is_kept =
             self.may_keep(epoch, self.committee(epoch)?) && self.may_keep(epoch.next(), next);
@@ -229,7 +234,8 @@ impl CommitteeHistory {
 
     fn verify_awaited(&self, epoch: Epoch, awaited: &AwaitedHandover) -> Option<EpochEnd> {
         let (header, next) = (awaited.finality.header(), self.successor(epoch, &awaited.next)?);
-        // With no certificate, only the chain shows that the committee decided on this successor.
+        // Section 6: without a certificate, only the chain shows that the committee decided on this
+        // successor.
         let is_decided = self.chain.change(epoch).is_some()
             && (header.ledger, header.era, header.epoch, header.next)
                 == (self.source, self.era(), epoch, Some(next.digest()));
@@ -249,12 +255,12 @@ impl CommitteeHistory {
         self.recovery().map_or(&self.chain.genesis().committee, |proof| &proof.recovery.committee)
     }
 
-    /// The epoch that the ending with this index ends.
+    /// The epoch that the handover with this index ends.
     fn epoch_at(&self, index: usize) -> Epoch {
         Epoch(self.recovery().map_or(0, |proof| proof.recovery.epoch.0) + index as u64)
     }
 
-    /// How many endings come before the first that awaits its certificate.
+    /// How many handovers come before the first that awaits its certificate.
     fn complete(&self) -> usize {
         self.epoch_ends.iter().take_while(|end| end.complete().is_some()).count()
     }

@@ -1,5 +1,5 @@
-//! Keeps a process's knowledge of committees up to date, from the sources and from the validators.
-//! Decoding and verifying run on other threads than the caller's.
+//! Fetches handovers from the sources and committee changes from the validators. Verification runs
+//! on blocking threads.
 
 use std::{io, path::PathBuf, sync::Arc, time::SystemTime};
 
@@ -20,16 +20,17 @@ use crate::{
     rotation_client::exchange,
 };
 
-/// After a reply that was slow to check, its sender is left alone for so many times as long.
+/// After each reply, a validator is not polled for this many times as long as the reply took to
+/// verify.
 const PAUSE_PER_COST: u32 = 100;
 
-/// `roster`, continued by the handovers that `source` has now. It reads on only while each answer
-/// takes it further along its own chain of committees, so the source cannot prolong it.
+/// Extends `committees` with the handovers that `source` has now. It reads further pages only while
+/// each one advances along this node's own chain, so the source cannot prolong it.
 pub async fn read_committees(
     mut committees: CommitteeHistory,
     source: &dyn Source,
 ) -> Result<CommitteeHistory, LedgerError> {
-    // Of a source that is off the chain, only a later recovery is of interest.
+    // For a source that is off the chain, only a later recovery is of interest.
     let mut from = committees.next_to_read().unwrap_or(Epoch(u64::MAX));
     let (mut handovers, mut is_first) = (source.handovers(from).await?, true);
     loop {
@@ -55,14 +56,14 @@ pub async fn read_committees(
 #[derive(Clone, Debug)]
 pub struct SharedChain {
     chain: watch::Sender<CommitteeChain>,
-    /// Where its operator may put a trust anchor.
+    /// The file in which the operator may put a trust anchor.
     anchor_path: Option<PathBuf>,
-    /// When that file was written, as last read.
+    /// The modification time of that file when it was last read.
     anchor_written: Arc<Mutex<Option<SystemTime>>>,
 }
 
 impl From<Arc<Genesis>> for SharedChain {
-    /// A chain that always begins with the founders.
+    /// A chain that always begins with the genesis committee.
     fn from(genesis: Arc<Genesis>) -> Self {
         let chain = watch::Sender::new(CommitteeChain::from_genesis(&genesis));
         Self { chain, anchor_path: None, anchor_written: Arc::default() }
@@ -70,17 +71,18 @@ impl From<Arc<Genesis>> for SharedChain {
 }
 
 impl SharedChain {
-    /// A chain that begins with the founders, or with the trust anchor beside the network's file.
+    /// A chain that begins with the genesis committee, or with the trust anchor beside the network
+    /// file.
     pub fn of(network: &Network) -> Self {
         Self { anchor_path: network.anchor_path(), ..network.genesis().clone().into() }
     }
 
-    /// The chain as it stands.
+    /// A snapshot of the chain.
     pub fn get(&self) -> CommitteeChain {
         self.chain.borrow().clone()
     }
 
-    /// Takes over what `other` has verified beyond this chain's end.
+    /// Extends the chain to `other`, if it is a prefix of `other`.
     pub fn merge(&self, other: &CommitteeChain) {
         self.chain.send_if_modified(|chain| chain.merge(other));
     }
@@ -103,7 +105,8 @@ impl SharedChain {
         Ok(())
     }
 
-    /// As [`read_committees`], along this chain, which also learns the changes that `source` shows.
+    /// Runs [`read_committees`] along this chain, and extends the chain by the changes that
+    /// `source` reports.
     pub async fn read_committees(
         &self,
         mut committees: CommitteeHistory,
@@ -123,7 +126,7 @@ impl SharedChain {
         let mut changes = self.chain.subscribe();
         let chain = changes.borrow_and_update().clone();
         let members = chain.validators(chain.epoch());
-        // The members are asked in turn, so the first honest answer comes early in a period.
+        // The polls are staggered, so the first honest answer comes early in each period.
         let polls = (0..).zip(&members).map(async |(index, member)| {
             sleep(TIMERS.change_poll * index / members.len() as u32).await;
             self.poll_member(&chain, dialer.channel(&member.contact())).await
@@ -134,7 +137,7 @@ impl SharedChain {
         }
     }
 
-    /// Asks one member again and again whether the newest committee of `chain` has a successor.
+    /// Polls one member for a successor of the newest committee of `chain`.
     async fn poll_member(&self, chain: &CommitteeChain, member: Channel) {
         let (epoch, committee) = (chain.epoch(), chain.current().digest());
         let request = Request { epoch, committee, offer: None };

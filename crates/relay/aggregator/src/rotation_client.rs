@@ -1,4 +1,4 @@
-//! Asks validators about the next committee, as their peers and operators do.
+//! A client of the validators' `Rotation` gRPC service, for their peers, relayers and operators.
 
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::timing::TIMERS;
 use crate::{CommitteeChain, Reply, Request};
 
-/// The most members in a proposal that is read. Keys are slow to decode, and a faulty member may send one.
+/// The most members in a proposal that is decoded. Keys are slow to decode, and a Byzantine member
+/// may send many.
 pub fn largest_proposal(genesis: &Genesis) -> usize {
     (8 * genesis.committee.len()).clamp(64, MAX_MEMBERS)
 }
@@ -21,7 +22,7 @@ pub fn largest_message(genesis: &Genesis) -> usize {
     1152 * largest_proposal(genesis)
 }
 
-/// The reply to `request`, not yet decoded, unless the validator gives none in time.
+/// Sends `request` and returns the encoded reply, or `None` if the validator gives none in time.
 pub async fn exchange(genesis: &Genesis, channel: Channel, request: &Request) -> Option<Bytes> {
     let mut client =
         RotationClient::new(channel).max_decoding_message_size(largest_message(genesis));
@@ -29,8 +30,8 @@ pub async fn exchange(genesis: &Genesis, channel: Channel, request: &Request) ->
     Some(timeout(TIMERS.rotation_request_timeout, reply).await.ok()?.ok()?.into_inner().message)
 }
 
-/// Asks every member of the chain's newest committee, once, whether it has been succeeded.
-/// Extends the chain if so. Returns as soon as one shows a valid decision.
+/// Asks every member of the chain's newest committee once for a decided successor. At the first
+/// valid decision it extends the chain and returns true.
 pub async fn ask_for_change(
     genesis: &Genesis,
     dialer: &Dialer,

@@ -1,8 +1,9 @@
-//! The two files in which a validator keeps what it knows of committees: its operator's trust anchor,
-//! and its chain with its votes on the next change.
+//! The files that hold a trust anchor, a waiting proposal, or a validator's votes on the next
+//! committee.
 //!
-//! Both lie beside the vote key, so a validator that loses its data folder still knows what that key
-//! has voted for. Each has a version, the network's id and a checksum, and is replaced atomically.
+//! A validator keeps them beside its vote key, so it still knows what that key voted for after it
+//! loses its data folder. Each file has a version, the network's id and a checksum, and is replaced
+//! atomically.
 
 use std::{
     fs, io,
@@ -29,7 +30,7 @@ impl TrustAnchor {
         read(path, network)?.map(Self::from_bytes).transpose().map_err(io::Error::other)
     }
 
-    /// Writes it durably.
+    /// Writes the anchor durably.
     pub fn save(&self, path: &Path, network: NetworkId) -> io::Result<()> {
         write(path, network, &self.to_bytes())
     }

@@ -6,13 +6,13 @@ use tidewater_protocol::{
     ApprovedProposal, CommitteeChange, CompactSignature, Digest, Epoch, QuorumSignature, canonical,
 };
 
-/// A bound for decoding reports. Each proposal takes a quorum of operators to make.
+/// The most proposals in a report. Each proposal needs the approval of a quorum of operators.
 pub const MAX_PROPOSALS: usize = 256;
 
 /// One member's prepare vote or commit vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PhaseVote {
-    /// The attempt in which it was cast.
+    /// The attempt in which the vote was cast.
     pub attempt: u32,
     /// The digest of the proposal.
     pub proposal: Digest,
@@ -30,50 +30,51 @@ pub type Prepared = (u32, QuorumSignature);
 pub struct ProposalStatus {
     /// The proposal's digest.
     pub digest: Digest,
-    /// When its latest approvals expire, in Unix milliseconds.
+    /// When the proposal's latest approvals expire, in Unix milliseconds.
     pub expires_ms: u64,
-    /// The highest prepare certificate for it.
+    /// The highest prepare certificate for the proposal.
     pub prepared: Option<Prepared>,
 }
 
 canonical!(struct ProposalStatus { digest, expires_ms, prepared });
 
-/// All that a member tells its peers.
+/// A member's whole state in the agreement, as it reports it to its peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
-    /// Each proposal that it holds.
+    /// Each proposal that the member holds.
     pub proposals: Vec<ProposalStatus>,
-    /// It has given up on the attempts below this one.
+    /// The attempt that the member wants to enter. It has given up on all earlier ones.
     pub wanted_attempt: u32,
-    /// Its latest prepare vote. A leader's is also its choice for that attempt.
+    /// The member's latest prepare vote. A leader's vote is also its choice for that attempt.
     pub prepare: Option<PhaseVote>,
-    /// Its latest commit vote, which is also its lock.
+    /// The member's latest commit vote, which is also its lock.
     pub commit: Option<PhaseVote>,
 }
 
 canonical!(struct Report { proposals <= MAX_PROPOSALS, wanted_attempt, prepare, commit });
 
-/// Asks how the agreement of one epoch stands.
+/// A request for a validator's state in the agreement of one epoch.
 #[derive(Clone, Debug)]
 pub struct Request {
     /// The epoch.
     pub epoch: Epoch,
     /// The digest of its committee.
     pub committee: Digest,
-    /// Something that the receiver may lack.
+    /// A proposal, certificate or decision that the receiver may lack.
     pub offer: Option<Offer>,
 }
 
 canonical!(struct Request { epoch, committee, offer });
 
-/// What one member may hand another. It proves itself.
+/// An item that one member may push to another. It carries its own proof.
 #[derive(Clone, Debug)]
 pub enum Offer {
     /// A candidate for the agreement.
     Proposal(ApprovedProposal),
     /// A decision.
     Change(CommitteeChange),
-    /// A prepare certificate, which a member that takes the proposal for expired would not ask for.
+    /// A prepare certificate. It is pushed because a member that sees the proposal as expired does
+    /// not poll.
     Prepared(ProposalStatus),
 }
 
@@ -82,9 +83,9 @@ canonical!(enum Offer { 0 => Proposal(proposal), 1 => Change(change), 2 => Prepa
 /// A validator's answer to a [`Request`].
 #[derive(Clone, Debug)]
 pub enum Reply {
-    /// That committee is not on its chain, which ends with this epoch.
+    /// The requested committee is not on the validator's chain, which ends with this epoch.
     Unknown(Epoch),
-    /// Its state in the agreement of this epoch and committee.
+    /// The validator's state in the agreement of this epoch and committee.
     Undecided(Epoch, Digest, Report),
     /// The decision.
     Decided(CommitteeChange),

@@ -1,8 +1,7 @@
-//! Aggregates the votes on one source, with a [`VoteAggregator`] for each committee that still serves it
-//! and is on the holder's own chain.
+//! Aggregates the votes on one source, with a [`VoteAggregator`] for each of its active committees.
 //!
-//! A vote counts only for the seat whose identity sent it, and only in the source's newest known era.
-//! It has no I/O and no clock. The aggregation service and the simulation both run it.
+//! A vote counts only for the member whose identity sent it, and only in the source's newest known
+//! era. This state machine has no I/O and no clock, so the service and the simulation both run it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,17 +22,17 @@ pub struct SourceAggregator {
     genesis: Arc<Genesis>,
     committees: CommitteeHistory,
     aggregators: BTreeMap<Epoch, VoteAggregator>,
-    /// Each sender's highest vote for a committee that is not known yet. Not its latest, since
-    /// anybody can have a validator sign an old checkpoint again.
+    /// Each sender's highest vote for a committee that is not known yet. The latest vote would not
+    /// do, because anybody can ask a validator to sign an old checkpoint again.
     early: BTreeMap<VerifyingKey, Vote>,
     /// Certificates of handovers that the source may lack.
     handovers: BTreeMap<Epoch, VerifiedCertificate>,
-    /// Which sitting members have voted as if the newest known epoch were over.
+    /// The current members that have voted as if the newest known epoch were over.
     hints: BTreeSet<VerifyingKey>,
 }
 
 impl SourceAggregator {
-    /// Knows only the founding committee.
+    /// Starts with only the genesis committee.
     pub fn new(genesis: &Arc<Genesis>, source: LedgerId) -> Self {
         let committees = CommitteeHistory::new(genesis.clone(), source);
         let (aggregators, early, handovers, hints) = Default::default();
@@ -44,12 +43,12 @@ impl SourceAggregator {
         new
     }
 
-    /// What it knows of the source's committees.
+    /// The source's known committees.
     pub fn committees(&self) -> &CommitteeHistory {
         &self.committees
     }
 
-    /// Takes a vote from the authenticated identity `from`, with no cryptography.
+    /// Buffers a vote from the authenticated identity `from`, without verifying it.
     pub fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let checkpoint = &vote.checkpoint;
         let has_valid_size = checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok();
@@ -58,7 +57,7 @@ impl SourceAggregator {
         }
         let (epoch, is_early) = (checkpoint.epoch, !self.committees.knows(checkpoint));
         let hints = is_early || epoch == self.committees.epoch() && checkpoint.next.is_some();
-        // A sender may be dialled only for another source, which is in another epoch.
+        // The sender may be connected only for another source, which is in another epoch.
         let is_member = || self.committees.current().members().iter().any(|it| it.identity == from);
         if hints && is_member() {
             self.hints.insert(from);
@@ -72,7 +71,7 @@ impl SourceAggregator {
                 self.early.insert(from, vote);
             }
         } else if let Some(aggregator) = self.aggregators.get_mut(&epoch) {
-            // An invalid vote is held against its seat, so only that seat's member may cast one.
+            // An invalid vote makes its signer a suspect, so only that signer may send it.
             let member = self.committees.committee(epoch).and_then(|it| it.member(vote.signer));
             if member.is_some_and(|member| member.identity == from) {
                 aggregator.on_vote(vote.signer, vote);
@@ -80,7 +79,7 @@ impl SourceAggregator {
         }
     }
 
-    /// Takes a newer reading of the source's committees.
+    /// Replaces the source's known committees with a newer reading.
     pub fn on_committees(&mut self, committees: CommitteeHistory) {
         let known = std::mem::replace(&mut self.committees, committees);
         let is_needed = |epoch: &Epoch| {
@@ -104,7 +103,7 @@ impl SourceAggregator {
         }
     }
 
-    /// Does the cryptography that the votes so far call for.
+    /// Builds and verifies the certificates that the buffered votes allow.
     pub fn poll(&mut self, now: Duration) -> Vec<AggregationOutcome> {
         let outcomes = Vec::from_iter(self.aggregators.values_mut().flat_map(|it| it.poll(now)));
         for outcome in &outcomes {

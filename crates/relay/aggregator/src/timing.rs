@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
-/// Each timeout, pause and period.
+/// The timeouts and polling intervals.
 pub struct Timers {
-    /// How long honest votes may wait for a certificate before the collector asks for more.
+    /// How long honest votes may wait for a certificate before the aggregator requests more.
     pub certificate_timeout: Duration,
-    /// How often the source is asked for handovers when nothing hints at one.
+    /// How often a source is polled for handovers when no vote hints at one.
     pub handover_poll: Duration,
-    /// The same while more validators hint at a handover than may lie.
+    /// How often a source is polled for handovers while more than f validators hint at one.
     pub hinted_handover_poll: Duration,
-    /// What a frame, a vote or a KiB costs a stream that has one source's share. An honest validator needs at
-    /// most half of what this allows, even if every source makes 200 checkpoints a second.
+    /// The rate-limit cost of a frame, a vote or a KiB, for a stream that one source needs. An
+    /// honest validator uses at most half of the limit, even if every source makes 200 checkpoints
+    /// a second.
     pub vote_stream_cost: Duration,
-    /// How much unused time a stream of votes can save up.
+    /// The burst allowance of a vote stream's rate limit.
     pub vote_stream_burst: Duration,
     /// How long a collector waits for a vote that it asked for.
     pub sign_request_timeout: Duration,
@@ -23,11 +24,12 @@ pub struct Timers {
     pub rotation_request_timeout: Duration,
     /// How often each sitting member is asked whether a change has been decided.
     pub change_poll: Duration,
-    /// How long a caller waits to hear of a vote that is not at hand. A quick "no" invites the next call.
+    /// The pause before a requested vote is reported missing or requested again. An immediate
+    /// answer would invite a busy loop.
     pub missing_vote_pause: Duration,
 }
 
-/// Their values.
+/// The timers' values.
 pub const TIMERS: Timers = Timers {
     certificate_timeout: Duration::from_millis(250),
     handover_poll: Duration::from_secs(2),

@@ -1,9 +1,9 @@
-//! Turns one committee's votes on one source into certificates.
+//! Optimistic aggregation of one committee's votes on one source: combine first, and verify once.
 //!
-//! Promises a certificate for the highest checkpoint that a quorum has validly signed, usually for one
-//! signature check, in bounded memory, whatever the other seats send.
-//! Assumes that the caller knows which seat each vote came from, since a bad vote is held against it.
-//! Certifies nothing that a higher certificate already covers, unless that shows a fork.
+//! It certifies the highest checkpoint that a quorum has validly signed, in bounded memory,
+//! whatever the other members send. It skips checkpoints that a higher certificate covers, unless
+//! they show a fork. The caller must authenticate each vote's sender, because an invalid vote makes
+//! that member a suspect.
 
 use std::{
     cmp::Reverse,
@@ -18,7 +18,7 @@ use tidewater_protocol::{
     ValidatorIndex, VerifiedCertificate, Vote,
 };
 
-/// What a collector found. Every signature in it was verified.
+/// A result of aggregation. Every signature in it has been verified.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "outcomes are few, and are not stored")]
 pub enum AggregationOutcome {
@@ -26,21 +26,24 @@ pub enum AggregationOutcome {
     Certified(VerifiedCertificate),
     /// Two certificates for one height.
     Fork(VerifiedCertificate, VerifiedCertificate),
-    /// One validator's two votes for one height. Each seat is accused once at most.
+    /// One validator's two votes for one height. Each validator is reported at most once.
     Equivocation(Vote, Vote),
-    /// Honest validators have voted, but not on one height: ask them all to sign the source's tip.
+    /// Honest validators have voted, but not on the same height. The caller asks them all to sign
+    /// the source's newest checkpoint.
     Stalled,
 }
 
-/// What a collector has learned about one seat.
+/// What the aggregator has learned about one validator.
 #[derive(Clone, Debug, Default)]
 struct ValidatorState {
     highest: Option<Height>,
-    /// Its votes are set aside, and looked at only when nothing moves without them.
+    /// Whether it sent an invalid vote. A suspect's votes are used only when aggregation stalls
+    /// without them.
     suspect: bool,
-    /// It was a suspect once, so it is the first to be checked when an aggregate fails.
+    /// Whether it was ever a suspect. Such validators are checked first when an aggregate is
+    /// invalid.
     was_suspect: bool,
-    /// A height at which it seems to contradict itself.
+    /// A height at which it sent two different votes, not yet verified.
     disputed: Option<Height>,
     accused: bool,
 }
@@ -55,7 +58,7 @@ pub struct VoteAggregator {
     committee: Committee,
     validators: BTreeMap<ValidatorIndex, ValidatorState>,
     buffer: VoteBuffer,
-    /// Ballots that hold a quorum of votes and have changed since the last poll.
+    /// The checkpoints that have a quorum of votes, and have gained a vote since the last poll.
     with_quorum: BTreeSet<CheckpointId>,
     certified: BTreeMap<Height, (CheckpointId, VerifiedCertificate)>,
     forked: bool,
@@ -83,7 +86,7 @@ impl VoteAggregator {
         }
     }
 
-    /// Files a vote that arrived from `from`, with no cryptography. Call [`Self::poll`] afterwards.
+    /// Buffers a vote from `from`, without verifying it. Call [`Self::poll`] afterwards.
     pub fn on_vote(&mut self, from: ValidatorIndex, vote: Vote) {
         let checkpoint = &vote.checkpoint;
         let belongs = vote.signer == from
@@ -103,7 +106,8 @@ impl VoteAggregator {
         }
     }
 
-    /// Does the cryptography that the votes so far call for. Polling seldom skips heights, and is cheaper.
+    /// Builds and verifies the certificates that the buffered votes allow. Polling less often skips
+    /// heights, and is cheaper.
     pub fn poll(&mut self, now: Duration) -> Vec<AggregationOutcome> {
         let mut outcomes = Vec::new();
         let overdue = self.deadline().is_some_and(|deadline| deadline <= now);
@@ -144,7 +148,7 @@ impl VoteAggregator {
         self.validators.iter().filter(|(_, state)| state.suspect).map(|(signer, _)| *signer)
     }
 
-    /// How many votes it holds.
+    /// The number of buffered votes.
     pub fn held(&self) -> usize {
         self.buffer.len()
     }
@@ -179,7 +183,8 @@ impl VoteAggregator {
         }
     }
 
-    /// Checks each of these seats' votes alone, and trusts or suspects each seat accordingly.
+    /// Verifies each of these signers' votes individually, and marks each signer as a suspect or
+    /// clears it.
     fn all_valid(&mut self, id: CheckpointId, signers: Vec<ValidatorIndex>) -> bool {
         let mut all_valid = true;
         for signer in signers {
@@ -196,7 +201,8 @@ impl VoteAggregator {
         all_valid
     }
 
-    /// A suspect may have been repaired since, and be needed now.
+    /// Verifies the suspects' votes, because a suspect may have been repaired and be needed for a
+    /// quorum.
     fn recheck_suspects(&mut self) {
         let id = self.buffer.highest_with(self.committee.quorum());
         if let Some(id) = id.filter(|id| Some(id.0) > self.height()) {
@@ -214,7 +220,8 @@ impl VoteAggregator {
         Some(fork)
     }
 
-    /// One for each poll, so that accusations never hold up certificates for long.
+    /// Verifies at most one suspected equivocation, so that these checks never delay certificates
+    /// for long.
     fn check_one_equivocation(&mut self) -> Option<AggregationOutcome> {
         let mut open = self.validators.iter_mut().filter(|(_, it)| !it.accused && !it.suspect);
         let (signer, height) =

@@ -1,31 +1,31 @@
-//! The votes that a collector holds, none of them verified.
+//! A bounded buffer of unverified votes, with a separate quota for each validator.
 //!
-//! Each seat has a shelf of its own, so whatever a seat sends can push out only that seat's votes.
-//! A full shelf first loses the votes that a certificate covers. The others are thinned out by age
-//! and digest, so that all seats keep their votes for the same few old checkpoints. A needed validator
-//! that stays far behind then still completes a quorum, on fewer checkpoints the further behind it is.
-//! Assumes that a vote came from the seat that it names.
+//! A validator's votes can evict only its own. Votes that a certificate covers are evicted first.
+//! The others are thinned by age and digest, so all validators keep their votes for the same few
+//! old checkpoints. A validator that stays far behind can then still complete a quorum, on fewer
+//! checkpoints the further behind it is. The caller must authenticate each vote's signer.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_protocol::{Digest, Height, ValidatorIndex, Vote};
 
-/// How many votes are held for each seat: some seconds' worth.
+/// The most votes buffered for one validator, which is several seconds' worth.
 pub(crate) const VOTES_PER_VALIDATOR: usize = 128;
 
-/// Names a ballot: a checkpoint's height and digest.
+/// A checkpoint's height and digest.
 pub(crate) type CheckpointId = (Height, Digest);
 
 #[derive(Debug, Default)]
 pub(crate) struct VoteBuffer {
-    /// Boxed, since a map takes room for eleven, and a flooder's ballots hold one each.
+    /// The votes for each checkpoint. They are boxed because a B-tree node has room for eleven, and
+    /// a flooder's checkpoints have one each.
     votes: BTreeMap<CheckpointId, BTreeMap<ValidatorIndex, Box<Vote>>>,
-    /// The ballots that each seat voted in, oldest first, each with its number in order of arrival.
+    /// The checkpoints that each validator voted for, oldest first, each with its arrival number.
     queues: BTreeMap<ValidatorIndex, VecDeque<(u64, CheckpointId)>>,
 }
 
 impl VoteBuffer {
-    /// Files a vote, unless it repeats one or its seat already has two at that height.
+    /// Adds a vote, unless it is a duplicate or its signer already has two at that height.
     /// `certified` is the height of the newest certificate.
     pub fn insert(&mut self, vote: Vote, certified: Option<Height>) -> Option<CheckpointId> {
         let (height, signer) = (vote.checkpoint.height, vote.signer);
@@ -81,7 +81,7 @@ impl VoteBuffer {
         self.votes.get(&id).map_or(0, BTreeMap::len)
     }
 
-    /// The ballots at one height.
+    /// The checkpoints with votes at one height.
     pub fn at(&self, height: Height) -> impl Iterator<Item = CheckpointId> {
         let all = (height, Digest([0; 32]))..=(height, Digest([u8::MAX; 32]));
         self.votes.range(all).map(|(id, _)| *id)
@@ -92,7 +92,7 @@ impl VoteBuffer {
         self.at(height).filter_map(move |id| self.vote(id, signer))
     }
 
-    /// The highest ballot with at least so many votes.
+    /// The highest checkpoint with at least so many votes.
     pub fn highest_with(&self, votes: usize) -> Option<CheckpointId> {
         self.votes.iter().rev().find(|(_, held)| held.len() >= votes).map(|(id, _)| *id)
     }
@@ -102,7 +102,8 @@ impl VoteBuffer {
     }
 }
 
-/// Half of all digests have one or more, a quarter have two or more, and so on, up to 32.
+/// The leading zero bits of a digest, up to 32. Half of all digests have at least one, a quarter at
+/// least two, and so on.
 fn leading_zero_bits(Digest([a, b, c, d, ..]): &Digest) -> u32 {
     u32::from_be_bytes([*a, *b, *c, *d]).leading_zeros()
 }

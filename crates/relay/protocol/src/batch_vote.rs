@@ -12,13 +12,13 @@ use crate::{
     VerifyingKey, canonical, leaf_hash, node_hash, signature_cache,
 };
 
-/// The longest path. It bounds what a faulty signer can add to a certificate.
+/// The longest Merkle path. It bounds what a Byzantine signer can add to a certificate.
 const MAX_DEPTH: usize = 6;
 /// The most checkpoints under one signature.
 pub const MAX_BATCH: usize = 1 << MAX_DEPTH;
 
-/// The Merkle path from one checkpoint to the root of its batch: each sibling, lowest first,
-/// after whether it is on the left.
+/// The Merkle path from one checkpoint to the root of its batch. Each step, lowest first, is
+/// whether the sibling is on the left, and the sibling's hash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BatchPath(pub Vec<(bool, Digest)>);
 
@@ -41,7 +41,8 @@ impl BatchPath {
         paths
     }
 
-    /// What a validator signed, if this path leads from the checkpoint with this digest.
+    /// The digest that a batch vote signs, given the digest of the checkpoint at the start of this
+    /// path.
     pub fn signed_digest(&self, checkpoint: &Digest) -> Digest {
         let root = self.0.iter().fold(leaf_hash(&checkpoint.0), |node, (is_left, sibling)| {
             if *is_left { node_hash(sibling, &node) } else { node_hash(&node, sibling) }
@@ -53,18 +54,18 @@ impl BatchPath {
 /// The batch votes of validators who signed the same batch.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SignatureGroup {
-    /// From the certificate's checkpoint to the root that they signed.
+    /// The path from the certificate's checkpoint to the signed root.
     pub path: BatchPath,
-    /// Their signatures, which are the same for every checkpoint of that batch.
+    /// Each signer and its signature over that root.
     pub signatures: Vec<(ValidatorIndex, Signature)>,
 }
 
 canonical!(struct SignatureGroup { path, signatures <= MAX_MEMBERS });
 
-/// A key, the digest that it is said to have signed, and the signature.
+/// An unverified signature: the key, the signed digest and the signature.
 pub(crate) type Claim = (VerifyingKey, Digest, Signature);
 
-/// The claims of `groups`, which must hold one signature for each of `signers` and nothing else.
+/// Lists the signatures to verify in `groups`, which must hold exactly one for each of `signers`.
 pub(crate) fn claims(
     groups: &[SignatureGroup],
     checkpoint: &Digest,
@@ -88,18 +89,19 @@ pub(crate) fn claims(
     if found != *signers {
         return Err(VerifyError::SignersMismatch);
     }
-    // Only the proof of possession ties a batch key to the BLS key that evidence names.
+    // Section 3: only the proof of possession ties a batch key to the BLS key that evidence names.
     committee.check_possession()?;
     Ok(claims)
 }
 
-/// Checks every claim in one batch, except those that this process has verified lately.
-/// So the certificates of all sources in a round cost one check of each validator's signature.
+/// Batch-verifies the signatures, except those in the cache. So a signature that appears in the
+/// certificates of all sources is verified once.
 pub(crate) fn verify_claims(mut claims: Vec<Claim>) -> Result<(), VerifyError> {
     signature_cache::drop_verified(&mut claims);
     claims.sort_unstable();
     claims.dedup();
-    // Unlike `verify_batch`, it does not go on to find the false one, which a forger would make us pay for.
+    // Unlike `verify_batch`, this does not search for the invalid signature. A forger could make us
+    // pay for that search.
     match &claims[..] {
         [] => return Ok(()),
         [(key, digest, signature)] => key.verify_raw(&digest.0, signature)?,

@@ -1,6 +1,9 @@
-//! BLS12-381 for validators, in Ethereum's suite: keys in G1, with proofs of possession.
-//! A [`PublicKey`] is always in the subgroup and never the identity. An aggregate says who signed
-//! only if each key's possession was proved, which [`crate::Committee`] sees to.
+//! BLS12-381 signatures in Ethereum's ciphersuite: keys in G1, with proofs of possession
+//! (protocol.md, section 1).
+//!
+//! A [`PublicKey`] is always in the subgroup and never the identity. An aggregate signature proves
+//! who signed only if every key has a valid proof of possession, which [`crate::Committee`]
+//! enforces.
 
 use alloc::vec::Vec;
 use core::cmp::Ordering;
@@ -17,7 +20,8 @@ use crate::{
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
-/// A false claim passes among true ones once in 2^63 tries, each of which needs the verifier.
+/// The size of the random weights in batch verification. An invalid signature passes with
+/// probability 2^-63.
 const WEIGHT_BITS: usize = 64;
 
 /// A validator's secret BLS key, and the Ed25519 key of its batch votes. The second is derived
@@ -36,7 +40,7 @@ impl VoteKey {
         Self::new(min_pk::SecretKey::key_gen(&seed, &[]).expect("32 bytes are enough"))
     }
 
-    /// The key with this big-endian scalar, if it is one.
+    /// The key with this big-endian scalar, or `None` if the scalar is out of range.
     pub fn from_scalar(scalar: [u8; 32]) -> Option<Self> {
         min_pk::SecretKey::from_bytes(&scalar).ok().map(Self::new)
     }
@@ -46,18 +50,18 @@ impl VoteKey {
         self.0.to_bytes()
     }
 
-    /// The public half.
+    /// The public key.
     pub fn public_key(&self) -> PublicKey {
         let point = self.0.sk_to_pk();
         PublicKey { point, bytes: point.compress() }
     }
 
-    /// The key of its batch votes.
+    /// The Ed25519 key of the validator's batch votes.
     pub fn batch_key(&self) -> &SigningKey {
         &self.1
     }
 
-    /// The proof that this key's owner knows it, and has chosen its batch key.
+    /// The proof of possession, which also covers the batch key.
     pub fn possession(&self) -> CompactSignature {
         let keys = (self.public_key(), self.1.verifying_key()).to_bytes();
         CompactSignature(self.0.sign(&keys, POSSESSION, &[]).compress())
@@ -85,7 +89,7 @@ pub struct PublicKey {
 hexadecimal!(PublicKey, "a BLS key of 96 hexadecimal digits");
 
 impl PublicKey {
-    /// Whether `proof` shows that somebody knows this key's secret, and chose `batch_key`.
+    /// Whether `proof` is a valid proof of possession for this key and `batch_key`.
     pub fn is_possessed(&self, batch_key: &VerifyingKey, proof: &CompactSignature) -> bool {
         if signature_cache::recall(&self.bytes)
             .is_some_and(|known| known == (*self, *batch_key, *proof))
@@ -146,22 +150,22 @@ impl Decode for PublicKey {
     }
 }
 
-/// A signature as a point on the curve. It travels uncompressed, in 192 bytes, so that a
-/// collector adds votes without taking a square root for each.
+/// A BLS signature as a curve point. It is encoded uncompressed, in 192 bytes, so that an
+/// aggregator can add votes without computing a square root for each.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct VoteSignature(min_pk::Signature);
 
 hexadecimal!(VoteSignature, "a BLS signature of 384 hexadecimal digits");
 
 impl VoteSignature {
-    /// The sum of `signatures`, unless there are none.
+    /// The aggregate of `signatures`, or `None` if there are none.
     pub fn sum<'a>(signatures: impl IntoIterator<Item = &'a Self>) -> Option<Self> {
         let points: Vec<_> = signatures.into_iter().map(|signature| &signature.0).collect();
         let sum = min_pk::AggregateSignature::aggregate(&points, false).ok()?;
         Some(Self(sum.to_signature()))
     }
 
-    /// Checks that this is the sum of the signatures of all `keys` over `message`.
+    /// Checks that this is the aggregate of the signatures of all `keys` over `message`.
     pub fn verify<'a>(
         &self,
         message: &[u8],
@@ -174,8 +178,9 @@ impl VoteSignature {
         }
     }
 
-    /// Whether [`verify`](Self::verify) accepts every claim, for about half its cost. Weights keep
-    /// false claims from cancelling out. They come from `secret`, which no claimant may know.
+    /// Batch-verifies aggregate signatures, at about half the cost of [`verify`](Self::verify).
+    /// Random weights keep invalid signatures from cancelling out. They derive from `secret`, which
+    /// no signer may know.
     pub(crate) fn all_hold(claims: &[(Self, Digest, Vec<&PublicKey>)], secret: &Digest) -> bool {
         let sum = |keys: &[&PublicKey]| {
             let points: Vec<_> = keys.iter().map(|key| &key.point).collect();
@@ -203,7 +208,7 @@ impl VoteSignature {
         verdict == BLST_ERROR::BLST_SUCCESS
     }
 
-    /// The same signature in 96 bytes.
+    /// The compressed form, in 96 bytes.
     pub fn compact(&self) -> CompactSignature {
         CompactSignature(self.0.compress())
     }
@@ -222,7 +227,7 @@ impl Decode for VoteSignature {
     }
 }
 
-/// A compressed signature. It stays bytes until it is verified, so decoding one costs nothing.
+/// A compressed BLS signature. It is decompressed only for verification, so decoding one is cheap.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CompactSignature(pub [u8; 96]);
 
@@ -230,7 +235,7 @@ canonical!(struct CompactSignature(_));
 hexadecimal!(CompactSignature, "a BLS signature of 192 hexadecimal digits");
 
 impl CompactSignature {
-    /// The point that these bytes name.
+    /// Decompresses the signature.
     pub fn expand(&self) -> Result<VoteSignature, VerifyError> {
         min_pk::Signature::uncompress(&self.0)
             .map(VoteSignature)

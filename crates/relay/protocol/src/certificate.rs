@@ -1,5 +1,8 @@
-//! A quorum's votes, with a bitmap that says who signed. Any two certificates of one committee, of
-//! either kind, share more signers than may be faulty. Assumes that the caller knows the committee.
+//! Quorum certificates: a checkpoint, a bitmap of signers and their signatures (protocol.md,
+//! section 5).
+//!
+//! Any two certificates of one committee share more signers than may be Byzantine. The caller must
+//! know which committee to trust.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
@@ -13,19 +16,19 @@ use crate::{
     VoteSignature, canonical,
 };
 
-/// A set of seats: seat `i` is bit `i % 8` of byte `i / 8`, counted from the least significant.
+/// A set of committee members: member `i` is bit `i % 8` of byte `i / 8`, least significant first.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SignerBitmap(pub Vec<u8>);
 
 canonical!(struct SignerBitmap { 0 <= MAX_MEMBERS / 8 });
 
 impl SignerBitmap {
-    /// No seats, out of `seats`.
+    /// The empty set, for a committee of so many members.
     pub fn none(signers: usize) -> Self {
         Self(vec![0; signers.div_ceil(8)])
     }
 
-    /// Adds `seat`. Says whether it fits and was not there before.
+    /// Adds `signer`. Returns false if it is out of range or already present.
     pub fn insert(&mut self, signer: ValidatorIndex) -> bool {
         let fresh = !self.contains(signer);
         self.0.get_mut(signer.index() / 8).map(|byte| *byte |= 1 << (signer.0 % 8)).is_some()
@@ -52,7 +55,7 @@ impl SignerBitmap {
         (found >= needed).then_some(()).ok_or(VerifyError::TooFewSigners { found, needed })
     }
 
-    /// The seats, ascending.
+    /// The signers, in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = ValidatorIndex> {
         (0..=u16::MAX)
             .take(self.0.len() * 8)
@@ -61,14 +64,14 @@ impl SignerBitmap {
     }
 }
 
-/// A claim that a quorum signed a checkpoint.
+/// An unverified quorum certificate for a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Certificate {
-    /// What was signed.
+    /// The signed checkpoint.
     pub checkpoint: Checkpoint,
-    /// Who signed.
+    /// The members that signed.
     pub signers: SignerBitmap,
-    /// Their signatures.
+    /// The signers' signatures.
     pub signature: CertificateSignature,
 }
 
@@ -77,7 +80,7 @@ canonical!(struct Certificate { checkpoint, signers, signature });
 /// The signatures of a certificate, which are all of one kind.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum CertificateSignature {
-    /// The sum of BLS votes.
+    /// The aggregate of BLS votes.
     Aggregate(CompactSignature),
     /// Batch votes, grouped by the batch that was signed.
     Batch(Vec<SignatureGroup>),
@@ -116,8 +119,8 @@ struct Claims<'a> {
 }
 
 impl Certificate {
-    /// Combines votes without checking them or their number. A seat's first vote is the one counted,
-    /// and votes of another kind than the very first are left out.
+    /// Combines votes without verifying or counting them. Only a member's first vote is used, and
+    /// only votes of the same kind as the first of all.
     pub fn from_votes<'a>(
         checkpoint: Checkpoint,
         committee: &Committee,
@@ -144,7 +147,7 @@ impl Certificate {
         Ok(Self { checkpoint, signers, signature: CertificateSignature::Batch(groups.collect()) })
     }
 
-    /// Adds up BLS votes without checking them or their number. A seat's first vote is the one counted.
+    /// Aggregates BLS votes without verifying or counting them. Only a member's first vote is used.
     pub fn aggregate<'a>(
         checkpoint: Checkpoint,
         committee: &Committee,
@@ -161,12 +164,12 @@ impl Certificate {
         Ok(Self { checkpoint, signers, signature: CertificateSignature::Aggregate(sum.compact()) })
     }
 
-    /// Whether its signature is one BLS aggregate.
+    /// Whether the signature is one BLS aggregate.
     pub fn is_aggregate(&self) -> bool {
         matches!(self.signature, CertificateSignature::Aggregate(_))
     }
 
-    /// A digest of every byte: the only safe key for remembering that a certificate was valid.
+    /// A digest of the whole encoding. No other key is safe for caching a certificate's validity.
     pub fn id(&self) -> Digest {
         Digest::tagged("tidewater/certificate/1", &self.to_bytes())
     }
@@ -182,7 +185,8 @@ impl Certificate {
         Ok(VerifiedCertificate(Arc::new(self.clone())))
     }
 
-    /// Verifies several at once, unless any is invalid. `secret` must be random, and kept from
+    /// Batch-verifies several certificates. Returns `None` if any is invalid, and
+    /// [`verify`](Self::verify) then gives the cause. `secret` must be random, and unknown to
     /// whoever makes certificates.
     pub fn verify_all(
         all: &[(&Self, &Committee)],
@@ -196,7 +200,7 @@ impl Certificate {
             .then(|| certified.collect())
     }
 
-    /// Makes every check but those of the signatures, and adds what they must show to `claims`.
+    /// Checks everything but the signatures, and adds those to `claims`.
     fn add_claims<'a>(
         &self,
         committee: &'a Committee,
@@ -220,8 +224,8 @@ impl Certificate {
     }
 }
 
-/// A checkpoint that a quorum of the committee which it names is known to have signed.
-/// Cloning is cheap.
+/// A certificate that has been verified against the committee that its checkpoint names. Cloning is
+/// cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedCertificate(Arc<Certificate>);
 
@@ -231,7 +235,7 @@ impl VerifiedCertificate {
         &self.0.checkpoint
     }
 
-    /// The certificate, for passing on.
+    /// The certificate in its encodable form.
     pub fn certificate(&self) -> &Certificate {
         &self.0
     }

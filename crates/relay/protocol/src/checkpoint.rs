@@ -1,5 +1,7 @@
-//! What validators sign: a pure function of one final source block.
-//! It holds no round, no local time and no earlier certificate, so honest votes cannot split.
+//! Checkpoints, which are what validators sign (protocol.md, section 5).
+//!
+//! A checkpoint is a pure function of one final source header. It holds no round, no local time and
+//! no earlier certificate, so all honest validators sign the same bytes.
 
 use alloc::vec::Vec;
 
@@ -25,15 +27,16 @@ pub struct Checkpoint {
     pub era: Era,
     /// How many handovers came before this height.
     pub epoch: Epoch,
-    /// The digest of the committee that answers for this height.
+    /// The digest of the committee that certifies this height.
     pub committee: Digest,
-    /// The head of each outbound lane, by destination, and of the trail in the source's own place.
+    /// The Merkle head of each outbound lane, by destination. The source's own entry is its trail
+    /// (see [`crate::Header::outbound`]).
     pub outbound: Vec<TreeHead>,
     /// How many messages of each inbound lane have been applied, by source.
     pub applied: Vec<u64>,
     /// The era of each source to which its count in `applied` refers.
     pub adopted: Vec<Era>,
-    /// At a handover, the digest of the committee that answers for later heights.
+    /// At a handover, the digest of the committee that certifies later heights.
     pub next: Option<Digest>,
 }
 
@@ -43,12 +46,12 @@ canonical!(struct Checkpoint {
 });
 
 impl Checkpoint {
-    /// What a vote signs.
+    /// The digest that a vote signs.
     pub fn digest(&self) -> Digest {
         Digest::tagged("tidewater/checkpoint/1", &self.to_bytes())
     }
 
-    /// Its place in the source's history. Heights may fall where a new era begins.
+    /// The checkpoint's position in the source's history. Heights may fall where a new era begins.
     pub fn position(&self) -> (Era, Height) {
         (self.era, self.height)
     }

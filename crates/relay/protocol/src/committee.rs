@@ -1,6 +1,8 @@
-//! The validators who answer for a source during one epoch. No key has two seats, and no
-//! signature is checked against a committee until every member has proved possession of its key.
-//! Whether this is the *right* committee is for the light client to say.
+//! Committees: the validators that certify a source's checkpoints during one epoch (protocol.md,
+//! section 3).
+//!
+//! No key appears twice, and no signature is verified against a committee until all of its proofs
+//! of possession are. The light client decides whether a committee is the *right* one.
 
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
@@ -16,17 +18,18 @@ use crate::{
 /// The most seats that a committee may have.
 pub const MAX_MEMBERS: usize = 1024;
 
-/// How many of `n` may be faulty: 13 of 40.
+/// The fault threshold `f`: how many of `n` may be Byzantine. It is 13 of 40.
 pub const fn faults(n: usize) -> usize {
     n.saturating_sub(1) / 3
 }
 
-/// How many of `n` must agree: 27 of 40.
+/// The quorum `n - f`: how many of `n` must sign. It is 27 of 40.
 pub const fn quorum(n: usize) -> usize {
     n - faults(n)
 }
 
-/// One validator's keys. It has no name here, because whoever forges a committee could choose any.
+/// One validator's public keys. It includes no name, because whoever forges a committee could
+/// choose any.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(
     feature = "serde",
@@ -34,13 +37,13 @@ pub const fn quorum(n: usize) -> usize {
     serde(deny_unknown_fields)
 )]
 pub struct ValidatorInfo {
-    /// The key of its BLS votes, by which evidence names it.
+    /// The BLS key, by which evidence identifies the validator.
     pub key: PublicKey,
-    /// The key of its batch votes.
+    /// The Ed25519 key of the validator's batch votes.
     pub batch_key: VerifyingKey,
-    /// The proof that it knows the BLS key's secret, and chose that batch key.
+    /// The proof of possession of `key`, which also covers `batch_key`.
     pub possession: CompactSignature,
-    /// The key of its connections.
+    /// The key that authenticates the validator's TLS connections.
     pub identity: VerifyingKey,
 }
 
@@ -54,20 +57,20 @@ impl ValidatorInfo {
     }
 }
 
-/// Members in the order of their seats. Cloning is cheap.
+/// An ordered list of validators. Cloning is cheap.
 #[derive(Clone)]
 pub struct Committee(Arc<Inner>);
 
 struct Inner {
     members: Vec<ValidatorInfo>,
     digest: Digest,
-    /// Possession costs a pairing a member. It is checked at first need and not when decoding,
-    /// so that a stranger's bytes cannot demand that work.
+    /// Which proofs of possession have been verified. Each costs a pairing, so they are verified at
+    /// first use. If decoding did it, any unauthenticated input could demand that work.
     possessed: Vec<AtomicBool>,
 }
 
 impl Committee {
-    /// Seats `members`, after checking their keys and proofs of possession.
+    /// Makes a committee of `members`, after checking their keys and proofs of possession.
     pub fn new(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
         let committee = Self::from_members(members)?;
         committee.check_possession().map(|()| committee)
@@ -96,7 +99,7 @@ impl Committee {
             .ok_or(VerifyError::CommitteeTooSmall { found, minimum })
     }
 
-    /// Checks every proof of possession, once in this value's life.
+    /// Verifies every proof of possession (section 3), and caches the result.
     pub fn check_possession(&self) -> Result<(), VerifyError> {
         for (signer, (member, checked)) in self.indices().zip(self.checks()) {
             if !checked.load(Ordering::Relaxed) {
@@ -109,7 +112,7 @@ impl Committee {
         Ok(())
     }
 
-    /// Spares this committee the proofs of possession that `other` has already checked.
+    /// Marks as verified the proofs of possession that `other` has already verified.
     pub fn inherit_possession(&self, other: &Self) {
         let proven = other.checks().filter(|(_, checked)| checked.load(Ordering::Relaxed));
         let claim = |member: &ValidatorInfo| (member.key, member.batch_key, member.possession);
@@ -123,7 +126,7 @@ impl Committee {
         self.members().iter().zip(&self.0.possessed)
     }
 
-    /// Checks that `signature` is the sum of the signatures of `seats` over `digest`.
+    /// Checks that `signature` is the aggregate of the signatures of `signers` over `digest`.
     pub fn verify(
         &self,
         digest: &Digest,
@@ -133,7 +136,8 @@ impl Committee {
         signature.verify(&digest.0, self.possessed_keys(signers)?)
     }
 
-    /// The keys of `seats`, which may be added up.
+    /// The keys of `signers`, once all proofs of possession are verified. They are then safe to
+    /// aggregate.
     pub(crate) fn possessed_keys(
         &self,
         signers: impl IntoIterator<Item = ValidatorIndex>,
@@ -145,12 +149,12 @@ impl Committee {
         Ok(keys)
     }
 
-    /// The name by which checkpoints know this committee.
+    /// The digest by which checkpoints refer to this committee.
     pub fn digest(&self) -> Digest {
         self.0.digest
     }
 
-    /// How many seats there are.
+    /// The number of members.
     #[expect(clippy::len_without_is_empty, reason = "a committee is never empty")]
     pub fn len(&self) -> usize {
         self.0.members.len()
@@ -166,22 +170,22 @@ impl Committee {
         faults(self.len())
     }
 
-    /// The members, by seat.
+    /// The members, in order.
     pub fn members(&self) -> &[ValidatorInfo] {
         &self.0.members
     }
 
-    /// Every seat.
+    /// Every member's index.
     pub fn indices(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
         (0..self.len() as u16).map(ValidatorIndex)
     }
 
-    /// The member in `seat`.
+    /// The member with this index.
     pub fn member(&self, signer: ValidatorIndex) -> Option<&ValidatorInfo> {
         self.members().get(signer.index())
     }
 
-    /// The seat of the member with `key`.
+    /// The index of the member with `key`.
     pub fn index_of(&self, key: &PublicKey) -> Option<ValidatorIndex> {
         self.members()
             .iter()

@@ -1,8 +1,8 @@
-//! How the network's committee changes (protocol.md, section 6).
+//! Proposals and decisions that change the network's committee (protocol.md, section 6).
 //!
 //! Operators approve a [`Proposal`], and may approve several. The validators then agree on one of
-//! the approved proposals, and their commit votes make it a [`CommitteeChange`], which proves itself.
-//! No ledger has a say in it.
+//! them, and their commit votes make it a [`CommitteeChange`], which anybody can verify. No ledger
+//! takes part in the decision.
 
 use alloc::vec::Vec;
 
@@ -11,19 +11,19 @@ use crate::{
     SignerBitmap, ValidatorIndex, VerifyError, VoteSignature, canonical,
 };
 
-/// The sum of some members' signatures over one digest, which claims to be a quorum's.
+/// An unverified BLS aggregate of a quorum's signatures over one digest.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QuorumSignature {
-    /// Who signed.
+    /// The members that signed.
     pub signers: SignerBitmap,
-    /// The sum of their signatures.
+    /// The aggregate of their signatures.
     pub signature: CompactSignature,
 }
 
 canonical!(struct QuorumSignature { signers, signature });
 
 impl QuorumSignature {
-    /// Adds up signatures without checking them, if they are of a quorum of `committee`'s seats.
+    /// Aggregates signatures without verifying them. Fails unless a quorum of `committee` signed.
     pub fn aggregate<'a>(
         committee: &Committee,
         signatures: impl IntoIterator<Item = (ValidatorIndex, &'a VoteSignature)>,
@@ -44,7 +44,7 @@ impl QuorumSignature {
     }
 }
 
-/// A request that `next` succeed the committee of `epoch`.
+/// A proposal that `next` replace the committee of `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Proposal {
     /// The epoch that is to end.
@@ -53,20 +53,21 @@ pub struct Proposal {
     pub current: Digest,
     /// The proposed committee.
     pub next: Committee,
-    /// Where its members listen.
+    /// The members' addresses.
     pub addresses: Addresses,
 }
 
 canonical!(struct Proposal { epoch, current, next, addresses });
 
 impl Proposal {
-    /// What identifies it in approvals and votes.
+    /// The digest that identifies the proposal in approvals and votes.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let names = (self.epoch, self.current, self.next.digest());
         Digest::tagged("tidewater/proposal/1", &(network, names, &self.addresses).to_bytes())
     }
 
-    /// Checks that it names `sitting`, and that the proposed committee may be seated.
+    /// Checks that the proposal is sound (section 6): it names `current`, and its committee is
+    /// eligible.
     pub fn check(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
         self.check_current(current)?;
         self.next.check_size(genesis.min_committee)?;
@@ -81,12 +82,13 @@ impl Proposal {
     }
 }
 
-/// A proposal that the validators may decide on.
+/// A proposal that a quorum of operators approved, so that the validators may decide on it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ApprovedProposal {
-    /// What was approved.
+    /// The approved proposal.
     pub proposal: Proposal,
-    /// The Unix time in milliseconds from which no validator begins to vote for it.
+    /// When the approvals expire, in Unix milliseconds. No validator casts a first vote for it
+    /// afterwards.
     pub expires_ms: u64,
     /// The operators' signatures over its approval digest.
     pub approvals: QuorumSignature,
@@ -104,7 +106,8 @@ impl ApprovedProposal {
     /// The caller checks that `sitting` is the committee of the proposal's epoch.
     pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
         let digest = Self::approval_digest(self.proposal.digest(genesis.network), self.expires_ms);
-        // The signature comes first, so that only a quorum can demand the proofs of possession.
+        // Section 6: a quorum approved. This is checked first, so that only a quorum can make us
+        // verify proofs of possession.
         self.approvals.verify(current, &digest)?;
         self.proposal.check(genesis, current)
     }
@@ -113,7 +116,7 @@ impl ApprovedProposal {
 /// The proposal that the validators of its epoch decided on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitteeChange {
-    /// What was decided.
+    /// The decided proposal.
     pub proposal: Proposal,
     /// The attempt in which they decided.
     pub attempt: u32,

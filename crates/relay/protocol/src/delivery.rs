@@ -1,6 +1,8 @@
-//! What a relayer carries: a run of messages, one range proof and one certificate.
-//! The hashes and the signature are checked apart, since many deliveries share a certificate.
-//! The light client insists on both.
+//! Deliveries: a batch of messages, one Merkle range proof and one certificate (protocol.md,
+//! section 7).
+//!
+//! The proof and the certificate are verified separately, because many deliveries share a
+//! certificate. The light client requires both.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -12,19 +14,19 @@ use crate::{
     RangeProof, Sequence, TreeHead, VerifyError, canonical,
 };
 
-/// A run of messages and the proof of its place in a lane.
+/// Consecutive messages, with a Merkle range proof of their position in a lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BatchWithProof {
     /// The messages.
     pub messages: MessageBatch,
-    /// The subtrees around them.
+    /// The range proof.
     pub proof: RangeProof,
 }
 
 canonical!(struct BatchWithProof { messages, proof });
 
 impl BatchWithProof {
-    /// Proves `run` in its lane's tree as it was at `size`.
+    /// Builds the proof of `messages` in the first `size` leaves of their lane's tree.
     pub fn build(nodes: &(impl Nodes + ?Sized), messages: MessageBatch, size: u64) -> Option<Self> {
         RangeProof::build(nodes, messages.first().0..messages.end().0, size)
             .map(|proof| Self { messages, proof })
@@ -35,7 +37,8 @@ impl BatchWithProof {
         self.walk(head).map(drop)
     }
 
-    /// The head of the messages before these, and the proof that it begins `head`, if they verify.
+    /// The head of the messages before these, with its consistency proof to `head`. `None` if the
+    /// batch does not verify.
     pub fn prefix(&self, head: &TreeHead) -> Option<(TreeHead, ConsistencyProof)> {
         self.prefix_at(self.messages.first(), head)
     }
@@ -54,7 +57,7 @@ impl BatchWithProof {
         )
     }
 
-    /// Checks that the messages are in their lane as `checkpoint` has it.
+    /// Checks that the messages are under their lane's root in `checkpoint`.
     pub fn verify_under(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
         self.verify(self.head_in(checkpoint)?)
     }
@@ -66,10 +69,10 @@ impl BatchWithProof {
     }
 }
 
-/// A claim that a source sent some messages.
+/// An unverified proof that a source sent some messages.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Delivery {
-    /// The committee's word on the lane.
+    /// The certificate of a checkpoint that covers the messages.
     pub certificate: Certificate,
     /// The messages and their proof.
     pub batch: BatchWithProof,
@@ -83,25 +86,26 @@ impl Delivery {
         self.batch.messages.lane()
     }
 
-    /// The messages' numbers.
+    /// The messages' sequence numbers.
     pub fn range(&self) -> Range<Sequence> {
         self.batch.messages.range()
     }
 
-    /// Whether it ends with the last message that its certificate covers.
+    /// Whether the batch ends with the last message that the certificate covers.
     pub fn is_complete(&self) -> bool {
         let head = self.batch.head_in(&self.certificate.checkpoint);
         head.is_ok_and(|head| head.size == self.range().end.0)
     }
 
-    /// A digest of all but the bodies. Among deliveries that [prove](Self::prove) themselves it
-    /// fixes the bodies too; a delivery that has not been proved can borrow another's id.
+    /// A digest of everything but the message bodies. Once [`prove`](Self::prove) succeeds it
+    /// determines the bodies too. An unproved delivery can have the same id as another.
     pub fn id(&self) -> Digest {
         let outline = (&self.certificate, self.lane(), self.range(), &self.batch.proof);
         Digest::tagged("tidewater/delivery/1", &outline.to_bytes())
     }
 
-    /// Checks that the messages are under the certificate's checkpoint, but not its signature.
+    /// Verifies the range proof against the certificate's checkpoint. This does not verify the
+    /// certificate.
     pub fn prove(self) -> Result<ProvenDelivery, VerifyError> {
         let head = *self.batch.head_in(&self.certificate.checkpoint)?;
         let frontier = self.batch.walk(&head)?;
@@ -109,7 +113,7 @@ impl Delivery {
     }
 }
 
-/// A delivery whose messages are known to be under its checkpoint. Cloning is cheap.
+/// A delivery whose range proof has been verified. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProvenDelivery(Arc<Walked>);
 
@@ -128,18 +132,18 @@ impl ProvenDelivery {
         &self.0.delivery
     }
 
-    /// Its messages.
+    /// The delivery's messages.
     pub fn messages(&self) -> &MessageBatch {
         &self.delivery().batch.messages
     }
 
-    /// The checkpoint that they are under.
+    /// The checkpoint that covers the messages.
     pub fn checkpoint(&self) -> &Checkpoint {
         &self.delivery().certificate.checkpoint
     }
 
-    /// The head of the lane's messages before `sequence`, which is within the run or at its end.
-    /// Hashes only those of the run that come before it.
+    /// The head of the lane's messages before `sequence`, which is within the batch or at its end.
+    /// Only the batch's messages before `sequence` are hashed.
     pub(crate) fn head_at(&self, sequence: Sequence) -> Option<TreeHead> {
         let mut frontier = self.delivery().batch.proof.frontier(self.messages().first().0)?;
         let before = sequence.0.checked_sub(frontier.size())?;
@@ -147,8 +151,8 @@ impl ProvenDelivery {
         Some(frontier.head())
     }
 
-    /// The same head, with the proof that it begins the checkpoint's lane.
-    /// Hashes no message if `end` is the end of the run.
+    /// The head of the messages before `end`, with its consistency proof to the checkpoint's lane.
+    /// No message is hashed if `end` is the end of the batch.
     pub(crate) fn prefix(&self, end: Sequence) -> Option<(TreeHead, ConsistencyProof)> {
         let Walked { delivery, head, frontier } = &*self.0;
         let BatchWithProof { messages, proof } = &delivery.batch;

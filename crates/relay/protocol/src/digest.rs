@@ -1,5 +1,5 @@
-//! SHA-256, the only hash. Each use outside the lane tree has a tag of its own, so that bytes
-//! hashed or signed for one purpose never pass for another.
+//! SHA-256 with domain separation (protocol.md, section 1). Each use outside the Merkle trees has
+//! its own tag, so bytes hashed or signed for one purpose are never valid for another.
 
 use sha2::{Digest as _, Sha256};
 
@@ -30,7 +30,8 @@ impl Digest {
     /// The hash of the tag's length in one byte, the tag, and `bytes`.
     pub fn tagged(tag: impl AsRef<[u8]>, bytes: &[u8]) -> Self {
         let tag = tag.as_ref();
-        // The lane tree's inputs start with 0 and 1.
+        // The Merkle tree's inputs start with the bytes 0 and 1, so a tag may not have those
+        // lengths.
         assert!((2..256).contains(&tag.len()), "a tag has 2 to 255 bytes");
         Self::of_parts(&[&[tag.len() as u8], tag, bytes])
     }

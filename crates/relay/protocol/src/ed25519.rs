@@ -1,6 +1,7 @@
-//! Ed25519, for accounts, replicas and governors. Validity is that of ZIP-215, under which single
-//! and batch verification agree on every input, so replicas cannot be made to disagree.
-//! What is signed always ends in a tagged [`Digest`].
+//! Ed25519 signatures, for accounts, replicas, governors and batch votes (protocol.md, section 1).
+//!
+//! Validity follows ZIP-215, under which single and batch verification agree on every input. So no
+//! signature can make replicas disagree. Every signed message ends in a tagged [`Digest`].
 
 use alloc::vec::Vec;
 use core::fmt;
@@ -27,7 +28,7 @@ impl SigningKey {
         self.0.into()
     }
 
-    /// The public half.
+    /// The public key.
     pub fn verifying_key(&self) -> VerifyingKey {
         VerifyingKey(zebra::VerificationKeyBytes::from(&self.0).into())
     }
@@ -54,7 +55,7 @@ impl fmt::Debug for SigningKey {
     }
 }
 
-/// A public Ed25519 key. Bytes that are no point verify nothing.
+/// A public Ed25519 key. If its bytes are not a curve point, no signature verifies.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct VerifyingKey(pub [u8; 32]);
 
@@ -87,8 +88,8 @@ pub struct Signature(pub [u8; 64]);
 canonical!(struct Signature(_));
 hexadecimal!(Signature, "an Ed25519 signature of 128 hexadecimal digits");
 
-/// Says of each signature whether it is its key's over its message, usually a tagged digest.
-/// When all are, this takes about half the time of checking them singly.
+/// Returns whether each signature is valid. When all are, batch verification takes about half the
+/// time of verifying them one by one.
 pub fn verify_batch<M: AsRef<[u8]>>(signed: &[(VerifyingKey, M, Signature)]) -> Vec<bool> {
     let all_valid = signed.len() > 1 && verify_together(signed);
     let valid = |(key, message, signature): &(VerifyingKey, M, Signature)| {
@@ -106,7 +107,7 @@ pub(crate) fn verify_together<M: AsRef<[u8]>>(signed: &[(VerifyingKey, M, Signat
         (key, signature, message.len() as u64).encode(&mut transcript);
         transcript.extend_from_slice(message);
     }
-    // The weights come from the whole batch, so a forger must fix it before learning them.
+    // The weights derive from the whole batch (Fiat-Shamir), so a forger cannot adapt to them.
     let seed = Digest::tagged("tidewater/batch/1", &transcript);
     batch.verify(ChaCha20Rng::from_seed(seed.0)).is_ok()
 }

@@ -1,13 +1,16 @@
-//! Which committee answers for a source, and from which height: exactly one, with no grace period.
-//! Assumes that retired committees erased their keys: one who follows handovers from genesis
-//! trusts each committee until it has seen that committee's handover.
+//! A verifier's trusted committee for one epoch of one source, and the rules that advance it
+//! (protocol.md, section 6).
+//!
+//! Exactly one committee certifies each height, with no grace period. A verifier trusts a committee
+//! until it has applied that committee's handover, so retired committees must erase their keys.
 
 use crate::{
     Certificate, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height, LedgerId,
     NetworkId, RecoveryProof, VerifiedCertificate, VerifyError, canonical,
 };
 
-/// One epoch of one source. Its decoder is for reading back one's own state.
+/// The trusted state of one epoch of one source. Decode only what this process stored: decoding
+/// verifies nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochState {
     network: NetworkId,
@@ -40,7 +43,7 @@ impl EpochState {
         }
     }
 
-    /// The term that `chain` leads to.
+    /// Verifies `chain` from genesis, and returns the state that it leads to.
     pub fn from_chain(
         genesis: &Genesis,
         source: LedgerId,
@@ -73,7 +76,7 @@ impl EpochState {
         self.epoch
     }
 
-    /// The committee that answers for it.
+    /// The epoch's committee.
     pub fn committee(&self) -> &Committee {
         &self.committee
     }
@@ -83,7 +86,7 @@ impl EpochState {
         self.era
     }
 
-    /// Checks that `checkpoint` belongs to this term. No cryptography.
+    /// Checks that `checkpoint` belongs to this epoch. No signature is verified.
     pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
         self.check_source(checkpoint)?;
         if checkpoint.era != self.era {
@@ -105,7 +108,8 @@ impl EpochState {
         }
     }
 
-    /// Checks that `certificate` belongs to this term and that its committee signed.
+    /// Checks that the certificate's checkpoint belongs to this epoch, and that the epoch's
+    /// committee signed.
     pub fn verify_certificate(
         &self,
         certificate: &Certificate,
@@ -114,12 +118,14 @@ impl EpochState {
         certificate.verify(&self.committee)
     }
 
-    /// The next term, if this one's committee certified `handover`.
+    /// Verifies `handover`, and returns the state of the next epoch.
     pub fn apply_handover(&self, handover: &Handover) -> Result<Self, VerifyError> {
         let Handover { certificate, next } = handover;
         self.verify_certificate(certificate)?;
         let last = &certificate.checkpoint;
-        // A handover is kept for ever and travels in every later proof, so it must be an aggregate.
+        // Section 6: the checkpoint names this successor, and the epoch can still rise. The
+        // certificate is an aggregate, because it is kept for ever and appears in every later
+        // proof.
         if !certificate.is_aggregate()
             || last.next != Some(next.digest())
             || last.epoch.next() == last.epoch
@@ -133,12 +139,12 @@ impl EpochState {
         Ok(Self { epoch, committee, began: Some(last.height), ..*self })
     }
 
-    /// The first term of a later era. It does not depend on this term's epoch, committee or height,
-    /// since a guilty committee may have chosen those.
+    /// Verifies a governance recovery, and returns the first state of its era. The result ignores
+    /// this state's epoch, committee and height, because a Byzantine quorum may have chosen those.
     pub fn recover(&self, proof: &RecoveryProof, genesis: &Genesis) -> Result<Self, VerifyError> {
         self.check_source(&proof.signed_header.header.checkpoint())?;
         let (era, epoch) = (proof.recovery.era, proof.recovery.epoch);
-        // Eras only rise, so a recovery works once.
+        // Section 6: eras only rise, so a recovery cannot be replayed.
         if era <= self.era {
             return Err(VerifyError::EraReached { found: era, current: self.era });
         }

@@ -1,5 +1,6 @@
-//! Every reason for which a proof is refused, with the values that caused it.
-//! A lost race is not among them: see [`crate::RangeStatus`].
+//! The errors of verification, each with the values that caused it.
+//!
+//! A delivery that is early or already applied is not an error: see [`crate::RangeStatus`].
 
 use core::ops::Range;
 
@@ -7,7 +8,7 @@ use crate::{
     DecodeError, Digest, Epoch, Era, Height, Lane, LedgerId, NetworkId, Sequence, ValidatorIndex,
 };
 
-/// Why input was refused. Nothing has changed.
+/// Why an input is invalid. No state has changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum VerifyError {
@@ -127,8 +128,8 @@ pub enum VerifyError {
 }
 
 impl VerifyError {
-    /// Whether an honest relayer can meet this refusal by being early or late, or through a captured source.
-    /// Any other shows that the sender is broken or lying.
+    /// Whether an honest relayer can get this error by being early or late, or from a Byzantine
+    /// source. Any other error shows that the sender is faulty.
     pub fn is_transient(&self) -> bool {
         matches!(
             self,

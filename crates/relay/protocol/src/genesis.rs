@@ -1,5 +1,8 @@
-//! The root of trust. Whoever holds it can check any proof or evidence offline.
-//! It is taken on faith: [`Genesis::check`] finds mistakes in it, not lies.
+//! Genesis: the root of trust, from which any proof or evidence can be verified offline
+//! (protocol.md, section 3).
+//!
+//! Genesis must be obtained authentically. [`Genesis::check`] finds mistakes in it, but not
+//! forgery.
 
 use alloc::collections::BTreeSet;
 use alloc::format;
@@ -18,21 +21,23 @@ pub const MAX_LEDGERS: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct Genesis {
-    /// The network's name in every signature.
+    /// The network's id, which every signature covers.
     pub network: NetworkId,
     /// The committee of epoch 0, for every source.
     pub committee: Committee,
-    /// Where its members listen. The network's id does not depend on them.
+    /// The members' addresses. The network's id does not depend on them.
     pub addresses: Addresses,
     /// Each ledger's keys, by id.
     pub ledgers: Vec<LedgerKeys>,
     /// The fewest seats that any committee may have.
     pub min_committee: u16,
-    /// How long a validator that has lost its seat keeps its key for sources that have not handed over.
+    /// How long a validator that has left the committee keeps its key for sources that have not
+    /// handed over.
     pub handover_deadline_ms: u64,
     /// How far a certificate's time may be ahead of the block that accepts it, in milliseconds.
     pub max_clock_skew_ms: u64,
-    /// How long a recovery is pending on a source that no evidence has frozen, in milliseconds.
+    /// How long a recovery waits before it takes effect on a source that is not frozen, in
+    /// milliseconds.
     pub recovery_delay_ms: u64,
 }
 
@@ -41,15 +46,15 @@ canonical!(struct Genesis {
     max_clock_skew_ms, recovery_delay_ms
 });
 
-/// Who speaks for one ledger.
+/// The public keys of one ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct LedgerKeys {
     /// The replicas, a quorum of whom sign each final header.
     pub replicas: Vec<VerifyingKey>,
-    /// The governors, who together can replace a committee.
+    /// The governors, a quorum of whom can order a recovery or change the ledger's limits.
     pub governors: Vec<VerifyingKey>,
-    /// How many governors that takes. One is never enough, whatever this says.
+    /// How many governors make a quorum. At least two are always required.
     pub governor_quorum: u16,
 }
 
@@ -66,8 +71,8 @@ impl Genesis {
         (0..self.ledgers.len() as u16).map(LedgerId)
     }
 
-    /// How to show a validator's key to people: `validator/7` if it is a founder's, and otherwise
-    /// the start of the key. No later committee can choose how its members are shown.
+    /// The display name of a validator's key: `validator/7` for a member of the genesis committee,
+    /// and otherwise a prefix of the key. So no later committee can choose its members' names.
     pub fn name_of(&self, key: &PublicKey) -> String {
         match self.committee.index_of(key).and_then(|signer| self.addresses.0.get(signer.index())) {
             Some(founder) => format!("validator/{}", founder.number),

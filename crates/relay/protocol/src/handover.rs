@@ -1,5 +1,7 @@
-//! The end of an epoch: one height of a source that names the next committee.
-//! A handover is only a claim until a [`crate::EpochState`] has followed it.
+//! Handovers: the certified checkpoints that end an epoch and name the next committee (protocol.md,
+//! section 6).
+//!
+//! A handover is unverified until [`crate::EpochState::apply_handover`] accepts it.
 
 use alloc::vec::Vec;
 
@@ -8,7 +10,7 @@ use crate::{
     canonical,
 };
 
-/// A claim that `next` answers for a source from the following height on.
+/// An unverified proof that `next` certifies a source's checkpoints from the following height on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handover {
     /// The outgoing committee's certificate of the epoch's last checkpoint.
@@ -35,7 +37,7 @@ impl Handover {
         self.certificate.checkpoint.source
     }
 
-    /// The era in which it does.
+    /// The era of the handover.
     pub fn era(&self) -> Era {
         self.certificate.checkpoint.era
     }
@@ -56,10 +58,11 @@ impl Handover {
     }
 }
 
-/// What leads a verifier from genesis to one of a source's committees.
+/// The recovery and the handovers that lead a verifier from genesis to one of a source's
+/// committees.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chain {
-    /// The recovery that began the era, unless it is era 0. All that follows rests on the word of
+    /// The recovery that began the era, or `None` in era 0. With a recovery, the verifier trusts
     /// the source's governors.
     pub recovery: Option<RecoveryProof>,
     /// The era's handovers, oldest first.
@@ -69,16 +72,16 @@ pub struct Chain {
 canonical!(struct Chain { recovery, handovers });
 
 impl Chain {
-    /// The chain to the founding committee.
+    /// The chain to the genesis committee.
     pub const EMPTY: Self = Self { recovery: None, handovers: Vec::new() };
 
-    /// The committees that the recovery and the handovers seat, in that order.
+    /// The committees that the recovery and the handovers install, in order.
     pub fn committees(&self) -> impl Iterator<Item = &Committee> {
         let recovered = self.recovery.iter().map(|proof| &proof.recovery.committee);
         recovered.chain(self.handovers.iter().map(|handover| &handover.next))
     }
 
-    /// The era and epoch in which it begins.
+    /// The era and epoch in which the chain begins.
     pub fn start(&self) -> (Era, Epoch) {
         self.recovery
             .as_ref()
@@ -91,8 +94,8 @@ impl Chain {
         self.handovers.get(usize::try_from(index).ok()?)
     }
 
-    /// The part of this chain that leads to the committee of `checkpoint`. Here the handovers may be
-    /// in any order, and of several branches. Verifies nothing.
+    /// The part of this chain that leads to the committee of `checkpoint`. The handovers in `self`
+    /// may be in any order, and of several branches. This verifies nothing.
     pub fn leading_to(&self, checkpoint: &Checkpoint) -> Option<Self> {
         let Checkpoint { source, era, mut epoch, mut committee, .. } = *checkpoint;
         let recovery = match era {

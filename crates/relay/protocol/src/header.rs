@@ -1,6 +1,8 @@
-//! A ledger's header and the proof that it is final: a quorum of its replicas signed it.
-//! Assumes that an honest replica signs a header only once the block is final, executed and on
-//! its disk. If more than a third of them lie, two proofs can conflict, and that is evidence.
+//! Block headers, and the replicas' signatures that prove them final (protocol.md, section 4).
+//!
+//! An honest replica signs a header only once the block is final, executed and on its disk. If more
+//! than a third of the replicas are Byzantine, two signed headers can conflict, which is evidence
+//! of a fork.
 
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -12,7 +14,7 @@ use crate::{
     NetworkId, Signature, SigningKey, TreeHead, VerifyError, VerifyingKey, canonical, quorum,
 };
 
-/// The outcome of executing one block.
+/// A block header: a commitment to the ledger's state after one block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
     /// The ledger's network.
@@ -21,24 +23,25 @@ pub struct Header {
     pub ledger: LedgerId,
     /// The block's height.
     pub height: Height,
-    /// The digest of the header before.
+    /// The digest of the previous header.
     pub parent: Digest,
     /// The block's time, in milliseconds of Unix time.
     pub time_ms: u64,
     /// The block's digest.
     pub block: Digest,
-    /// The tree of the block's outcomes.
+    /// The Merkle head of the block's events.
     pub entries: TreeHead,
     /// The ledger's era.
     pub era: Era,
     /// How many handovers came before this height.
     pub epoch: Epoch,
-    /// The digest of the committee that answers for this height.
+    /// The digest of the committee that certifies this height.
     pub committee: Digest,
-    /// At a handover, the digest of the committee that answers for later heights.
+    /// At a handover, the digest of the committee that certifies later heights.
     pub next: Option<Digest>,
-    /// The head of each outbound lane, by destination. In the ledger's own place is its trail, which
-    /// has a leaf for each checkpoint's block, so that the branches of a fork never extend each other.
+    /// The Merkle head of each outbound lane, by destination. The ledger's own entry is its trail:
+    /// a Merkle log of the blocks of its checkpoints, so that one branch of a fork never extends
+    /// another.
     pub outbound: Vec<TreeHead>,
     /// How many messages of each inbound lane have been applied, by source.
     pub applied: Vec<u64>,
@@ -54,12 +57,12 @@ canonical!(struct Header {
 });
 
 impl Header {
-    /// What a replica signs.
+    /// The digest that a replica signs.
     pub fn digest(&self) -> Digest {
         Digest::tagged("tidewater/header/1", &self.to_bytes())
     }
 
-    /// What this header says about the lanes. Validators sign it only if `is_checkpoint`.
+    /// The header's checkpoint. Validators sign it only if `is_checkpoint` is set.
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint {
             network: self.network,
@@ -98,7 +101,7 @@ impl Header {
         check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
     }
 
-    /// A replica's signature.
+    /// Signs the header as a replica.
     pub fn sign(&self, key: &SigningKey) -> Signature {
         key.sign_digest(&self.digest())
     }
@@ -109,7 +112,7 @@ impl Header {
     }
 }
 
-/// A claim that a header is final.
+/// A header with the replicas' signatures that prove it final. It is unverified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedHeader {
     /// The header.
@@ -131,7 +134,7 @@ impl SignedHeader {
     }
 }
 
-/// A header that is known to be final. Cloning is cheap.
+/// A header whose finality has been verified. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedHeader(Arc<SignedHeader>);
 
@@ -141,7 +144,7 @@ impl VerifiedHeader {
         &self.0.header
     }
 
-    /// The proof, for passing on.
+    /// The header with its signatures, in its encodable form.
     pub fn proof(&self) -> &SignedHeader {
         &self.0
     }

@@ -1,4 +1,5 @@
-//! Each number has a type, and each message has a name that a person can type: `0/5/17`.
+//! Typed identifiers and counters. A message's id is written `source/destination/sequence`, as in
+//! `0/5/17`.
 
 use core::fmt;
 use core::str::FromStr;
@@ -16,7 +17,7 @@ macro_rules! number {
         canonical!(struct $name(_));
 
         impl $name {
-            /// The number after this one. The greatest is its own successor.
+            /// The next number. It saturates at the maximum.
             #[must_use]
             pub fn next(self) -> Self {
                 Self(self.0.saturating_add(1))
@@ -39,15 +40,15 @@ macro_rules! number {
 }
 
 number! {
-    /// A ledger's place in the genesis file.
+    /// A ledger's index in genesis.
     LedgerId(u16)
 }
 number! {
-    /// A block's place in its ledger. Genesis is 0.
+    /// A block's height. Genesis is 0.
     Height(u64)
 }
 number! {
-    /// A message's place in its lane, from 0.
+    /// A message's sequence number in its lane, from 0.
     Sequence(u64)
 }
 number! {
@@ -60,7 +61,7 @@ number! {
     Epoch(u64)
 }
 number! {
-    /// A member's place in its committee.
+    /// A validator's index in its committee.
     ValidatorIndex(u16)
 }
 
@@ -78,7 +79,7 @@ impl ValidatorIndex {
     }
 }
 
-/// Names one network. Every signature covers it.
+/// A network's id. Every signature covers it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NetworkId(pub Digest);
 
@@ -121,12 +122,12 @@ impl FromStr for Lane {
     }
 }
 
-/// A message's name.
+/// A message's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MessageId {
-    /// Its lane.
+    /// The message's lane.
     pub lane: Lane,
-    /// Its place there.
+    /// The message's sequence number in that lane.
     pub sequence: Sequence,
 }
 

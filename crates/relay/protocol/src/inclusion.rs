@@ -43,7 +43,7 @@ impl InclusionProver {
 }
 
 impl BatchWithProof {
-    /// The excerpt's message, if it holds exactly one. This verifies nothing.
+    /// The batch's message, if it holds exactly one. This verifies nothing.
     pub fn only_message(&self) -> Result<Message, DecodeError> {
         let only = self.messages.iter().next().filter(|_| self.messages.len() == 1);
         let (sequence, body) = only.ok_or(DecodeError::Invalid("number of messages"))?;

@@ -1,10 +1,12 @@
-//! Messages, lane trees, certificates, evidence, and the light client that checks them.
+//! Messages, lane trees, certificates, evidence, the light client and the validators' signing
+//! rules.
 //!
-//! This crate holds all of Tidewater's trust. It does no I/O and reads no clock.
-//! `docs/protocol.md` specifies every byte and rule in it.
+//! This crate is Tidewater's trusted core. It does no I/O and reads no clock. `docs/protocol.md`
+//! specifies every byte and rule in it, and "section N" in a comment refers to that document.
+//! `examples/verify_message.rs` shows its use.
 //!
-//! Whatever has a decoder is untrusted. [`VerifiedCertificate`], [`VerifiedHeader`], [`ProvenDelivery`] and
-//! [`VerifiedEvidence`] have none: only verification makes them.
+//! A value that can be decoded is untrusted. [`VerifiedCertificate`], [`VerifiedHeader`],
+//! [`ProvenDelivery`] and [`VerifiedEvidence`] have no decoder: only verification makes them.
 
 #![no_std]
 

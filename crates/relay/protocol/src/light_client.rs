@@ -1,7 +1,9 @@
-//! A destination's view of one source. It admits each sequence number once, after the one before
-//! it, and only under a certificate of the committee that answers for that height. Each delivery's
-//! tree must begin with all that was applied, so whatever was forged is a suffix of the lane.
-//! Assumes that its owner stores it together with the messages' effects. A refusal changes nothing.
+//! The light client that a destination keeps for each source (protocol.md, section 7).
+//!
+//! It accepts each sequence number once and in order, and only under a certificate of the committee
+//! for that height. Each delivery's tree must extend the tree of the applied messages, so any
+//! forged messages are a suffix of the lane. An error changes nothing. The owner must store the
+//! client atomically with the messages' effects.
 
 use alloc::collections::BTreeSet;
 use alloc::sync::Arc;
@@ -18,48 +20,48 @@ use crate::{
 /// How many of the certificates that it accepted last a light client keeps for monitors.
 pub const RECENT_CERTIFICATES: usize = 64;
 
-/// Where a run of messages stands against the cursor.
+/// The position of a range of messages relative to the cursor.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RangeStatus {
-    /// These come next. Any before them in the run were applied earlier.
+    /// These messages come next. Any before them in the range were applied earlier.
     Fresh(Range<Sequence>),
-    /// All of them were applied earlier.
+    /// The whole range was applied earlier.
     AlreadyApplied,
-    /// Not yet: something is missing before them.
+    /// The range starts beyond the cursor, so it cannot be applied yet.
     Gap {
         /// The message that must come first.
         awaited: Sequence,
     },
 }
 
-/// The messages that a light client has applied, and the certificate that it last took them from.
-/// If any of them was forged, this conflicts with every true checkpoint that has as many.
+/// The applied messages, and the certificate under which the last of them was accepted. If any was
+/// forged, this conflicts with every true checkpoint that has at least as many.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CertifiedPrefix {
     /// The certificate.
     pub certificate: Certificate,
     /// The size and root of the applied messages.
     pub head: TreeHead,
-    /// The proof that `head` begins the lane in the certificate's checkpoint.
+    /// The consistency proof from `head` to the lane's head in the certificate's checkpoint.
     pub proof: ConsistencyProof,
 }
 
 canonical!(struct CertifiedPrefix { certificate, head, proof });
 
-/// The state of one inbound lane. Its decoder is for reading back one's own state.
+/// The state of one inbound lane. Decode only what this process stored: decoding verifies nothing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LightClient {
     lane: Lane,
     epoch_state: EpochState,
-    /// The term before, whose handover's checkpoint is still good for deliveries.
+    /// The previous epoch, whose handover checkpoint is still accepted for deliveries.
     outgoing: Option<EpochState>,
     chain: Arc<Chain>,
     /// The tree of the messages before the cursor.
     applied: TreeHead,
     last_applied: Option<Arc<CertifiedPrefix>>,
-    /// The leaves that had been applied where an adoption moved the cursor back.
+    /// The leaves of the messages that had been applied where an adoption moved the cursor back.
     reopened: Arc<BTreeSet<Digest>>,
-    /// All of those leaves have lower numbers than this.
+    /// An upper bound on the sequence numbers of the `reopened` leaves.
     reopened_end: Sequence,
     acknowledged: u64,
     last_acknowledgement: Option<Arc<Certificate>>,
@@ -68,7 +70,7 @@ pub struct LightClient {
     frozen: bool,
     /// The greatest era that the source is known to have begun.
     newest_era: Era,
-    /// While an adoption's pages come in: the number from which they have listed the applied leaves.
+    /// While an adoption is incomplete: the lowest sequence number that its pages have listed.
     listed: Option<Sequence>,
 }
 
@@ -103,7 +105,8 @@ impl LightClient {
         self.lane
     }
 
-    /// The next message to apply, which is also how many have been.
+    /// The sequence number of the next message to apply, which is also the count of applied
+    /// messages.
     pub fn cursor(&self) -> Sequence {
         Sequence(self.applied.size)
     }
@@ -157,37 +160,37 @@ impl LightClient {
         self.last_acknowledgement.is_some() && self.check_active().is_ok()
     }
 
-    /// Whether evidence has stopped the lane.
+    /// Whether evidence has frozen the lane.
     pub fn is_frozen(&self) -> bool {
         self.frozen
     }
 
-    /// The source's current term, as far as it has been followed.
+    /// The source's newest epoch that this client has verified.
     pub fn epoch_state(&self) -> &EpochState {
         &self.epoch_state
     }
 
-    /// That term's epoch.
+    /// The current epoch.
     pub fn epoch(&self) -> Epoch {
         self.epoch_state.epoch()
     }
 
-    /// That term's committee.
+    /// The current committee.
     pub fn committee(&self) -> &Committee {
         self.epoch_state.committee()
     }
 
-    /// That term's era.
+    /// The current era.
     pub fn era(&self) -> Era {
         self.epoch_state.era()
     }
 
-    /// The recovery that was last adopted, and the handovers followed since, forged or not.
+    /// The recovery that was last adopted, and every handover applied since.
     pub fn chain(&self) -> &Chain {
         &self.chain
     }
 
-    /// Where `range` stands against the cursor. No cryptography.
+    /// Classifies `range` against the cursor. No signature or proof is verified.
     pub fn classify_range(&self, range: Range<Sequence>) -> RangeStatus {
         let cursor = self.cursor();
         if range.start > cursor {
@@ -199,7 +202,8 @@ impl LightClient {
         }
     }
 
-    /// The committee whose certificate would make `checkpoint` good here. No cryptography.
+    /// The committee that must have certified `checkpoint` for this client to accept it. No
+    /// signature is verified.
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, VerifyError> {
         self.check_active()?;
         let last = self.chain.handovers.last().map(|handover| &handover.certificate);
@@ -253,9 +257,10 @@ impl LightClient {
         if proven.checkpoint() != certified.checkpoint() {
             return Err(VerifyError::WrongCheckpoint);
         }
-        // A `VerifiedCertificate` was signed by the committee that it names, so the name is all there is to check.
+        // Section 7: the certificate is acceptable. A `VerifiedCertificate` was signed by the
+        // committee that it names, so only that name remains to be checked.
         self.committee_for(certified.checkpoint())?;
-        // The delivery's tree must begin with what was applied.
+        // Section 7, delivery: the delivery's tree extends the tree of the applied messages.
         let is_fresh = matches!(self.classify_range(messages.range()), RangeStatus::Fresh(_));
         if is_fresh && proven.head_at(self.cursor()) != Some(self.applied) {
             return Err(VerifyError::Diverges { cursor: self.cursor() });
@@ -263,8 +268,8 @@ impl LightClient {
         Ok(())
     }
 
-    /// Learns how much of the reverse lane, on which `sent` messages have been sent, the source has
-    /// applied. `era` is this ledger's own. Says whether that is more than was known.
+    /// Records how many messages of the reverse lane the source has applied, and returns whether
+    /// that count rose. `sent` is the size of the reverse lane, and `era` is this ledger's own era.
     pub fn acknowledge(
         &mut self,
         certified: &VerifiedCertificate,
@@ -275,7 +280,8 @@ impl LightClient {
         self.committee_for(checkpoint)?;
         let applied = checkpoint.applied.get(self.lane.destination.index());
         let &found = applied.ok_or(VerifyError::WrongLane { found: self.lane.reverse() })?;
-        // A count from another era may be of other messages with the same numbers.
+        // Section 7, acknowledgement: a count from another era may be of other messages with the
+        // same numbers.
         let adopted = checkpoint.adopted.get(self.lane.destination.index()).copied();
         if adopted != Some(era) {
             return Err(VerifyError::OtherEra { found: adopted.unwrap_or_default(), current: era });
@@ -301,10 +307,12 @@ impl LightClient {
         Ok(())
     }
 
-    /// Whether `evidence` is worth verifying. No cryptography.
+    /// Whether `evidence` could affect this client, and so is worth verifying. No signature is
+    /// verified.
     ///
-    /// Anybody can invent a committee, so evidence against validators counts only if this client has
-    /// followed them in its own era. Against those of an earlier era it has no effect.
+    /// Anybody can invent a committee, so evidence against validators counts only if this client
+    /// has trusted their committee in its current era. Evidence against a committee of an earlier
+    /// era has no effect.
     pub fn check_evidence(&self, evidence: &Evidence) -> Result<bool, VerifyError> {
         let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
         if source != self.lane.source {
@@ -324,8 +332,7 @@ impl LightClient {
             || (era, epoch, committee) == (self.era(), self.epoch(), self.committee().digest())
     }
 
-    /// Stops the lane if `conviction` calls for it, and says whether it did. Only a fork of the
-    /// client's own era can, or a committee that it has followed in that era.
+    /// Freezes the lane if `verified` calls for it, and returns whether it did.
     pub fn freeze(&mut self, verified: &VerifiedEvidence) -> bool {
         let (era, epoch) = (verified.era(), verified.epoch());
         let freezes = !self.frozen
@@ -338,22 +345,23 @@ impl LightClient {
         freezes
     }
 
-    /// Whether `adoption` could change anything. No cryptography.
+    /// Whether `adoption` could change anything. No signature is verified.
     pub fn needs(&self, adoption: &Adoption) -> bool {
         let page = &adoption.resumption;
         adoption.proof.recovery.era > self.era()
             && (page.is_last_page() || page.first < self.listed.unwrap_or(self.cursor()))
     }
 
-    /// Takes one page of an adoption. With the last it enters the era of the source's recovery, on
-    /// this ledger's governors' word, and thaws.
+    /// Applies one page of an adoption, by which this ledger's governors accept the source's
+    /// recovery. The last page moves the client to the new era and unfreezes the lane.
     pub fn adopt(&mut self, adoption: &Adoption, genesis: &Genesis) -> Result<(), VerifyError> {
         let (found, expected) = (adoption.destination, self.lane.destination);
         if found != expected {
             return Err(VerifyError::WrongLedger { found, expected });
         }
         adoption.verify(genesis)?;
-        // The source makes no more headers of an era that it has left, so none could dispute a forgery.
+        // Section 7, adoption: not into an era that the source has left. It makes no more headers
+        // there, so none could dispute a forgery.
         if adoption.proof.recovery.era < self.newest_era {
             let found = adoption.proof.recovery.era;
             return Err(VerifyError::EraReached { found, current: self.newest_era });
@@ -366,7 +374,8 @@ impl LightClient {
 
         Arc::make_mut(&mut self.reopened).extend(&resumption.reopened);
         self.reopened_end = self.reopened_end.max(self.cursor());
-        // This stops the lane until the last page, so the cursor stays where the pages found it.
+        // Raising the newest era stops the lane until the last page, so the cursor cannot move
+        // between pages.
         self.newest_era = epoch_state.era();
         if !resumption.is_last_page() {
             self.listed = Some(listed.min(resumption.first));
@@ -379,8 +388,9 @@ impl LightClient {
         Ok(())
     }
 
-    /// Stops believing the current era, if `proof` shows that the source has left it, and says whether that is news.
-    /// The source makes no more headers of that era, so nothing could dispute a forgery in it.
+    /// Stops accepting certificates if `proof` shows that the source has begun a later era, and
+    /// returns whether that era is new to this client. The source makes no more headers of the old
+    /// era, so nothing could dispute a forgery in it.
     pub fn end_era(
         &mut self,
         proof: &RecoveryProof,

@@ -1,5 +1,5 @@
-//! A destination's limits on one inbound lane, and the signed orders by which its own governors
-//! change them. The orders for a lane are numbered, so each takes effect at most once.
+//! A destination's limits on one inbound lane, and the signed orders by which its governors change
+//! them (docs/limits.md). A lane's orders are numbered, so none can be replayed.
 
 use alloc::vec::Vec;
 
@@ -15,12 +15,12 @@ pub const MAX_CAP: u128 = (1 << 96) - 1;
 /// The most sponsors that one order may name.
 pub const MAX_SHARES: usize = 1024;
 
-/// What a ledger takes from one source each second.
+/// The rate limit that a destination sets for one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
-    /// Bytes, as messages cost them.
+    /// Bytes a second, as the cost function counts a message's bytes.
     pub bytes_per_s: u64,
-    /// Fuel.
+    /// Units of contract fuel a second.
     pub fuel_per_s: u64,
 }
 
@@ -43,20 +43,20 @@ impl Budget {
     }
 }
 
-/// What a ledger's governors give one of its sponsors.
+/// A sponsor's weight and storage quota, which the ledger's governors set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
     /// The sponsor's number.
     pub sponsor: u64,
-    /// How many parts it gets of a budget that is contended. Every sponsor starts with 1.
+    /// The sponsor's weight in the fair queue for a contended budget. The default is 1.
     pub weight: u16,
-    /// The bytes of lasting state that it is promised, if that is more than every sponsor is.
+    /// The sponsor's quota of persistent state in bytes, if that is more than the default.
     pub quota: u64,
 }
 
 canonical!(struct Share { sponsor, weight, quota });
 
-/// Why a lane takes no messages for now.
+/// Why a lane is paused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Pause {
@@ -95,14 +95,14 @@ pub enum LimitChange {
         asset: u16,
         /// The account, on the lane's destination.
         to: u64,
-        /// How much.
+        /// The amount to credit.
         amount: u64,
     },
     /// Sets the lane's budget. On a ledger's lane to itself, it is that of the ledger's own users.
     SetBudget(Budget),
     /// Sets some sponsors' weights and quotas. Only for a ledger's lane to itself.
     SetShares {
-        /// At most [`MAX_SHARES`].
+        /// The new shares: at most [`MAX_SHARES`].
         shares: Vec<Share>,
     },
 }
@@ -123,8 +123,9 @@ impl LimitChange {
     }
 }
 
-/// A limit that a destination tells a source, as a message on the reverse lane, so that an honest
-/// source can keep within it. It causes no answer, and affects only the lane to the announcer.
+/// A limit that a destination announces to a source, as a message on the reverse lane, so that an
+/// honest source can keep within it. It causes no reply, and affects only the lane to the
+/// announcer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Announcement {
     /// One asset's new cap.
@@ -140,14 +141,14 @@ pub enum Announcement {
 
 canonical!(enum Announcement { 0 => Cap { asset, cap }, 1 => Budget(budget) });
 
-/// An order of the governors of `lane.destination`. The lane's source has no say in it.
+/// A signed order of the governors of `lane.destination`. The lane's source cannot affect it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LimitOrder {
     /// The inbound lane.
     pub lane: Lane,
     /// How many orders for this lane came before it.
     pub number: u64,
-    /// What it does.
+    /// The change that is ordered.
     pub change: LimitChange,
     /// The destination's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
@@ -161,7 +162,7 @@ impl LimitOrder {
         Self { lane, number, change, approvals: Vec::new() }
     }
 
-    /// What a governor signs.
+    /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let order = (network, self.lane, self.number, &self.change);
         Digest::tagged("tidewater/limit-order/2", &order.to_bytes())

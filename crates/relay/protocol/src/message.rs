@@ -1,5 +1,7 @@
-//! Messages, alone and in runs. A message's leaf binds its lane and sequence number, so that it
-//! cannot be shown anywhere else. Bodies mean nothing here: the ledgers interpret them.
+//! Messages and batches of messages (protocol.md, section 2).
+//!
+//! A message's Merkle leaf covers its lane and sequence number, so its proof is valid at no other
+//! position. Bodies are opaque here: the ledgers interpret them.
 
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -14,9 +16,9 @@ pub const MAX_BODY: usize = (1 << 20) + 64;
 /// One message.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
-    /// Its name.
+    /// The message's id.
     pub id: MessageId,
-    /// What it says.
+    /// The payload.
     pub body: Bytes,
 }
 
@@ -28,7 +30,7 @@ impl Message {
 }
 
 impl MessageId {
-    /// The leaf of the message with this name and `body`.
+    /// The Merkle leaf of the message with this id and `body`.
     #[inline]
     pub fn leaf_hash(&self, body: &[u8]) -> Digest {
         let mut prefix = [0; 13];
@@ -88,7 +90,7 @@ impl MessageBatch {
         self.range.end
     }
 
-    /// The messages' numbers.
+    /// The messages' sequence numbers.
     pub fn range(&self) -> Range<Sequence> {
         self.range.clone()
     }
@@ -98,7 +100,7 @@ impl MessageBatch {
         (self.end().0 - self.first().0) as usize
     }
 
-    /// Whether there are none.
+    /// Whether the batch holds no message.
     pub fn is_empty(&self) -> bool {
         self.packed.is_empty()
     }
@@ -140,15 +142,17 @@ impl MessageBatch {
     }
 }
 
-/// Each body's place depends on the length before it, so a walk waits for memory at every step.
-/// These reads depend on nothing, and so wait together.
+/// Loads `bytes` into the processor's cache. Each body's offset depends on the length before it, so
+/// iterating would miss the cache once for each body in turn. These independent reads miss in
+/// parallel.
 fn prefetch(bytes: &[u8]) {
     core::hint::black_box(bytes.chunks(64).fold(0, |sum, line| sum ^ line[0]));
 }
 
 impl Encode for MessageBatch {
     fn encode(&self, out: &mut Vec<u8>) {
-        // With room for the proof that follows, or that would copy all the bodies once more.
+        // Reserve room for the proof that follows too, or appending it would copy all the bodies
+        // again.
         out.reserve(self.packed.len() + self.packed.len() / 64);
         (self.lane, self.first(), &self.packed).encode(out);
     }

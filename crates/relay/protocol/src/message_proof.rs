@@ -1,6 +1,8 @@
-//! A proof that one message was sent, which anyone can check offline from genesis.
-//! Like a new light client, it trusts every committee along its handovers.
-//! It says nothing of whether the message was applied: a receipt does.
+//! A proof that one message was sent, which anybody can verify offline from genesis (protocol.md,
+//! section 7).
+//!
+//! Like a new light client, it trusts every committee along its handovers. It does not show that
+//! the message was applied: a receipt does.
 
 use crate::{
     Chain, DecodeError, Delivery, EpochState, Genesis, Message, MessageId, VerifiedCertificate,
@@ -10,7 +12,8 @@ use crate::{
 /// A delivery of one message, with the handovers that lead to its committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MessageProof {
-    /// What leads to the committee. If it has a recovery, the proof rests on governors' word.
+    /// The handovers that lead to the certificate's committee. With a recovery, the proof trusts
+    /// the source's governors.
     pub chain: Chain,
     /// The message, its range proof and its certificate.
     pub delivery: Delivery,
@@ -25,7 +28,7 @@ impl MessageProof {
         Some(Self { chain, delivery })
     }
 
-    /// The message that is proved, and the checkpoint that it is under.
+    /// Verifies the proof, and returns the message and its certificate.
     pub fn verify(&self, genesis: &Genesis) -> Result<(Message, VerifiedCertificate), VerifyError> {
         let Delivery { certificate, batch } = &self.delivery;
         let messages = &batch.messages;

@@ -1,9 +1,9 @@
-//! Governance recovery (protocol.md, section 6): the one way on after a guilty committee, a fork,
-//! a restored backup or a missed handover.
+//! Governance recovery, which restarts a source's lanes after a Byzantine quorum, a fork, a
+//! restored backup or a missed handover (protocol.md, section 6).
 //!
 //! A source's governors order a new era with a committee that they name. Validators never sign the
-//! order, and it binds no other ledger: a destination follows only when its own governors adopt it.
-//! Each step takes several governors, never one.
+//! order, and it binds no other ledger: a destination accepts it only when its own governors adopt
+//! it. Each step takes at least two governors.
 
 use alloc::vec::Vec;
 
@@ -21,13 +21,13 @@ const LAST_EPOCH: Epoch = Epoch(u32::MAX as u64);
 pub struct Recovery {
     /// The ledger.
     pub source: LedgerId,
-    /// The new era. The source refuses any that it has reached, so the order works once.
+    /// The new era. It must be above the source's current era, so the order cannot be replayed.
     pub era: Era,
     /// The epoch in which the era begins.
     pub epoch: Epoch,
     /// That epoch's committee.
     pub committee: Committee,
-    /// Where its members listen.
+    /// The members' addresses.
     pub addresses: Addresses,
     /// The source's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
@@ -36,7 +36,7 @@ pub struct Recovery {
 canonical!(struct Recovery { source, era, epoch, committee, addresses, approvals <= MAX_MEMBERS });
 
 impl Recovery {
-    /// What a governor signs.
+    /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let epoch_state = (self.source, self.era, self.epoch, self.committee.digest());
         Digest::tagged("tidewater/recovery/1", &(network, epoch_state, &self.addresses).to_bytes())
@@ -64,13 +64,13 @@ impl Recovery {
     }
 }
 
-/// A claim that a recovery has taken effect on its source. The order alone shows nothing: honest
-/// replicas sign a header of the new era only after the order's delay.
+/// An unverified proof that a recovery has taken effect on its source. The order alone does not
+/// show that, because honest replicas sign a header of the new era only after the order's delay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RecoveryProof {
     /// The order.
     pub recovery: Recovery,
-    /// The finality proof of a header with the order's era, epoch and committee.
+    /// A signed header with the order's era, epoch and committee.
     pub signed_header: SignedHeader,
 }
 
@@ -83,8 +83,9 @@ impl RecoveryProof {
         self.recovery.committee.check_possession()
     }
 
-    /// The same without the proofs of possession, which is enough to know that earlier eras are over.
-    /// Those cost a pairing each, and a captured ledger can begin an era with new keys in every block.
+    /// Like [`verify`](Self::verify), but skips the proofs of possession. That is enough to show
+    /// that earlier eras are over. Each costs a pairing, and a Byzantine ledger can begin an era
+    /// with new keys in every block.
     pub fn verify_began(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (Recovery { source, era, epoch, committee, .. }, header) =
             (&self.recovery, &self.signed_header.header);
@@ -97,14 +98,14 @@ impl RecoveryProof {
     }
 }
 
-/// A destination's governors' order to accept a source's recovery and thaw its lane.
+/// A destination's governors' order to accept a source's recovery and unfreeze its lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Adoption {
     /// The ledger that adopts.
     pub destination: LedgerId,
     /// The source's recovery.
     pub proof: RecoveryProof,
-    /// Where the lane goes on.
+    /// Where the lane resumes.
     pub resumption: Resumption,
     /// The destination's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
@@ -118,7 +119,8 @@ impl Adoption {
         Self { destination, proof, resumption, approvals: Vec::new() }
     }
 
-    /// What a governor signs. The header names the network, the era and the committee.
+    /// The digest that a governor signs. It covers the network, the era and the committee through
+    /// the header.
     pub fn digest(&self) -> Digest {
         let Resumption { from, list_from, .. } = self.resumption;
         let order =

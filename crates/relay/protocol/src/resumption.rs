@@ -1,6 +1,6 @@
 //! Where a lane resumes when its destination adopts a recovery (protocol.md, section 7).
 //!
-//! The cursor falls over leaves that are proved to be those that were applied, and a message with
+//! The cursor moves back over leaves that are proved to be the applied ones, and a message with
 //! such a leaf is not applied again. A long list of leaves comes in pages, the last leaves first.
 //! Only numbers beyond the source's lane may stay unlisted, for a destination that has pruned them.
 
@@ -18,7 +18,7 @@ pub const MAX_REOPENED: usize = 16_384;
 pub struct Resumption {
     /// The tree of the source's messages before the new cursor.
     pub from: TreeHead,
-    /// The proof that `from` begins the lane in the recovery's header.
+    /// The consistency proof from `from` to the lane's head in the recovery's header.
     pub proof: ConsistencyProof,
     /// The pages together list every applied leaf from this number on.
     pub list_from: Sequence,
@@ -35,7 +35,8 @@ canonical!(struct Resumption {
 });
 
 impl Resumption {
-    /// Resumes after `from`, which `proof` shows to begin the source's lane, and lists no leaves yet.
+    /// A resumption after `from` that lists no leaves yet. `proof` shows that `from` is a prefix of
+    /// the source's lane.
     pub fn at(from: TreeHead, proof: ConsistencyProof, list_from: Sequence) -> Self {
         Self { from, proof, list_from, first: list_from, ..Self::default() }
     }
@@ -64,27 +65,27 @@ impl Resumption {
         self.first == self.list_from
     }
 
-    /// Checks it against the trees that were `applied` and `sent`. Earlier pages have listed the
-    /// leaves from `listed` on.
+    /// Verifies the page against the heads of the `applied` and the `sent` messages. Earlier pages
+    /// have listed the leaves from `listed` on.
     pub(crate) fn verify(
         &self,
         applied: &TreeHead,
         sent: &TreeHead,
         listed: Sequence,
     ) -> Result<(), VerifyError> {
-        // The lane goes on from a beginning of the true one, so that a later adoption cannot pass
-        // off a true message as one that was never applied.
+        // Section 7, adoption: the lane resumes from a prefix of the source's lane. Otherwise a
+        // later adoption could present an applied message as a new one.
         self.proof.verify(&self.from, sent)?;
         let page = self.first.0..self.first.0.saturating_add(self.reopened.len() as u64);
-        // The cursor never moves forward, and the pages leave no gap.
+        // Section 7, adoption: the cursor never moves forward, and the pages leave no gap.
         let is_ordered = [self.from.size, self.list_from.0, page.start].is_sorted()
             && (listed.0..=applied.size).contains(&page.end);
-        // Every number that was both sent and applied is listed.
+        // Section 7, adoption: every number that was both sent and applied is listed.
         let omits_none_sent = self.list_from.0 == self.from.size || self.from.size == sent.size;
         if !is_ordered || !omits_none_sent {
             return Err(VerifyError::CannotReopen { cursor: Sequence(applied.size) });
         }
-        // The listed leaves are those that were applied.
+        // Section 7, adoption: the listed leaves are the applied ones.
         if page.is_empty() {
             return (self.reopened_proof == RangeProof::default())
                 .then_some(())

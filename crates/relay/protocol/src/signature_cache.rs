@@ -1,7 +1,9 @@
-//! Remembers the proofs of possession and the batch votes that this process has verified, where
-//! there is a `std` to do it. A change of committee brings the same keys in dozens of copies, and
-//! one batch vote is in a certificate of every source, from every relayer.
-//! Only what verified is remembered, by its every byte, so no answer depends on the memo.
+//! A process-wide cache of verified proofs of possession and batch votes. It needs the `std`
+//! feature.
+//!
+//! A committee change brings dozens of copies of the same keys, and one batch vote appears in every
+//! source's certificate from every relayer. Only valid entries are cached, keyed by all of their
+//! bytes, so no result depends on the cache.
 
 #![cfg_attr(not(feature = "std"), allow(unused_variables, clippy::ptr_arg))]
 
@@ -29,7 +31,7 @@ static VERIFIED: Mutex<[BTreeSet<Claim>; 2]> = Mutex::new([BTreeSet::new(), BTre
 #[cfg(feature = "std")]
 const CAPACITY: usize = 4 * crate::MAX_MEMBERS;
 
-/// What was verified about the key with these bytes.
+/// The verified proof of possession of the key with these bytes, if it is cached.
 pub(crate) fn recall(bytes: &[u8; 48]) -> Option<Possessed> {
     #[cfg(feature = "std")]
     return POSSESSED.lock().ok()?.get(bytes).copied();
@@ -47,7 +49,7 @@ pub(crate) fn remember(bytes: [u8; 48], verified: Possessed) {
     }
 }
 
-/// Removes the claims that are known to be true.
+/// Removes from `claims` the signatures that are cached as valid.
 pub(crate) fn drop_verified(claims: &mut Vec<Claim>) {
     #[cfg(feature = "std")]
     if let Ok(generations) = VERIFIED.lock() {

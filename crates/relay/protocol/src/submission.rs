@@ -1,5 +1,5 @@
-//! All that anyone may hand a ledger without an account. Each kind proves itself, so who brought
-//! it does not matter.
+//! Submissions: everything that anybody may send to a ledger without an account (protocol.md,
+//! section 7). Each kind carries its own proof, so the sender need not be trusted.
 
 use crate::{
     Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence, Genesis, Handover,
@@ -9,15 +9,15 @@ use crate::{
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
 pub const MAX_SUBMISSION_BYTES: usize = 2 << 20;
 
-/// Something for a ledger to check and act on.
+/// An input for a ledger to verify and apply.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "deliveries, the common kind, are nearly as large")]
 pub enum Submission {
     /// Messages to apply.
     Delivery(Delivery),
-    /// A certificate alone, for the applied counts in it.
+    /// A certificate without messages, which acknowledges messages of the reverse lane.
     Acknowledgement(Certificate),
-    /// Another ledger's handover to follow, or this ledger's own to keep.
+    /// Another ledger's handover to apply, or this ledger's own to store.
     Handover(Handover),
     /// Evidence to keep, which may freeze a source.
     Evidence(Evidence),
@@ -27,17 +27,17 @@ pub enum Submission {
     Recovery {
         /// The order.
         recovery: Recovery,
-        /// A header that this ledger once finalized and has not reached. It shows that history was
-        /// lost, and the order then takes effect at once.
+        /// A header that this ledger once finalized, beyond its current height. It proves that
+        /// history was lost, and the order then takes effect at once.
         lost: Option<SignedHeader>,
     },
     /// This ledger's governors accept another's recovery.
     Adoption(Adoption),
-    /// The finality proof of one of this ledger's own handovers or recoveries, to keep.
+    /// The signed header of one of this ledger's own handovers or recoveries, to store.
     Header(SignedHeader),
     /// This ledger's governors change its limits on one inbound lane.
     LimitOrder(LimitOrder),
-    /// Another ledger has begun a new era, so its old committee is no longer to be believed.
+    /// Another ledger has begun a new era, so its old committee must no longer be trusted.
     EraEnded(RecoveryProof),
 }
 
@@ -55,7 +55,7 @@ canonical!(enum Submission {
 });
 
 impl Submission {
-    /// The certificate that it asks a ledger to believe, if any.
+    /// The submission's certificate, if it has one.
     pub fn certificate(&self) -> Option<&Certificate> {
         match self {
             Self::Delivery(delivery) => Some(&delivery.certificate),
@@ -65,11 +65,12 @@ impl Submission {
         }
     }
 
-    /// Checks that its certificate, if any, is not from the future of a block at `now_ms`.
+    /// Checks that the certificate's time is at most the clock skew ahead of a block at `now_ms`
+    /// (section 7).
     ///
-    /// A ledger checks this before anything else. The source's clock therefore soon passes the time
-    /// of any certificate that was accepted, and a forged height that the source has not reached
-    /// by then is a [`ConflictKind::TimeFell`](crate::ConflictKind::TimeFell).
+    /// A ledger checks this first. So the source's clock soon passes the time of any accepted
+    /// certificate, and a forged height that the source has not reached by then is a
+    /// [`ConflictKind::TimeFell`](crate::ConflictKind::TimeFell).
     pub fn check_time(&self, genesis: &Genesis, now_ms: u64) -> Result<(), VerifyError> {
         match self.certificate().map(|certificate| certificate.checkpoint.time_ms) {
             Some(found_ms) if found_ms > now_ms.saturating_add(genesis.max_clock_skew_ms) => {

@@ -1,7 +1,6 @@
-//! How values are written for people: hashes, keys and signatures in hexadecimal.
-//! Text is never signed or hashed.
+//! Hexadecimal text forms of hashes, keys and signatures. Text is never signed or hashed.
 
-/// Text that does not spell the expected value.
+/// An error for text that is not the expected value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected {0}")]
 pub struct ParseError(pub &'static str);

@@ -1,5 +1,7 @@
-//! One validator's signature over a checkpoint, of either kind. Both bind the validator alike.
-//! Signing here is only arithmetic: the validator must journal the checkpoint first.
+//! Votes: one validator's BLS or batch signature over a checkpoint (protocol.md, section 5).
+//!
+//! Both kinds count alike as evidence. The functions here only compute signatures: the validator
+//! must first apply [`crate::SigningHistory`], and sync its write-ahead log before a vote leaves.
 
 use alloc::vec;
 use alloc::vec::Vec;
@@ -10,12 +12,12 @@ use crate::{
     VoteSignature, canonical,
 };
 
-/// A claim that the member in `seat` signed `checkpoint`.
+/// An unverified vote of one validator for `checkpoint`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Vote {
-    /// What was signed.
+    /// The signed checkpoint.
     pub checkpoint: Checkpoint,
-    /// The signer's seat in the checkpoint's committee.
+    /// The signer's index in the checkpoint's committee.
     pub signer: ValidatorIndex,
     /// The signature.
     pub signature: CheckpointSignature,
@@ -65,7 +67,7 @@ impl Vote {
         votes
     }
 
-    /// Checks that the checkpoint names `committee`, and that its member in the seat signed.
+    /// Checks that the checkpoint names `committee`, and that the signer's signature is valid.
     pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
         self.checkpoint.check_committee(committee)?;
         let (digest, signer) = (self.checkpoint.digest(), self.signer);
@@ -73,7 +75,8 @@ impl Vote {
             CheckpointSignature::Bls(signature) => committee.verify(&digest, [signer], signature),
             CheckpointSignature::Batch(path, signature) => {
                 let member = committee.member(signer).ok_or(VerifyError::NoSuchSeat { signer })?;
-                // Only the proof of possession ties a batch key to the BLS key that evidence names.
+                // Section 3: only the proof of possession ties a batch key to the BLS key that
+                // evidence names.
                 committee.check_possession()?;
                 verify_claims(vec![(member.batch_key, path.signed_digest(&digest), *signature)])
             }

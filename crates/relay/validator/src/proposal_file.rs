@@ -1,9 +1,8 @@
-//! A change of members, as a file that goes from operator to operator to gather approvals.
+//! A proposed committee change, as a file that operators pass around to collect approvals.
 //!
-//! The file is TOML, so that an operator can read exactly what an approval covers.
-//! Promises that only a member approves, and only a sound committee for this network.
-//! Assumes that the caller knows the sitting committee. Nothing takes effect until the validators
-//! have decided on it.
+//! The file is TOML, so an operator can read exactly what an approval covers. Only a member can
+//! approve, and only a sound proposal for this network. The caller must know the current committee.
+//! Nothing takes effect until the validators have decided on the proposal.
 
 use std::{
     io,
@@ -20,24 +19,24 @@ use tidewater_protocol::{
 /// Why a proposal cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ProposalError {
-    /// Its file cannot be read, understood or written.
+    /// The file cannot be read, parsed or written.
     #[error("cannot use the proposal {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    /// It was made for another network.
+    /// The proposal is for another network.
     #[error("the proposal is for another network, {0}")]
     OtherNetwork(NetworkId),
-    /// The committee that it would replace no longer sits.
+    /// The proposal would replace a committee other than the current one.
     #[error("the proposal would end epoch {proposed}, but this is epoch {current}: make a new one")]
     OtherEpoch {
-        /// The epoch that it would end.
+        /// The epoch that the proposal would end.
         proposed: Epoch,
         /// The newest epoch.
         current: Epoch,
     },
-    /// The approver has no say.
+    /// The approver is not a member of the current committee.
     #[error("that vote key has no seat in the sitting committee")]
     NotAMember,
-    /// Its committee or its approvals are invalid, or too few.
+    /// The proposed committee is invalid, or the approvals are invalid or too few.
     #[error(transparent)]
     Invalid(#[from] VerifyError),
 }
@@ -52,7 +51,7 @@ pub struct ProposalFile {
     pub epoch: Epoch,
     /// When the approvals expire, in Unix milliseconds.
     pub expires_ms: u64,
-    /// The proposed members, by seat.
+    /// The proposed members, in order.
     pub members: Vec<ValidatorEntry>,
     #[serde(default)]
     approvals: Vec<Approval>,
@@ -81,7 +80,7 @@ impl ProposalFile {
         versioned_toml::load(path).map_err(|error| ProposalError::File(path.into(), error))
     }
 
-    /// Writes it, replacing what was there.
+    /// Writes the proposal atomically.
     pub fn save(&self, path: &Path) -> Result<(), ProposalError> {
         let text = versioned_toml::to_string(self).map_err(io::Error::other);
         text.and_then(|text| tidewater_net::durable_file::create(path, text.as_bytes()))
@@ -124,7 +123,7 @@ impl ProposalFile {
         self.approvals.iter().map(|approval| approval.seat)
     }
 
-    /// What it proposes, if that committee may succeed `sitting`.
+    /// The proposal, if it is sound for the `current` committee.
     pub fn proposal(
         &self,
         genesis: &Genesis,
@@ -135,7 +134,7 @@ impl ProposalFile {
         proposal.check(genesis, current).map(|()| proposal)
     }
 
-    /// What to hand to the validators, if a quorum of `sitting` has validly approved.
+    /// The proposal with its aggregated approvals, if a quorum of `current` has validly approved.
     pub fn approved(
         &self,
         genesis: &Genesis,

@@ -27,7 +27,7 @@ impl ProposalInbox {
         Self { folder: vote_key.with_added_extension("proposals"), network }
     }
 
-    /// Where it is. The validator makes the folder when it first starts.
+    /// The inbox's folder, which the validator creates when it first starts.
     pub fn folder(&self) -> &Path {
         &self.folder
     }

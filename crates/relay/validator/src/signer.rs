@@ -1,11 +1,13 @@
-//! Decides what a validator signs.
+//! The signer: it applies the signing rules of [`SigningHistory`] to each source, and batches the
+//! checkpoints that pass.
 //!
-//! Promises that a vote exists only for a final checkpoint of a committee on its own chain, conflicts with no other of this validator's,
-//! and can be had only for the journal's word that it is on disk.
-//! Assumes that batches are recorded in the order in which they were taken.
-//! When checkpoints come faster than batches are taken, it signs the newest, every handover, and a
-//! sample of the others. The sample is those with the lowest digests, so validators whose batches end
-//! at different moments still sign some of the same heights.
+//! A vote is released only after its checkpoint is synced to the write-ahead log:
+//! [`UnsyncedVotes::release`] takes the log's [`Durable`] token. Batches must be logged in the
+//! order in which they were taken.
+//!
+//! When checkpoints come faster than batches are taken, the signer keeps the newest, every
+//! handover, and the others with the lowest digests. So validators whose batches end at different
+//! moments still sign some of the same heights.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -20,12 +22,12 @@ use tidewater_wal::Durable;
 // nothing later is signed. So the signing history covers every epoch that may still need a vote.
 const _: () = assert!(tidewater_connector::EPOCHS_PER_READ < SigningHistory::EPOCHS);
 
-/// How many of one source's checkpoints a batch holds, handovers aside.
+/// The most checkpoints of one source in a batch, not counting handovers.
 const BACKLOG: usize = 8;
-/// How many of those are the newest.
+/// How many of those places go to the newest checkpoints.
 const NEWEST: usize = 4;
 
-/// A validator's core.
+/// A validator's vote key, with its signing history and pending checkpoints for each source.
 #[derive(Debug)]
 pub struct Signer {
     key: Arc<VoteKey>,
@@ -42,7 +44,8 @@ struct SourceState {
 }
 
 impl Signer {
-    /// A signer that is bound by all that was `signed` before.
+    /// A signer that is bound by everything that was `signed` before, as the write-ahead log
+    /// recorded it.
     pub fn new(
         genesis: &Arc<Genesis>,
         key: VoteKey,
@@ -62,7 +65,8 @@ impl Signer {
         }
     }
 
-    /// Takes on a final block for the next batch. Offering one again signs the same bytes again.
+    /// Adds a final header's checkpoint to the next batch, if the signing rules allow it. A
+    /// checkpoint that was signed before is signed again.
     pub fn on_header(
         &mut self,
         block: &VerifiedHeader,
@@ -90,7 +94,7 @@ impl Signer {
         Ok(())
     }
 
-    /// Learns a source's changes of committee. Returns the handovers that await this validator's vote.
+    /// Updates a source's known committees. Returns the handovers that await this validator's vote.
     pub fn on_committees(&mut self, mut newer: CommitteeHistory) -> Vec<VerifiedHeader> {
         if self.chain.merge(newer.committee_chain()) {
             self.share_chain();
@@ -120,34 +124,34 @@ impl Signer {
         self.sources.values().any(|source| !source.ready.is_empty())
     }
 
-    /// All that is ready to be journalled and signed.
+    /// Takes all pending checkpoints, to be logged and signed.
     pub fn take_batch(&mut self) -> Option<Batch> {
         let ready = self.sources.values_mut().map(|source| std::mem::take(&mut source.ready));
         let entries: Vec<_> = ready.flat_map(BTreeMap::into_values).collect();
         (!entries.is_empty()).then(|| Batch { key: self.key.clone(), entries })
     }
 
-    /// The highest checkpoint of `source` that it has taken on.
+    /// The highest checkpoint of `source` that was accepted for signing.
     pub fn newest(&self, source: LedgerId) -> Option<&Checkpoint> {
         self.sources.get(&source)?.signed.newest()
     }
 
-    /// What it knows of a source's committees.
+    /// A source's known committees.
     pub fn committees(&self, source: LedgerId) -> Option<&CommitteeHistory> {
         self.sources.get(&source).map(|source| &source.committees)
     }
 
-    /// The key under which it looks for its seat.
+    /// The public vote key.
     pub fn public_key(&self) -> PublicKey {
         self.public
     }
 
-    /// The key itself, for the votes on the next committee.
+    /// The secret vote key, for votes on the next committee and requested BLS votes.
     pub fn key(&self) -> Arc<VoteKey> {
         self.key.clone()
     }
 
-    /// The committees that it serves.
+    /// This validator's chain of committees.
     pub fn chain(&self) -> &CommitteeChain {
         &self.chain
     }
@@ -164,7 +168,7 @@ impl Signer {
         self.sources.values_mut().for_each(|source| source.committees.on_chain(&self.chain));
     }
 
-    /// Whether its chain has dropped it, and no source needs its votes any longer.
+    /// Whether this validator has left the committee, and no source needs its votes any longer.
     pub fn is_retired(&self) -> bool {
         let last = self.chain.dropped_after(&self.public);
         last.is_some_and(|last| {
@@ -173,7 +177,7 @@ impl Signer {
     }
 }
 
-/// Checkpoints that share one write to the journal.
+/// Checkpoints that share one write to the write-ahead log.
 #[derive(Debug)]
 pub struct Batch {
     key: Arc<VoteKey>,
@@ -181,7 +185,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Signs them with one batch signature, except that each handover gets a BLS vote.
+    /// Signs the checkpoints with one batch signature, except that each handover gets a BLS vote.
     pub fn sign(&self) -> UnsyncedVotes {
         let (handovers, others): (Vec<_>, Vec<_>) =
             self.entries.iter().cloned().partition(|(checkpoint, _)| checkpoint.next.is_some());
@@ -200,17 +204,19 @@ impl Batch {
     }
 }
 
-/// Votes that may not leave yet.
+/// Votes that cannot be read until their batch has been synced.
 pub struct UnsyncedVotes {
     log_payload: Bytes,
     votes: Vec<Vote>,
 }
 
 impl UnsyncedVotes {
-    /// The votes, in return for the journal's word on their batch.
+    /// Releases the votes, given the write-ahead log's proof that their batch is synced
+    /// (protocol.md, section 5, rule 7).
     ///
     /// # Panics
-    /// If that word is about another batch.
+    ///
+    /// If `durable` is for another batch.
     pub fn release(self, durable: Durable) -> Vec<Vote> {
         assert_eq!(self.log_payload, durable.payload(), "the log synced another batch");
         self.votes

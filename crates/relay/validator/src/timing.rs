@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// Each timeout, pause and period.
+/// The timeouts and polling intervals.
 pub struct Timers {
     /// How often a paced stream sends.
     pub paced_interval: Duration,
@@ -16,15 +16,16 @@ pub struct Timers {
     pub header_save_interval: Duration,
     /// How often each peer is polled, and the agreement is stepped, while a proposal is undecided.
     pub rotation_poll: Duration,
-    /// How often it is stepped otherwise, to see a new trust anchor or a change learnt from a source.
+    /// How often the agreement is stepped otherwise, to notice a new trust anchor or a change
+    /// learned from a source.
     pub idle_rotation_poll: Duration,
-    /// How long a peer that gave an invalid reply, or none, is left alone.
+    /// How long a peer is not polled after an invalid or missing reply.
     pub rotation_backoff: Duration,
     /// The least time for which an offer of a proposal holds its caller's permit.
     pub offer_pause: Duration,
     /// The least time for which a request to sign holds its source's permit.
     pub sign_request_pause: Duration,
-    /// A source that has sent a checkpoint this lately is expected to send more.
+    /// A source counts as live for this long after each checkpoint.
     pub live_source: Duration,
     /// How soon a checkpoint that could not be signed yet is tried again.
     pub vote_retry: Duration,
@@ -34,7 +35,7 @@ pub struct Timers {
     pub handover_certificate_poll: Duration,
 }
 
-/// Their values.
+/// The timers' values.
 pub const TIMERS: Timers = Timers {
     paced_interval: Duration::from_millis(200),
     first_attempt: Duration::from_secs(2),

@@ -1,9 +1,9 @@
-//! The steps from a source's checkpoint to a vote, as a state machine with no I/O and no clock.
+//! A state machine that takes one checkpoint to a vote. It has no I/O and no clock, so the
+//! validator's process and the simulation both run it.
 //!
-//! It offers the checkpoint to the [`Signer`], says what to ask the source when the signer lacks
-//! something, and decides what a refusal means. The validator's process and the simulation both run it.
-//! No answer of the source takes the place of a proof. A [`Voting`] asks for the handovers at most
-//! once, and for each checkpoint's proofs at most once, so it always ends.
+//! It offers the checkpoint to the [`Signer`], asks the source for what the signer lacks, and maps
+//! each error to an outcome. No answer of the source replaces a proof. A [`Voting`] asks for the
+//! handovers at most once, and for each checkpoint's proofs at most once, so it always ends.
 
 use tidewater_connector::LedgerError;
 use tidewater_protocol::{
@@ -14,10 +14,10 @@ use crate::Signer;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_protocol::SignError;
 
-/// What to ask the source.
+/// A request to the source.
 #[derive(Debug)]
 pub enum SourceQuery {
-    /// This roster, continued by the handovers that the source has now.
+    /// Extend this history with the handovers that the source has now.
     Handovers(Box<CommitteeHistory>),
     /// A consistency proof for each of these lanes: destination, shorter tree, longer tree.
     Proofs(Vec<(LedgerId, TreeHead, TreeHead)>),
@@ -26,7 +26,7 @@ pub enum SourceQuery {
 /// The answer to a [`SourceQuery`].
 #[derive(Debug)]
 pub enum SourceReply {
-    /// The continued roster.
+    /// The extended history.
     Handovers(Box<CommitteeHistory>),
     /// The proofs, by destination.
     Proofs(Vec<(LedgerId, ConsistencyProof)>),
@@ -39,7 +39,7 @@ pub enum SourceReply {
 pub enum VotingStep {
     /// Ask the source, and call again with its reply.
     Ask(SourceQuery),
-    /// Nothing more. Whatever the signer accepted is in its next batch.
+    /// The attempt is over. Whatever the signer accepted is in its next batch.
     Done(VotingOutcome),
 }
 
@@ -48,14 +48,14 @@ pub enum VotingStep {
 pub enum VotingOutcome {
     /// The signer accepted the checkpoint.
     Accepted,
-    /// It needs no vote from this validator, or can no longer get one.
+    /// The checkpoint needs no vote from this validator, or can no longer get one.
     Skipped,
-    /// Something is missing that may come, so try again.
+    /// A proof or a handover is missing that may still come, so the caller tries again.
     NotYet,
-    /// It conflicts with what was signed, so the source has forked.
+    /// The checkpoint conflicts with a signed one, so the source has forked.
     Forked,
-    /// The source no longer has the proofs from what was signed last. The validator abstains until a
-    /// replica has them after all, or the next epoch or era begins.
+    /// The source has pruned the consistency proofs from the last signed checkpoint. The validator
+    /// abstains until a replica supplies them, or the next epoch or era begins.
     ProofsPruned,
     /// The source's committee is not on this validator's chain. It abstains until the chain grows to
     /// hold that committee, its operator adopts it, or the source begins another era.
@@ -66,7 +66,7 @@ pub enum VotingOutcome {
 #[derive(Debug)]
 pub struct Voting {
     source: LedgerId,
-    /// The checkpoint, and above it the handovers that await a vote, which are offered first.
+    /// A stack of the checkpoint and, on top of it, the handovers that await a vote.
     offers: Vec<Offer>,
     /// Whether a checkpoint below the newest one signed is skipped.
     skips_older: bool,
@@ -87,7 +87,7 @@ impl Offer {
 }
 
 impl Voting {
-    /// For the next checkpoint on a source's stream, with any proofs that came with it.
+    /// An attempt on the next checkpoint of a source's stream, with any proofs that came with it.
     pub fn streamed(block: VerifiedHeader, proofs: Vec<(LedgerId, ConsistencyProof)>) -> Self {
         let source = block.header().ledger;
         Self {
@@ -97,18 +97,19 @@ impl Voting {
         }
     }
 
-    /// For a checkpoint that an aggregator asked for, which may be an older one.
+    /// An attempt on a checkpoint that an aggregator requested, which may be an older one.
     pub fn requested(block: VerifiedHeader) -> Self {
         Self { skips_older: false, ..Self::streamed(block, Vec::new()) }
     }
 
-    /// For the handovers of `source` that await this validator's vote.
+    /// An attempt on the handovers of `source` that await this validator's vote.
     pub fn handovers(source: LedgerId) -> Self {
         Self { source, offers: Vec::new(), skips_older: false, has_asked_for_handovers: false }
     }
 
-    /// Goes as far as it can. `reply` answers the last step's query, if there was one.
-    /// `is_published` tells whether a vote on that header can still be served, and so need not be made again.
+    /// Advances until it needs an answer from the source, or ends. `reply` answers the previous
+    /// query, if there was one. `is_published` says whether a vote on a header can still be served,
+    /// and so need not be made again.
     pub fn step(
         &mut self,
         signer: &mut Signer,
@@ -139,7 +140,7 @@ impl Voting {
         self.offer_all(signer)
     }
 
-    /// The outcome is that of the last offer.
+    /// Offers each pending header to the signer. The outcome is that of the last.
     fn offer_all(&mut self, signer: &mut Signer) -> VotingStep {
         let mut outcome = VotingOutcome::Skipped;
         while let Some(offer) = self.offers.last_mut() {

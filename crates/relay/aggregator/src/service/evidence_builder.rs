@@ -1,6 +1,7 @@
-//! Turns a collector's accusations into evidence that anybody can check.
+//! Builds evidence from the conflicts that an aggregator detects.
 //!
-//! Yields one piece against each validator, whichever source it lied about, and one for each fork.
+//! It emits evidence once for each equivocating validator, across all sources, and once for each
+//! fork.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -36,7 +37,8 @@ impl EvidenceBuilder {
             }
             _ => None,
         };
-        // Claimed before the search, since the other sources are about to show the same liar.
+        // The key is marked before the search, because the other sources are about to report the
+        // same validator.
         if voter.is_some_and(|key| !self.accused.lock().insert(key)) {
             return;
         }

@@ -1,8 +1,8 @@
-//! Follows every validator's stream of votes, and yields certificates.
+//! The aggregation service: it reads every validator's vote stream, and emits verified
+//! certificates, handovers and evidence.
 //!
-//! Promises that all it yields is verified, and that it keeps up with changes of committee.
-//! Assumes nothing of any one validator: each is dialled under its pinned identity and throttled alone.
-//! It submits nothing and keeps nothing on disk.
+//! It keeps up with committee changes, and trusts no single validator: each is dialled under its
+//! pinned identity and has its own rate limit. It submits nothing and stores nothing on disk.
 
 mod evidence_builder;
 mod source_task;
@@ -25,29 +25,29 @@ use vote_streams::VoteStreams;
 
 use crate::SharedChain;
 
-/// What a follower found.
+/// A verified result of aggregation.
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "findings are few, and are not stored")]
 pub enum AggregatorEvent {
     /// A certificate higher than any before it of its source and epoch.
     Certified(VerifiedCertificate),
-    /// A handover whose source awaits its certificate. It is repeated until the source has it.
+    /// A certified handover that its source still lacks. It is repeated until the source has it.
     Handover(Handover),
-    /// Evidence that names somebody whom no earlier finding named.
+    /// Evidence against a validator or a committee that no earlier event accused.
     Evidence(Evidence),
 }
 
-/// A running follower. Dropping it stops its tasks and closes its connections.
+/// A running aggregation service. Dropping it stops its tasks and closes its connections.
 pub struct Subscription {
     events: mpsc::Receiver<AggregatorEvent>,
     tasks: Fuse<BoxFuture<'static, ()>>,
 }
 
 impl Subscription {
-    /// The next finding. Cancel-safe. While nobody calls it, no votes are read.
+    /// The next event. This is cancel-safe, and no votes are aggregated while nobody calls it.
     ///
-    /// The votes are counted in the caller's task. So all certificates that one batch vote completes
-    /// are ready before the first is returned, and can travel in one bundle.
+    /// Aggregation runs in the caller's task. So all certificates that one batch vote completes are
+    /// ready before the first is returned, and can be submitted together.
     pub async fn next(&mut self) -> Option<AggregatorEvent> {
         poll_fn(|cx| {
             let _ = self.tasks.poll_unpin(cx);
@@ -57,8 +57,8 @@ impl Subscription {
     }
 }
 
-/// Starts following the committees of `sources` that are on `chain`. Call it inside a runtime.
-/// Since the sources take turns, the first to meet a batch vote verifies it for all.
+/// Starts aggregating the votes on `sources` by the committees on `chain`. Call it inside a Tokio
+/// runtime. The sources share one task, so each batch vote is verified once for all of them.
 pub fn subscribe(
     chain: impl Into<SharedChain>,
     dialer: Dialer,

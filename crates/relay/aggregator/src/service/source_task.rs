@@ -1,6 +1,7 @@
-//! Runs one source's [`SourceAggregator`].
+//! The task that drives one source's [`SourceAggregator`].
 //!
-//! Whatever it must ask of the source runs beside the votes, so a slow source delays no certificate.
+//! Requests to the source run concurrently with aggregation, so a slow source delays no
+//! certificate.
 
 use std::{sync::Arc, time::Duration};
 
@@ -99,7 +100,8 @@ impl SourceTask {
         }
     }
 
-    /// The source names the height, since a height that votes suggest could be a liar's.
+    /// Asks every validator to sign the source's newest checkpoint. The height comes from the
+    /// source, because a height taken from votes could be a Byzantine validator's.
     fn request_votes_at_tip(&mut self) {
         let (source, streams) = (self.source.clone(), self.streams.clone());
         self.background.spawn(async move {

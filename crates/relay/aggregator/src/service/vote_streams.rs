@@ -1,7 +1,8 @@
-//! One connection to each validator that some source needs.
+//! One vote stream to each validator that some source needs.
 //!
-//! Promises that a vote reaches its source's inbox with the identity that TLS proved, and that a
-//! validator who floods slows only its own stream. Checks no signature.
+//! Each vote reaches its source's inbox with the sender's identity as TLS proved it. Each stream
+//! has its own rate limit, so a validator that floods slows only itself. No signature is verified
+//! here.
 
 use std::{
     collections::BTreeMap,
@@ -33,7 +34,7 @@ use crate::timing::TIMERS;
 /// A vote, and who sent it.
 pub(super) type ReceivedVote = (VerifyingKey, Vote);
 
-/// A stream's rate limit: one share for each source that needs the validator.
+/// A stream's rate-limit multiplier: the number of sources that need the validator.
 type Share = Arc<AtomicU32>;
 
 pub(super) struct VoteStreams {
@@ -56,7 +57,7 @@ struct Inboxes {
 }
 
 impl VoteStreams {
-    /// No connections yet, and an inbox for each of `sources`.
+    /// Starts with no connections, and returns an inbox for each of `sources`.
     pub fn new(
         genesis: &Genesis,
         dialer: Dialer,
@@ -69,7 +70,7 @@ impl VoteStreams {
         (Self { dialer, inboxes, sign_requests, open: Mutex::default() }, receivers)
     }
 
-    /// Says whom one source needs from now on.
+    /// Opens and closes streams to match the committees that one source now needs.
     pub fn update_members(&self, committees: &CommitteeHistory) {
         let Connections { needed, tasks } = &mut *self.open.lock();
         let members =
@@ -111,7 +112,7 @@ async fn listen(
     sign_requests: broadcast::Receiver<pb::SignRequest>,
 ) {
     let largest_frame = largest_frame(inboxes.ledgers);
-    // What a throttled stream has sent ahead waits in our memory.
+    // A small flow-control window bounds the memory that a throttled stream takes.
     let channel = dialer.with_window((4 * largest_frame) as u32).channel(&contact);
     let client = ValidatorClient::new(channel).max_decoding_message_size(largest_frame);
     let sources = inboxes.inboxes.keys().map(|source| source.0.into()).collect();

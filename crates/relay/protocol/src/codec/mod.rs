@@ -1,6 +1,8 @@
-//! The canonical encoding: a value has one spelling, and decoding accepts no other.
-//! Integers are big-endian; lists and byte strings follow a `u32` count.
-//! A count is checked against the input that remains before anything is allocated.
+//! The canonical binary encoding: a value has one encoding, and decoding accepts no other
+//! (protocol.md, section 1).
+//!
+//! Integers are big-endian, and lists and byte strings follow a `u32` count. A count is checked
+//! against the remaining input before anything is allocated.
 
 mod standard;
 
@@ -24,10 +26,10 @@ pub enum DecodeError {
         /// The most that is allowed.
         limit: usize,
     },
-    /// A choice has no alternative with this number.
+    /// An enum has no variant with this tag.
     #[error("unknown tag {0}")]
     UnknownTag(u8),
-    /// It holds more BLS keys than the reader has time for.
+    /// The input holds more BLS keys than the reader allows.
     #[error("too many keys")]
     TooManyKeys,
     /// The named value breaks one of its own rules.
@@ -48,7 +50,7 @@ pub trait Encode {
     }
 }
 
-/// A value that can be read from a stranger's bytes.
+/// A value that can be decoded from untrusted bytes.
 pub trait Decode: Sized {
     /// Reads one value and leaves the rest.
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError>;
@@ -58,8 +60,8 @@ pub trait Decode: Sized {
         Self::with_keys_up_to(usize::MAX, bytes)
     }
 
-    /// The same, but gives up after so many BLS keys. Each takes as long to check as 50 KB to hash,
-    /// and nothing else is slow to decode.
+    /// Like [`from_bytes`](Self::from_bytes), but fails after so many BLS keys. Validating one key
+    /// costs as much as hashing 50 KB, and nothing else is slow to decode.
     fn with_keys_up_to(keys: usize, bytes: Bytes) -> Result<Self, DecodeError> {
         let mut reader = Reader { keys, ..Reader::new(bytes) };
         let value = Self::decode(&mut reader)?;
@@ -115,7 +117,7 @@ impl Reader {
         Ok(slice)
     }
 
-    /// Shares the next `len` bytes.
+    /// Returns the next `len` bytes without copying them.
     pub fn take(&mut self, len: usize) -> Result<Bytes, DecodeError> {
         let start = self.position;
         self.slice(len)?;

@@ -1,4 +1,5 @@
-//! The three ways in which somebody can put a signature to a checkpoint.
+//! Attestations: the three kinds of signed statement that evidence can compare (protocol.md,
+//! section 8).
 
 use crate::{
     Certificate, Checkpoint, Committee, Genesis, SignedHeader, ValidatorIndex, VerifiedCertificate,
@@ -8,18 +9,18 @@ use crate::{
 /// A signed statement about a source at one height.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Attestation {
-    /// By one validator.
+    /// One validator's vote.
     Vote(Vote),
-    /// By a quorum of validators.
+    /// A certificate by a quorum of validators.
     Certificate(Certificate),
-    /// By a quorum of the source's replicas.
+    /// A header signed by a quorum of the source's replicas.
     Header(SignedHeader),
 }
 
 canonical!(enum Attestation { 0 => Vote(vote), 1 => Certificate(certificate), 2 => Header(signed_header) });
 
 impl Attestation {
-    /// What it states.
+    /// The checkpoint that is attested.
     pub fn checkpoint(&self) -> Checkpoint {
         match self {
             Self::Vote(vote) => vote.checkpoint.clone(),
@@ -28,26 +29,28 @@ impl Attestation {
         }
     }
 
-    /// Whether replicas made it, and not validators.
+    /// Whether replicas signed it, and not validators.
     pub fn is_header(&self) -> bool {
         matches!(self, Self::Header(_))
     }
 
-    /// Whether a clash between the two would be evidence.
+    /// Whether a conflict between the two attestations would be evidence (section 8, rules 1 and
+    /// 3).
     pub(super) fn is_comparable(&self, other: &Self) -> bool {
         let (a, b) = (self.checkpoint(), other.checkpoint());
         let same_committee = (a.epoch, a.committee) == (b.epoch, b.committee);
         (a.network, a.source, a.era) == (b.network, b.source, b.era)
             && match (self, other) {
-                // The source may have signed both sides, and one validator must not freeze it.
+                // A forked source may have signed both sides, and one validator must not be able to
+                // freeze it.
                 (Self::Header(_), Self::Vote(_)) | (Self::Vote(_), Self::Header(_)) => false,
                 (Self::Header(_), _) | (_, Self::Header(_)) => true,
-                // A validator's rules bind it only within its own committee.
+                // The signing rules bind a validator only within one committee.
                 _ => same_committee,
             }
     }
 
-    /// Whether it holds the signature of the validator in `seat`.
+    /// Whether the attestation includes the signature of `signer`.
     pub(super) fn is_signed_by(&self, signer: ValidatorIndex) -> bool {
         match self {
             Self::Vote(vote) => vote.signer == signer,

@@ -1,5 +1,5 @@
-//! The ways in which two checkpoints of a source cannot both be true.
-//! These are exactly the rules that a validator must keep.
+//! The ways in which two checkpoints of one source can conflict (protocol.md, section 8). The
+//! signing rules forbid an honest validator to sign any such pair.
 
 use core::fmt;
 
@@ -8,9 +8,9 @@ use crate::{Checkpoint, ConsistencyProof, Digest, LedgerId, TreeHead, canonical}
 /// How a checkpoint contradicts another at the same or a greater height.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ConflictKind {
-    /// They differ at one height.
+    /// Two different checkpoints have the same height.
     SameHeight,
-    /// The first ends its epoch, and the second goes on with that epoch.
+    /// The first checkpoint ends its epoch, and the second continues that epoch.
     PastHandover,
     /// A lane is shorter at the greater height.
     LaneShrank {
@@ -23,9 +23,9 @@ pub enum ConflictKind {
         destination: LedgerId,
         /// How many messages are compared.
         size: u64,
-        /// Their root according to the first checkpoint.
+        /// The root of those messages according to the first checkpoint.
         first: Prefix,
-        /// Their root according to the second.
+        /// The root of those messages according to the second checkpoint.
         second: Prefix,
     },
     /// The time is earlier at the greater height.
@@ -34,7 +34,7 @@ pub enum ConflictKind {
     EpochsDisagree,
     /// Fewer messages are applied at the greater height, and no recovery was adopted in between.
     AppliedFell {
-        /// The ledger that sent them.
+        /// The source of the lane whose count fell.
         source: LedgerId,
     },
 }
@@ -49,7 +49,8 @@ canonical!(enum ConflictKind {
     6 => AppliedFell { source },
 });
 
-/// The root of a lane's first messages, and the proof that a checkpoint's lane begins with them.
+/// The root of a lane's first messages, with its consistency proof to the lane's head in a
+/// checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Prefix {
     /// The root.
@@ -72,8 +73,8 @@ impl Prefix {
 }
 
 impl ConflictKind {
-    /// The clash, if any, that two checkpoints of one source show by themselves, in either order.
-    /// Lanes of different sizes may still diverge: only Merkle proofs can tell.
+    /// The conflict, if any, that two checkpoints of one source show without proofs, in either
+    /// order. Lanes of different sizes may still diverge, which only Merkle proofs can show.
     pub fn between(a: &Checkpoint, b: &Checkpoint) -> Option<Self> {
         let (first, second) = if a.height <= b.height { (a, b) } else { (b, a) };
         let lanes = (0..=u16::MAX).map(LedgerId).zip(first.outbound.iter().zip(&second.outbound));
@@ -94,7 +95,7 @@ impl ConflictKind {
             .find(|conflict| conflict.holds(first, second))
     }
 
-    /// Whether two checkpoints of one source clash in this way.
+    /// Whether `a` and `b` conflict in this way. Each arm is one row of the table in section 8.
     pub(super) fn holds(&self, a: &Checkpoint, b: &Checkpoint) -> bool {
         let heads = |&destination| a.lane(destination).zip(b.lane(destination));
         match self {

@@ -1,12 +1,14 @@
-//! Evidence: two attestations that no honest signer would both have made (protocol.md, section 8).
+//! Evidence of misbehaviour: two attestations that no honest signer would both have made
+//! (protocol.md, section 8).
 //!
-//! Only a key's own two signatures name it, and a validator's only within one source, era, epoch and
-//! committee, by rules that it can keep from its own journal. So no evidence names an honest
-//! validator, whatever a source signs. [`Offence`] lists what evidence can show.
+//! Evidence names a key only for two of its own signatures. For a validator, both must be of one
+//! source, era, epoch and committee, and break a rule that its write-ahead log lets it keep. So no
+//! evidence names an honest validator, whatever a source signs. [`Offence`] lists what evidence can
+//! show.
 //!
-//! [`Evidence`] carries the committee that signed, so its size is bounded. Anybody can invent a
-//! committee, so a ledger acts only on those that it has followed. [`OfflineEvidence`] carries the
-//! chain from genesis instead.
+//! [`Evidence`] includes the committee that signed, so its size is bounded. Anybody can invent a
+//! committee, so a ledger acts only on those that its light client has trusted. [`OfflineEvidence`]
+//! includes the handovers from genesis instead.
 
 mod attestation;
 mod conflict;
@@ -23,47 +25,48 @@ use crate::{
     Checkpoint, Committee, DecodeError, Digest, Encode, Genesis, LedgerId, VerifyError, canonical,
 };
 
-/// An accusation. [`Evidence::find`] makes one.
+/// Unverified evidence. [`Evidence::find`] builds it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
-    /// The attestation at the lower height, or either.
+    /// The attestation at the lower height, or either if the heights are equal.
     pub first: Attestation,
-    /// The other.
+    /// The other attestation.
     pub second: Attestation,
-    /// Why they cannot both be true.
+    /// How the two attestations conflict.
     pub conflict: ConflictKind,
-    /// The committee that signed. Two finality proofs have none.
+    /// The committee that signed, or `None` for two signed headers.
     pub committee: Option<Committee>,
 }
 
 canonical!(struct Evidence { first, second, conflict, committee });
 
 impl Evidence {
-    /// A digest of every byte.
+    /// A digest of the whole encoding.
     pub fn id(&self) -> Digest {
         Digest::tagged("tidewater/evidence/1", &self.to_bytes())
     }
 
-    /// The ledger that the attestations speak of.
+    /// The ledger that the attestations are about.
     pub fn source(&self) -> LedgerId {
         self.first.checkpoint().source
     }
 
-    /// Whether it is against the source's replicas, and so needs no committee.
+    /// Whether both attestations are signed headers. Such evidence accuses the source's replicas,
+    /// and needs no committee.
     pub fn is_fork(&self) -> bool {
         self.first.is_header() && self.second.is_header()
     }
 
-    /// The first checkpoint that validators signed, which names their era, epoch and committee.
-    /// At a fork, the first header's.
+    /// The first checkpoint that validators signed, which names their era, epoch and committee. For
+    /// a fork, the first header's checkpoint.
     pub fn subject(&self) -> Checkpoint {
         let only_second = self.first.is_header() && !self.second.is_header();
         if only_second { &self.second } else { &self.first }.checkpoint()
     }
 
-    /// Checks the accusation, and names those who are guilty.
+    /// Verifies the evidence, and names the offenders.
     ///
-    /// It does **not** show that the committee ever answered for the source. For that, see
+    /// This does **not** show that the committee was ever the source's. For that, see
     /// [`LightClient::check_evidence`](crate::LightClient::check_evidence) and [`OfflineEvidence`].
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
         self.check_conflict(genesis)?;

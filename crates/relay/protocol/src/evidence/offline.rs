@@ -1,5 +1,7 @@
-//! Evidence for a verifier who has only genesis. It carries the chain of handovers that leads to the
-//! accused committee. A guilty quorum can make that chain as long as it likes, so no ledger takes one.
+//! Evidence for a verifier that has only genesis (protocol.md, section 8).
+//!
+//! It includes the handovers that lead to the accused committee. A Byzantine quorum can make that
+//! chain as long as it likes, so no ledger accepts this form.
 
 use alloc::vec::Vec;
 
@@ -11,13 +13,13 @@ use crate::{
 /// [`Evidence`], with a chain in place of its committee.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OfflineEvidence {
-    /// The attestation at the lower height, or either.
+    /// The attestation at the lower height, or either if the heights are equal.
     pub first: Attestation,
-    /// The other.
+    /// The other attestation.
     pub second: Attestation,
-    /// Why they cannot both be true.
+    /// How the two attestations conflict.
     pub conflict: ConflictKind,
-    /// What leads to the committee that signed. Empty for two finality proofs.
+    /// The handovers that lead to the committee that signed. Empty for two signed headers.
     pub chain: Chain,
 }
 
@@ -29,7 +31,7 @@ impl OfflineEvidence {
         Self { first, second, conflict, chain }
     }
 
-    /// Checks the chain and the accusation, and names those who are guilty.
+    /// Verifies the chain and the evidence, and names the offenders.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
         self.resolve_committee(genesis)?.verify(genesis)
     }

@@ -1,5 +1,5 @@
-//! Turns two attestations into evidence, if they clash.
-//! Trusts none of its input: whatever it returns has been verified. Fetches nothing.
+//! Builds evidence from two attestations, if they conflict. The inputs are untrusted, and whatever
+//! is returned has been verified.
 
 use alloc::vec::Vec;
 use core::ops::RangeInclusive;
@@ -9,13 +9,14 @@ use crate::tree::PartialTree;
 use crate::{BatchWithProof, Checkpoint, Committee, Digest, Genesis, LedgerId, TreeHead};
 
 impl Evidence {
-    /// Looks for evidence in two attestations about one source, in either order.
-    /// When nothing clashes, no signature is checked.
+    /// Looks for evidence in two attestations about one source, in either order. If they do not
+    /// conflict, no signature is verified.
     ///
-    /// `committee` is the one that signed, unless both are finality proofs.
+    /// `committee` is the one that signed, unless both are signed headers.
     ///
-    /// `excerpts` are needed only to show that lanes of different sizes diverge. Give the shorter
-    /// lane's last message under the longer's head, or else one differing message under each head.
+    /// `batches` are needed only to show that lanes of different sizes diverge. Give the shorter
+    /// lane's last message under the longer lane's head, or else one differing message under each
+    /// head.
     pub fn find(
         genesis: &Genesis,
         a: impl Into<Attestation>,
@@ -28,7 +29,7 @@ impl Evidence {
         evidence.verify(genesis).ok().map(|verified| (evidence, verified))
     }
 
-    /// The unverified accusation, with no committee.
+    /// The unverified evidence, without its committee.
     pub(super) fn accuse(
         a: &Attestation,
         b: &Attestation,
@@ -68,7 +69,7 @@ fn divergence(
     })
 }
 
-/// Something that is known about one version of a lane.
+/// What is known of one version of a lane's tree: its head, or the part that a range proof reveals.
 enum View {
     Head(TreeHead),
     Partial(PartialTree),

@@ -1,4 +1,4 @@
-//! What valid evidence proves. Guilt attaches to keys (protocol.md, section 8).
+//! Verified evidence: the offence, and the keys that committed it (protocol.md, section 8).
 
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -10,26 +10,26 @@ use crate::{
     PublicKey, ValidatorIndex, ValidatorInfo, VerifiedHeader, VerifyError, VerifyingKey,
 };
 
-/// A guilty validator.
+/// A validator that signed both attestations.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize))]
 pub struct Offender {
-    /// Its seat in the accused committee.
+    /// The validator's index in the accused committee.
     pub signer: ValidatorIndex,
-    /// Its key as people are shown it: see [`Genesis::name_of`].
+    /// The display name of its key: see [`Genesis::name_of`].
     pub name: String,
     /// The key that signed.
     pub key: PublicKey,
 }
 
-/// What valid evidence shows to have happened, from the least grave to the most.
+/// The kinds of misbehaviour that evidence can prove, from the least severe to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize), serde(rename_all = "kebab-case"))]
 pub enum Offence {
     /// At most f validators each signed two conflicting checkpoints. It freezes nothing.
     Equivocation,
-    /// A certificate conflicts with a finality proof. Either the source or the signers lied, so it
-    /// names nobody.
+    /// A certificate conflicts with a signed header. Either the source or the validators lied, so
+    /// nobody is named.
     Dispute,
     /// The source's replicas finalized two conflicting headers.
     Fork,
@@ -48,7 +48,7 @@ impl fmt::Display for Offence {
     }
 }
 
-/// The verdict on valid [`Evidence`]. It names only keys that signed both attestations.
+/// The result of verifying [`Evidence`]. It names only keys that signed both attestations.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct VerifiedEvidence {
     /// See [`Evidence::subject`].
@@ -106,12 +106,12 @@ impl VerifiedEvidence {
         self.subject.network
     }
 
-    /// The ledger that was lied about.
+    /// The ledger that the attestations are about.
     pub fn source(&self) -> LedgerId {
         self.subject.source
     }
 
-    /// The epoch of the validators who signed. At a fork, that of the first header.
+    /// The epoch of the validators that signed. For a fork, the first header's epoch.
     pub fn epoch(&self) -> Epoch {
         self.subject.epoch
     }
@@ -121,7 +121,7 @@ impl VerifiedEvidence {
         self.subject.committee
     }
 
-    /// What happened.
+    /// The kind of misbehaviour.
     pub fn offence(&self) -> Offence {
         self.offence
     }
@@ -136,7 +136,7 @@ impl VerifiedEvidence {
         &self.conflict
     }
 
-    /// The guilty validators, by seat.
+    /// The validators that signed both attestations, in committee order.
     pub fn offenders(&self) -> &[Offender] {
         &self.offenders
     }
@@ -146,8 +146,8 @@ impl VerifiedEvidence {
         &self.replicas
     }
 
-    /// Whether it shows more faults than the protocol tolerates. A light client that has adopted
-    /// a later recovery ignores it all the same.
+    /// Whether the evidence shows more faults than the protocol tolerates, and so freezes the
+    /// source's lanes. A light client that has adopted a later recovery still ignores it.
     pub fn freezes(&self) -> bool {
         self.offence > Offence::Equivocation
     }
@@ -157,16 +157,16 @@ impl VerifiedEvidence {
         self.subject.era
     }
 
-    /// Identifies the offence, whatever heights and signers show it. A source that signs a
-    /// thousand forks in one era has committed one offence, whichever epochs its headers claim.
+    /// A digest that identifies the offence, whatever heights and signers show it. A thousand forks
+    /// in one era are one offence, whichever epochs their headers claim.
     pub fn summary(&self) -> Digest {
         let is_by_validators = !self.offenders.is_empty();
         let committee = is_by_validators.then(|| (self.epoch(), self.committee()));
         Digest::of(&(self.source(), self.era(), self.offence as u8, committee).to_bytes())
     }
 
-    /// Identifies each thing that it proves: the offence, and each key's part in it. A store of
-    /// evidence needs no piece whose findings it has already.
+    /// One digest for the offence, and one for each key's part in it. An evidence store can drop
+    /// evidence whose findings it already has.
     pub fn findings(&self) -> impl Iterator<Item = Digest> {
         let summary = self.summary();
         let validators = self.offenders.iter().map(move |it| (summary, it.key).to_bytes());

@@ -1,10 +1,11 @@
-//! What a validator has bound itself to, and the rule for what it may still sign.
+//! Double-sign protection, which Ethereum calls slashing protection (protocol.md, section 5, rules
+//! 3 to 6).
 //!
-//! Promises that no two checkpoints which pass [`SigningHistory::check`] conflict, even on a forked source.
-//! Assumes that each permitted checkpoint is inserted before the next is judged.
-//! Remembers a bounded window, and so refuses any height below it, with one exception. It also remembers
-//! the last checkpoint of each recent epoch, so a handover can be signed after later epochs. Nothing
-//! that a validator is told about a handover can therefore keep it from signing that handover.
+//! No two checkpoints that pass [`SigningHistory::check`] conflict, even on a forked source,
+//! provided that each is inserted before the next is checked. The history holds a bounded window of
+//! heights, and rejects anything below it except a handover. For that it also holds the last
+//! checkpoint of each recent epoch, so nothing that a validator is told about a handover can keep
+//! it from signing that handover.
 
 use alloc::collections::BTreeMap;
 use alloc::vec::Vec;
@@ -16,7 +17,7 @@ use crate::{Checkpoint, ConflictKind, Epoch, Era, Height, LedgerId};
 /// The checkpoints of one source that a validator has signed, or is about to.
 #[derive(Clone, Debug, Default)]
 pub struct SigningHistory {
-    /// The era of all of them. It never falls.
+    /// The era of all these checkpoints. It never falls.
     era: Era,
     recent: BTreeMap<Height, Checkpoint>,
     last_of_epoch: BTreeMap<Epoch, Checkpoint>,
@@ -28,22 +29,22 @@ impl SigningHistory {
     /// For how many epochs the last checkpoint is remembered as well.
     pub const EPOCHS: usize = 16;
 
-    /// The highest of them.
+    /// The highest signed checkpoint.
     pub fn newest(&self) -> Option<&Checkpoint> {
         self.recent.values().next_back()
     }
 
-    /// The one at this height, if it is remembered.
+    /// The signed checkpoint at this height, if it is remembered.
     pub fn at(&self, height: Height) -> Option<&Checkpoint> {
         self.recent
             .get(&height)
             .or_else(|| self.last_of_epoch.values().find(|it| it.height == height))
     }
 
-    /// Whether signing `checkpoint` is compatible with all that was ever signed.
+    /// Checks that signing `checkpoint` is compatible with everything that was ever signed.
     pub fn check(&self, checkpoint: &Checkpoint, proofs: &LaneProofs) -> Result<(), SignError> {
         let height = checkpoint.height;
-        // Nothing in one era conflicts with anything in another, and an era that was left is over.
+        // Section 5, rule 6: a later era starts a new history, and an earlier era is over.
         match checkpoint.era.cmp(&self.era) {
             Ordering::Less => return Err(SignError::EraOver(checkpoint.era)),
             Ordering::Greater => return Ok(()),
@@ -71,14 +72,15 @@ impl SigningHistory {
         }
     }
 
-    /// Judges the handover of an epoch that is older than the newest one signed.
+    /// Checks the handover of an epoch that is older than the newest one signed.
     fn check_late_handover(
         &self,
         handover: &Checkpoint,
         proofs: &LaneProofs,
     ) -> Result<(), SignError> {
         let height = handover.height;
-        // It lies between what was signed in earlier epochs and what was signed in later ones.
+        // Section 5, rule 3: the handover lies above what was signed up to its epoch, and below
+        // what was signed later.
         let mut signed = self.remembered();
         let fits = |it: &Checkpoint| match it.epoch <= handover.epoch {
             true => it.height < height && may_follow(it, handover),
@@ -87,7 +89,8 @@ impl SigningHistory {
         if let Some(conflicting) = signed.find(|it| !fits(it)) {
             return Err(SignError::Conflict(conflicting.height));
         }
-        // It extends all that was signed in its own epoch, unless that has been forgotten.
+        // Section 5, rule 4: it extends the last checkpoint signed in its epoch, which must still
+        // be remembered.
         let is_full = self.last_of_epoch.len() == Self::EPOCHS;
         match self.last_of_epoch.range(..=handover.epoch).next_back() {
             Some((_, last)) => continues(last, handover, proofs),
@@ -128,7 +131,7 @@ impl SigningHistory {
     }
 }
 
-/// Whether one history can hold both, as far as that shows without proofs.
+/// Whether `later` can follow `earlier` in one history, as far as that shows without Merkle proofs.
 fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
     let epochs = match earlier.next {
         Some(_) => earlier.epoch < later.epoch,
@@ -139,8 +142,8 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
         && earlier.outbound.len() == later.outbound.len()
 }
 
-/// Checks that each lane extends its earlier self. Only two signatures of one epoch can name a
-/// validator, so a new epoch needs no proof, and ends an abstention for want of one.
+/// Checks that each lane in `later` extends the same lane in `earlier` (section 5, rule 4).
+/// Evidence compares only signatures of one epoch, so a new epoch needs no proof.
 fn continues(
     earlier: &Checkpoint,
     later: &Checkpoint,

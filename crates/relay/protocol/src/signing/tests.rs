@@ -1,4 +1,5 @@
-//! Every short sequence of offers from a small set of forked checkpoints, against the rule itself.
+//! An exhaustive check of the signing history against short sequences of forked checkpoints, and
+//! its edge cases.
 
 use alloc::vec;
 

@@ -1,4 +1,4 @@
-//! A destination reduced to one light client: section 7 of the protocol, step by step.
+//! A minimal destination for tests: one light client that applies section 7 of the protocol.
 
 use alloc::vec::Vec;
 
@@ -15,7 +15,7 @@ pub enum Outcome {
     Gap,
     /// Something other than a delivery was accepted.
     Accepted,
-    /// It is no business of a light client.
+    /// The submission does not concern a light client.
     Ignored,
 }
 

@@ -96,7 +96,7 @@ pub fn approve(network: NetworkId, proposal: Proposal, current: &Committee) -> A
     approve_until(u64::MAX, network, proposal, current)
 }
 
-/// The same, until `expires_ms`.
+/// Like [`approve`], with approvals that expire at `expires_ms`.
 pub fn approve_until(
     expires_ms: u64,
     network: NetworkId,

@@ -1,4 +1,4 @@
-//! A source ledger reduced to its lanes, headers and committees.
+//! A minimal source ledger for tests, with only lanes, headers and committees.
 
 use alloc::vec::Vec;
 use core::ops::Range;

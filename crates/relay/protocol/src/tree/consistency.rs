@@ -1,5 +1,8 @@
-//! A proof that one tree is the beginning of another, hash for hash that of RFC 9162.
-//! Beyond the RFC, the empty tree begins every tree and each tree begins itself, with no hashes.
+//! Merkle consistency proofs, as in RFC 9162: one tree is a prefix of another (protocol.md, section
+//! 2).
+//!
+//! Beyond the RFC, the empty tree is a prefix of every tree and each tree is a prefix of itself,
+//! both with an empty proof.
 
 use alloc::vec::Vec;
 use core::ops::Range;
@@ -14,13 +17,13 @@ pub struct ConsistencyProof(pub Vec<Digest>);
 canonical!(struct ConsistencyProof { 0 <= MAX_DEPTH + 1 });
 
 impl ConsistencyProof {
-    /// Proves that the first `old` leaves begin the first `new`.
-    /// `None` if `old` is the greater, or a node is not held.
+    /// Proves that the first `old` leaves are a prefix of the first `new`. `None` if `old` is the
+    /// greater, or a node is missing.
     pub fn build(nodes: &(impl Nodes + ?Sized), old: u64, new: u64) -> Option<Self> {
         Self::assemble(old, new, |leaves| subtree_root(nodes, leaves))
     }
 
-    /// Builds the proof from whatever gives the root over a node's span of leaves.
+    /// Builds the proof from a function that gives the root over a node's span of leaves.
     pub(super) fn assemble(
         old: u64,
         new: u64,
@@ -35,7 +38,7 @@ impl ConsistencyProof {
         start.into_iter().chain(siblings).map(root).collect::<Option<_>>().map(Self)
     }
 
-    /// Checks that `old` is the beginning of `new`.
+    /// Checks that `old` is a prefix of `new`.
     pub fn verify(&self, old: &TreeHead, new: &TreeHead) -> Result<(), VerifyError> {
         if old.size > new.size {
             return Err(VerifyError::OutsideTree { range: 0..old.size, size: new.size });

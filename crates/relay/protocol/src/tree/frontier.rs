@@ -1,4 +1,4 @@
-//! All that is needed to go on appending to a tree: one hash for each bit set in its size.
+//! The Merkle frontier, which is enough to append to a tree: one hash for each bit set in its size.
 
 use alloc::vec::Vec;
 
@@ -86,7 +86,8 @@ impl Frontier {
         root.map_or_else(TreeHead::empty, |root| TreeHead { size: self.size, root })
     }
 
-    /// The proof that this tree begins one of `size` leaves, in which the subtrees `right` follow it.
+    /// The consistency proof from this tree to one of `size` leaves, in which the subtrees `right`
+    /// follow it.
     pub(crate) fn consistency(&self, right: &[Digest], size: u64) -> Option<ConsistencyProof> {
         ConsistencyProof::assemble(self.size, size, |leaves| match leaves.end <= self.size {
             true => subtree_root(self, leaves),
@@ -94,7 +95,7 @@ impl Frontier {
         })
     }
 
-    /// Whether this tree, which is not empty, followed by the subtrees `right` makes `head`.
+    /// Whether this non-empty tree, followed by the subtrees `right`, has the head `head`.
     pub(super) fn grows_into(&self, right: &[Digest], head: &TreeHead) -> bool {
         let (mut left, mut right) = (self.peaks.iter().rev(), right.iter());
         let Some(lowest) = left.next().filter(|_| self.size <= head.size) else { return false };

@@ -1,4 +1,5 @@
-//! A tree held in memory. After pruning it still proves everything about the leaves that remain.
+//! An in-memory Merkle tree that can be pruned, and still proves everything about the remaining
+//! leaves.
 
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -58,7 +59,7 @@ impl MemoryTree {
         &self.frontier
     }
 
-    /// Forgets what only proofs about leaves before `first` would need.
+    /// Drops the nodes that only proofs about leaves before `first` need.
     pub fn prune(&mut self, first: u64) {
         let first = first.min(self.size());
         for (height, level) in self.levels.iter_mut().enumerate() {

@@ -18,16 +18,16 @@ pub use range::RangeProof;
 
 use crate::{Digest, canonical};
 
-/// No path from a leaf to the root is longer.
+/// The longest path from a leaf to the root.
 const MAX_DEPTH: usize = 64;
 
-/// A tree's size and root. Neither means anything without the other.
+/// A Merkle tree's size and root. Proofs are verified against both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct TreeHead {
-    /// How many leaves it has.
+    /// The number of leaves.
     pub size: u64,
-    /// The hash over all of them.
+    /// The root hash.
     pub root: Digest,
 }
 
@@ -61,7 +61,7 @@ pub fn node_hash(left: &Digest, right: &Digest) -> Digest {
     Digest::of(&bytes)
 }
 
-/// The roots of a tree's perfect subtrees, which never change once they exist.
+/// Access to the roots of a tree's perfect subtrees, which never change once they exist.
 pub trait Nodes {
     /// The root over leaves `index << level .. (index + 1) << level`, if it is held.
     fn node(&self, level: u8, index: u64) -> Option<Digest>;
@@ -90,7 +90,7 @@ enum Sibling {
     Right(Range<u64>),
 }
 
-/// The way to the root from the smallest peak of the first `end` leaves, for `0 < end <= size`.
+/// The path to the root from the smallest peak of the first `end` leaves, for `0 < end <= size`.
 /// Its left siblings are the other peaks, and its right siblings cover `end..size`.
 fn path(end: u64, size: u64) -> impl Iterator<Item = Sibling> {
     (end.trailing_zeros() as u8..MAX_DEPTH as u8).filter_map(move |level| {

@@ -1,5 +1,6 @@
-//! What a range proof gives away about its tree: enough to prove the root of any prefix that ends
-//! within the range. That is how a forged delivery convicts those who certified it.
+//! The part of a Merkle tree that a range proof reveals. It is enough to prove the root of any
+//! prefix that ends within the range, which turns a forged delivery into evidence against its
+//! signers.
 
 use alloc::vec::Vec;
 use core::ops::{Range, RangeInclusive};
@@ -8,7 +9,7 @@ use super::range::spans_after;
 use super::{ConsistencyProof, MemoryTree, Nodes, RangeProof, TreeHead, node_hash};
 use crate::Digest;
 
-/// The part of a tree that is known to someone who does not hold it.
+/// A Merkle tree that is known only through one verified range proof.
 pub(crate) struct PartialTree {
     head: TreeHead,
     start: u64,

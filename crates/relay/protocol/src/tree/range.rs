@@ -1,5 +1,7 @@
-//! A proof that consecutive leaves are in a tree: at most two hashes for each level, however many
-//! leaves. The positions alone fix its shape, so a prover has no choice to abuse.
+//! Merkle range proofs: consecutive leaves are in a tree (protocol.md, section 2).
+//!
+//! A proof has at most two hashes for each level, however many leaves it covers. The positions
+//! alone determine its shape, so it is not malleable.
 
 use alloc::vec::Vec;
 use core::ops::Range;

@@ -1,8 +1,9 @@
-//! Where a validator posts its votes, for any number of readers.
+//! Broadcasts a validator's votes to any number of subscribers.
 //!
-//! Promises a reader who is new or fell behind the newest item of each source and the recent handovers,
-//! and then every later item. Posting never waits for a reader, and no reader has a queue.
-//! A connection gets one stream, and only the longest-standing streams are served without a pause.
+//! A subscriber that is new or has fallen behind gets each source's newest vote and its recent
+//! handover votes, and then every later vote. Publishing never waits, and no subscriber has a
+//! queue. A connection may have one stream. Only the 32 longest-standing streams are served at
+//! once, and the others are paced.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -28,7 +29,7 @@ pub(super) struct VoteBroadcast {
     connections: Arc<Mutex<BTreeSet<u64>>>,
 }
 
-/// A vote that has left the validator.
+/// A vote that has been released.
 pub(super) struct PublishedVote {
     pub vote: Vote,
     pub encoded: Bytes,
@@ -40,7 +41,7 @@ pub(super) struct PublishedVote {
 struct BroadcastState {
     posted: u64,
     recent: VecDeque<((LedgerId, Era, Height), Arc<PublishedVote>)>,
-    /// The era of each source to which the next two belong.
+    /// Each source's era, to which `newest` and `handovers` belong.
     eras: BTreeMap<LedgerId, Era>,
     newest: BTreeMap<LedgerId, (Height, Arc<PublishedVote>)>,
     handovers: BTreeMap<LedgerId, BTreeMap<Height, Arc<PublishedVote>>>,
@@ -78,7 +79,7 @@ impl VoteBroadcast {
         Self { state: watch::Sender::default(), live, connections: Arc::default() }
     }
 
-    /// Posts votes so that they travel together.
+    /// Publishes votes together, so that they share a frame.
     pub fn publish(&self, votes: Vec<Vote>) {
         self.state.send_if_modified(|state| {
             let before = state.posted;
@@ -116,8 +117,8 @@ impl VoteBroadcast {
         });
     }
 
-    /// The vote on this checkpoint, if it was posted lately or is its source's newest.
-    /// A busy source can push another's items out of the recent ones, but never its newest.
+    /// The vote at this height, if it is recent or is its source's newest. A busy source can evict
+    /// another's recent votes, but never its newest.
     pub fn find(&self, source: LedgerId, height: Height) -> Option<Arc<PublishedVote>> {
         let state = self.state.borrow();
         let mut recent = state.recent.iter().rev();
@@ -128,12 +129,12 @@ impl VoteBroadcast {
         recent.or(newest).cloned()
     }
 
-    /// The greatest height of `source` that was posted in its newest era.
+    /// The greatest height of `source` that was published in its newest era.
     pub fn height(&self, source: LedgerId) -> Option<Height> {
         self.state.borrow().newest.get(&source).map(|(height, _)| *height)
     }
 
-    /// Frames of the items about `sources`, unless `connection` is reading already.
+    /// Subscribes to the votes on `sources`. Returns `None` if `connection` already has a stream.
     pub fn read(
         &self,
         connection: u64,
@@ -162,7 +163,7 @@ struct Subscriber {
     sources: BTreeSet<LedgerId>,
     read: Option<u64>,
     unsent: Vec<Bytes>,
-    /// Where it waits for a live place, if it wants one.
+    /// The semaphore for unpaced streams, unless the subscriber asked to be paced.
     queue: Option<Arc<Semaphore>>,
     live: Option<OwnedSemaphorePermit>,
     connection: u64,

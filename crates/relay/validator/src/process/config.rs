@@ -1,4 +1,5 @@
-//! A validator's TOML file. It names no seat: a validator finds its own by its vote key.
+//! A validator's TOML configuration. It holds no committee index: a validator finds its own by its
+//! vote key.
 
 use std::{
     net::SocketAddr,
@@ -14,20 +15,20 @@ use super::Error;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The network's public description.
+    /// The network file.
     pub network: PathBuf,
     /// The key that signs votes. The validator erases this file when it retires.
     pub vote_key: PathBuf,
-    /// The key by which others recognise its connections.
+    /// The key that authenticates the validator's TLS connections.
     pub identity_key: PathBuf,
-    /// The folder for its write-ahead log.
+    /// The folder for the write-ahead log.
     pub data: PathBuf,
-    /// Where it serves votes to nodes and listed clients.
+    /// The address on which it serves nodes and listed clients.
     pub listen: SocketAddr,
-    /// Where it serves everybody else.
+    /// The listener for unauthenticated clients.
     #[serde(default)]
     pub public: PublicAccess,
-    /// Where it serves metrics and health checks, if anywhere.
+    /// The address for metrics and health checks, if any.
     pub metrics: Option<SocketAddr>,
     /// A proxy for the connections that it opens.
     pub proxy: Option<Proxy>,
@@ -43,7 +44,7 @@ impl Config {
         .map_err(Error::file(path))
     }
 
-    /// Dials as this validator.
+    /// A dialer with this validator's identity.
     pub fn dialer(&self) -> Result<Dialer, Error> {
         let identity = keyfile::read_signing_key(&self.identity_key)?;
         Ok(Dialer::new(&identity).through(self.proxy.clone()))

@@ -1,7 +1,8 @@
-//! Makes up for a replica that sends checkpoints without their consistency proofs.
+//! Prefetches consistency proofs for checkpoints that a replica streams without them.
 //!
-//! The proofs for many checkpoints are fetched at once, so that withholding them costs a distant
-//! validator one round trip, not one for each checkpoint. A proof that cannot be had stays missing.
+//! The proofs for many checkpoints are fetched concurrently, so a replica that withholds them costs
+//! a distant validator one round trip, and not one for each checkpoint. A proof that cannot be
+//! fetched stays missing.
 
 use futures::{Stream, StreamExt, future::try_join_all};
 use tidewater_connector::{CheckpointUpdate, Source};
@@ -9,7 +10,7 @@ use tidewater_protocol::{ConsistencyProof, LedgerId, VerifiedHeader};
 
 const AT_ONCE: usize = 32;
 
-/// The source's checkpoints, each with proofs from the one before if there are any.
+/// The source's checkpoints, each with the consistency proofs from the one before, where available.
 pub(super) fn checkpoints(source: &dyn Source) -> impl Stream<Item = CheckpointUpdate> + Unpin {
     let mut last = None;
     let complete = move |mut item: CheckpointUpdate| {

@@ -1,9 +1,9 @@
-//! Erases the vote key of a validator that has left the committee.
+//! Erases the vote key of a validator that has left the committee (protocol.md, section 6).
 //!
-//! A destination that has not yet followed the handover still trusts that key, so it must not outlive
-//! its use. It is erased once the certificates that cannot be made without it are final on every
-//! source, or else at the deadline in genesis, so that no ledger can keep it alive. Only the
-//! validator's own chain of committees starts either. Copies of the key are out of reach.
+//! A destination that has not yet applied the handover still trusts that key. So the key is erased
+//! once its handovers are final on every source, or else at the deadline in genesis, so that no
+//! ledger can keep it alive. Only a change on the validator's own chain starts this. Copies of the
+//! key are not erased.
 
 use std::{io, path::PathBuf};
 
@@ -13,7 +13,8 @@ use super::{Config, Node, rotation_task::now_ms};
 use crate::timing::TIMERS;
 use tidewater_net::durable_file;
 
-/// Tells a restart that the key is missing on purpose. It lies beside the key, and so outlives a lost disk.
+/// The file that tells a restart that the key was erased on purpose. It is beside the key, so it
+/// survives the loss of the data folder.
 fn marker(config: &Config) -> PathBuf {
     config.vote_key.with_added_extension("retired")
 }

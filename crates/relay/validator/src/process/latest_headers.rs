@@ -1,8 +1,10 @@
-//! The newest finality proof of each source, for a ledger that asks whether it has lost blocks.
+//! Each source's newest signed header, which a starting ledger asks for to detect that it has lost
+//! blocks.
 //!
-//! Safety rests on the write-ahead log, whose newest checkpoint goes with every answer. The proof
-//! lets the ledger tell a loss from a lie, and lets its governors recover it at once. Any recent
-//! one does that, so it is saved only every few seconds, and a damaged file is merely reported.
+//! Safety rests on the write-ahead log, whose newest checkpoint goes with every answer. The header
+//! lets the ledger tell a real loss from a false report, and lets its governors recover it at once.
+//! Any recent header serves, so the file is saved only every few seconds, and damage to it is only
+//! reported.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,8 +1,9 @@
-//! A validator's process: it reads the sources, votes, serves its votes, and retires.
+//! The validator's process: it reads the sources, votes, serves its votes, and erases its key when
+//! it retires.
 //!
-//! Needs one runtime thread, and one more that waits for the journal's syncs.
-//! Assumes that `sources` holds one entry for each ledger, in order.
-//! Stops at the first failed write, before the vote that depended on it leaves.
+//! It needs one runtime thread, and one more for the write-ahead log's syncs. `sources` must hold
+//! one entry for each ledger, in order. The process stops at the first failed write, before any
+//! vote that depended on it leaves.
 
 mod broadcast;
 mod config;
@@ -42,15 +43,16 @@ use voter::Voter;
 
 use crate::{Signer, VoteLog, VoteLogError, VoteLogFile, VotingOutcome};
 
-/// No request is longer than a ledger's number and a height.
+/// The longest request in bytes. A request holds little more than a ledger's id and a height.
 const LARGEST_REQUEST: usize = 1024;
-/// What reading and checking one source's answers may take of the thread. An honest one needs a tenth of it.
+/// The CPU quota for reading and verifying one source's answers. An honest source needs a tenth of
+/// it.
 const CORES_PER_SOURCE: f64 = 0.15;
 
 /// Why a validator cannot start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The network's description is unusable.
+    /// The network file is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),
     /// A key is unusable.
@@ -59,7 +61,7 @@ pub enum Error {
     /// A file cannot be read or written.
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    /// The journal is of another version or network.
+    /// The write-ahead log is of another version or network.
     #[error(
         "cannot use the write-ahead log {}: {}. It is unchanged. Run the program and the network file that wrote it",
         .0.display(), .1
@@ -76,16 +78,16 @@ impl Error {
     }
 }
 
-/// What a validator's tasks share.
+/// The state that a validator's tasks share.
 struct Node {
     genesis: Arc<Genesis>,
     sources: Vec<Arc<dyn Source>>,
     voter: Voter,
     rotation: RotationHandle,
     latest: LatestHeaders,
-    /// For each source, one place for a request to sign.
+    /// For each source, a semaphore that allows one `Sign` look-up at a time.
     signing: Vec<Arc<Semaphore>>,
-    /// For each source, its share of the thread.
+    /// Each source's CPU quota.
     cpu: Vec<CpuShare>,
 }
 
@@ -178,7 +180,8 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
 }
 
 impl Node {
-    /// Each in a task of its own, so that news of one does not poll the others' streams.
+    /// Watches each source in its own task, so that one source's wake-ups do not poll the others'
+    /// streams.
     async fn watch_sources(self: Arc<Self>, metrics: &Metrics) {
         let signed = metrics.labelled::<tidewater_net::Gauge>(
             "validator_height",

@@ -1,8 +1,9 @@
-//! Runs the [`Rotation`] core: feeds it members' offers and replies, and the operator's proposals and
-//! trust anchor, stores its state, and shares its chain with the signer.
+//! The task that drives [`Rotation`]. It supplies peers' offers and replies and the operator's
+//! proposals and trust anchor, stores the state, and passes the chain to the signer.
 //!
-//! It dials the other members only while it holds an undecided proposal. Each member may have one offer
-//! checked at a time. Anybody else can only read, so no stranger shares a queue with the agreement.
+//! It dials the other members only while it holds an undecided proposal. Each member may have one
+//! offer verified at a time. Anybody else can only read, so no unauthenticated client shares a
+//! queue with the agreement.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,21 +38,21 @@ const DIALS_PER_POLL: usize = 8;
 
 /// What the task shares with the rest of the validator.
 pub(super) struct RotationHandle {
-    /// The core's state as it is on disk. None for a validator that retired before this start.
+    /// The rotation state as it is on disk. `None` for a validator that retired before this start.
     pub synced: watch::Sender<Option<Arc<DurableRotation>>>,
     offers: mpsc::Sender<Offer>,
     /// The members whose offer is being checked.
     busy: Mutex<BTreeSet<VerifyingKey>>,
 }
 
-/// The core, with its files.
+/// The [`Rotation`] state machine and its files.
 pub(super) struct RotationTask {
     genesis: Arc<Genesis>,
     core: Rotation,
     state_path: PathBuf,
     proposals: ProposalInbox,
     anchor_path: PathBuf,
-    /// When the anchor's file was written, as last read.
+    /// The modification time of the anchor's file when it was last read.
     anchor_written: Option<SystemTime>,
     began: Instant,
 }
@@ -60,7 +61,7 @@ struct Peer {
     channel: Channel,
     last: Option<Reply>,
     asked: Instant,
-    /// None while a request is under way.
+    /// When to poll the peer next. `None` while a request is in flight.
     due: Option<Instant>,
 }
 
@@ -148,7 +149,8 @@ impl RotationTask {
             }
             let others =
                 if synced.is_deciding() { chain.validators(chain.epoch()) } else { Vec::new() };
-            // Each member starts after its own seat, so that no one is dialled by all at once.
+            // Each member starts with the peer after itself, so that no member is dialled by all at
+            // once.
             let signer = others.iter().position(|it| it.member.key == own).unwrap_or(0);
             let dialled = others.len().saturating_sub(1).min(peers.len() + DIALS_PER_POLL);
             for validator in others.iter().cycle().skip(signer + 1).take(dialled) {
@@ -193,13 +195,13 @@ impl RotationTask {
         self.core.advance(self.began.elapsed(), now_ms(), &key);
         let store = |state: &[u8]| rotation_file::write(&self.state_path, network, state);
         let synced = self.core.sync(store).map_err(Error::file(&self.state_path))?;
-        // One that cannot be removed is only taken again.
+        // A file that cannot be removed is read again, which is harmless.
         taken.into_iter().for_each(|path| _ = std::fs::remove_file(path));
         Ok(synced)
     }
 
-    /// Gives the core what the operator has left in the inbox, and returns the files that are done with.
-    /// A proposal for an epoch that this validator has not reached yet stays there.
+    /// Offers the proposals in the operator's inbox, and returns the files that can be removed. A
+    /// proposal for an epoch that this validator has not reached stays in the inbox.
     fn take_proposals(&mut self) -> io::Result<Vec<PathBuf>> {
         let mut taken = Vec::new();
         for (path, read) in self.proposals.list()? {
@@ -238,7 +240,7 @@ impl rotation_server::Rotation for RotationService {
         let node = self.0.clone();
         let identity = Caller::of(&request).and_then(|it| it.identity);
         let bytes = request.into_inner().message;
-        // Decoding no key at all is cheap, and is enough for a request without an offer.
+        // A request without an offer holds no key, so it is cheap to decode.
         let request = match Request::with_keys_up_to(0, bytes.clone()) {
             Ok(request @ Request { offer: None, .. }) => request,
             _ => {
@@ -266,7 +268,7 @@ async fn take_offer(
     if !node.rotation.busy.lock().insert(member) {
         return Err(Status::resource_exhausted("an earlier offer is being checked"));
     }
-    // In a task of its own, so that a caller who hangs up does not free its place early.
+    // This runs in its own task, so that a caller that disconnects does not release its slot early.
     let checking = tokio::spawn(async move {
         let keys = largest_proposal(&node.genesis);
         let mut request =

@@ -1,6 +1,7 @@
-//! The `Validator` gRPC service. Anybody may call it, and no call makes it trust anything.
+//! The `Validator` gRPC service. Anybody may call it, and no input from a caller is trusted.
 //!
-//! Only `Sign` can cause real work: one look-up at a time for each source, and one BLS signature for each vote.
+//! Only `Sign` causes real work: one look-up at a time for each source, and one BLS signature for
+//! each vote.
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -20,7 +21,8 @@ use crate::Voting;
 use crate::timing::TIMERS;
 use tidewater_aggregator::CommitteeHistory;
 
-/// How many such pauses a height may take to come by itself. All fit in a follower's patience.
+/// How many pauses a request waits for the source's stream to reach its height. Together they are
+/// shorter than an aggregator's timeout.
 const PAUSES_FOR_THE_STREAM: usize = 3;
 
 pub(super) struct Service(pub Arc<Node>);
@@ -59,7 +61,8 @@ impl Validator for Service {
             };
             Response::new(pb::VoteBatch { votes: Vec::from_iter(vote) })
         };
-        // The stream may stop short of that height, or leap over it, and the caller asks only once.
+        // The wait is bounded, because the stream may stop before that height or skip it, and the
+        // caller asks only once.
         let mut pauses = 0..PAUSES_FOR_THE_STREAM;
         while voter.will_hear_of(ledger, height) && pauses.next().is_some() {
             tokio::time::sleep(tidewater_aggregator::TIMERS.missing_vote_pause).await;
@@ -72,7 +75,8 @@ impl Validator for Service {
         let is_busy = matches!(place, Some(Err(_)));
         if let Some(Ok(place)) = place {
             let (node, source) = (self.0.clone(), source.clone());
-            // In a task of its own, or a caller could free the place by hanging up.
+            // This runs in its own task, so that a caller that disconnects does not release the
+            // permit early.
             tokio::spawn(self.0.cpu[ledger.index()].clone().run(async move {
                 if let Ok(block) = source.header_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;

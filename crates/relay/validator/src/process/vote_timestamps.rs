@@ -1,14 +1,14 @@
-//! When this validator's votes left, for those who ask when a message was certified.
-//! It is in memory, and bounded. Nothing that the validator does depends on it.
+//! A ring buffer of the times at which this validator released its votes, for reporting when a
+//! message was certified. It is in memory only, and no decision depends on it.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_protocol::{Height, LedgerId};
 
-/// For each source: five minutes' worth at 50 checkpoints a second.
+/// The entries kept for each source: five minutes' worth at 50 checkpoints a second.
 const VOTES: usize = 1 << 14;
 
-/// Rising heights, each with its Unix time in milliseconds.
+/// For each source, ascending heights with the Unix time of each vote in milliseconds.
 #[derive(Default)]
 pub(super) struct VoteTimestamps(BTreeMap<LedgerId, VecDeque<(Height, u64)>>);
 

@@ -1,9 +1,9 @@
-//! Runs the signer: brings it each source's checkpoints, and takes its votes through the
-//! write-ahead log to the bulletin. [`Voting`] and [`Signer`] make every decision about what is signed.
+//! Drives the signer: feeds it each source's checkpoints, syncs each batch to the write-ahead log,
+//! and publishes the votes. [`Voting`] and [`Signer`] make every decision about what is signed.
 //!
-//! It votes on each source's newest checkpoint for as long as the source can be reached, and on
-//! every handover that awaits a vote. Whatever becomes ready during a sync shares the next.
-//! It never fetches checkpoints that it missed: consistency proofs bridge the distance.
+//! It votes on each source's newest checkpoint, and on every handover that awaits a vote. Whatever
+//! becomes ready during one sync shares the next (group commit). It never fetches checkpoints that
+//! it missed, because consistency proofs cover the gap.
 
 use std::{
     collections::BTreeMap,
@@ -34,14 +34,14 @@ use crate::{
 };
 use tidewater_aggregator::{CommitteeHistory, read_committees};
 
-/// How long a vote may wait for those on other sources, to share their sync and their signature.
-/// It is all that a slow or idle source can cost the others.
+/// How long a vote may wait for votes on other sources, to share their sync and their signature.
+/// This is the most that a slow or idle source can delay the others.
 pub(super) fn batch_window(checkpoint_ms: u64) -> Duration {
     Duration::from_millis((checkpoint_ms / 4).clamp(1, 8))
 }
 
 pub(super) struct Voter {
-    /// Gone, and the key with it, once the validator has retired.
+    /// The signer and its key. `None` once the validator has retired.
     signer: Mutex<Option<Signer>>,
     ready: Notify,
     /// When each source's stream last brought a checkpoint.
@@ -82,8 +82,8 @@ impl Voter {
         self.signer.lock().take();
     }
 
-    /// Journals, signs and posts, until the disk fails. A batch closes when every source has a
-    /// checkpoint in it, or `batch_window` after its first.
+    /// Logs, signs and publishes batches until the disk fails. A batch closes when every source has
+    /// a checkpoint in it, or `batch_window` after its first.
     pub async fn publish(
         &self,
         mut log: VoteLog<VoteLogFile>,
@@ -107,10 +107,10 @@ impl Voter {
         }
     }
 
-    /// The BLS vote on the checkpoint of a posted vote, unless the validator has retired.
+    /// The BLS vote on the checkpoint of a published vote, unless the validator has retired.
     ///
-    /// That checkpoint is in the write-ahead log already, so signing it again breaks no rule. Each
-    /// posted vote is signed again at most once, on another thread, whoever asks and however often.
+    /// That checkpoint is already in the write-ahead log, so signing it again breaks no rule. Each
+    /// is signed again at most once, on a blocking thread, however many callers ask.
     pub async fn bls_vote(&self, posted: Arc<PublishedVote>) -> Option<Bytes> {
         if let Some(made) = posted.bls.get() {
             return Some(made.clone());
@@ -133,14 +133,14 @@ impl Voter {
         }
     }
 
-    /// Whether `height` lies ahead on a source from which checkpoints keep coming by themselves.
+    /// Whether `height` is still to come on a source whose checkpoint stream is live.
     pub fn will_hear_of(&self, source: LedgerId, height: Height) -> bool {
         let is_live =
             self.heard.lock().get(&source).is_some_and(|at| at.elapsed() < TIMERS.live_source);
         is_live && self.newest(source) < Some(height)
     }
 
-    /// Follows one source for ever. Calls `report` whenever it has dealt with a checkpoint.
+    /// Votes on one source's checkpoints for ever, and calls `report` with the outcome of each.
     pub async fn watch(
         &self,
         genesis: &Genesis,
@@ -178,7 +178,8 @@ impl Voter {
                     let until = Instant::now() + retry;
                     while let Ok(Some(newer)) = timeout_at(until, checkpoints.next()).await {
                         next = Some(newer);
-                        // Off the chain the whole pause is kept, however many checkpoints come.
+                        // For a source that is off the chain, new checkpoints do not shorten the
+                        // pause.
                         if outcome != VotingOutcome::OffChain || Instant::now() >= until {
                             break;
                         }

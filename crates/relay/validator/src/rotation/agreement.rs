@@ -27,9 +27,9 @@ use tidewater_protocol::{
 /// The two votes of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
-    /// The first, of which a quorum make a prepare certificate.
+    /// The first vote. A quorum of these is a prepare certificate.
     Prepare,
-    /// The second, of which a quorum decide.
+    /// The second vote. A quorum of these is the decision.
     Commit,
 }
 
@@ -54,7 +54,7 @@ impl Phase {
 /// What a member must remember across a restart.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct State {
-    /// In the order of `report.proposals`.
+    /// The proposals, in the order of `report.proposals`.
     pub proposals: Vec<ApprovedProposal>,
     pub report: Report,
     attempt: u32,
@@ -71,11 +71,11 @@ pub(super) struct Agreement {
     state: State,
     /// When the current attempt began, or resumed after a restart.
     began: Option<Duration>,
-    /// The proposals that could still get its vote when it last advanced, by index.
+    /// The indices of the proposals that could still get this member's vote at the last step.
     candidates: Vec<usize>,
     /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
     ballots: BTreeMap<(Phase, ValidatorIndex), PhaseVote>,
-    /// The members that sent an invalid signature, and are no longer heard.
+    /// The members that sent an invalid signature. Their reports are ignored.
     faulty: BTreeSet<ValidatorIndex>,
     wanted_attempts: BTreeMap<ValidatorIndex, u32>,
 }
@@ -170,7 +170,8 @@ impl Agreement {
         now_ms: u64,
         key: &VoteKey,
     ) -> Option<CommitteeChange> {
-        // A prepare certificate outlasts the approvals: a member may be locked on it, and can vote for nothing else.
+        // Section 6: a prepare certificate outlasts the approvals, because a member that is locked
+        // on it can vote for nothing else.
         let is_candidate = |&index: &usize| {
             now_ms < self.state.proposals[index].expires_ms || self.prepared_in(index).is_some()
         };
@@ -181,7 +182,8 @@ impl Agreement {
         }
         let elapsed = self.synchronize(now);
         let attempt = self.state.attempt;
-        // One prepare vote in an attempt, so that an attempt has at most one prepare certificate.
+        // Section 6, agreement rules 1 and 3: one prepare vote in an attempt, so an attempt has at
+        // most one prepare certificate.
         if self.state.report.prepare.is_none_or(|it| it.attempt < attempt)
             && let Some(index) = self.choice(elapsed).filter(|&index| self.lock_allows(index))
         {
@@ -190,7 +192,8 @@ impl Agreement {
         if let Some((index, prepared)) = self.quorum_of(Phase::Prepare) {
             self.state.report.proposals[index].prepared = Some(prepared);
         }
-        // A commit vote only in the current attempt, so that every later prepare vote obeys its lock.
+        // Section 6, agreement rule 2: commit only in the current attempt, so every later prepare
+        // vote obeys the lock.
         if self.state.report.commit.is_none_or(|it| it.attempt < attempt)
             && let Some(index) =
                 self.indices().find(|&index| self.prepared_in(index) == Some(attempt))
@@ -208,11 +211,13 @@ impl Agreement {
     /// Moves to the attempt that a quorum wants, and returns how long the current one has lasted.
     fn synchronize(&mut self, now: Duration) -> Duration {
         let began = *self.began.get_or_insert(now);
-        // Only a rival, expired or not, can spoil an attempt. Without one, a slow attempt is better finished than begun again.
+        // Section 6, agreement rule 5: only a competing proposal, expired or not, can split the
+        // vote. Without one, a slow attempt is left to finish.
         let timed_out =
             self.state.proposals.len() > 1 && now.saturating_sub(began) >= self.duration();
         let own = self.state.attempt.saturating_add(timed_out.into());
-        // Among f + 1 members one is honest, so faulty ones alone move nobody.
+        // Section 6, agreement rule 5: one of any f + 1 members is honest, so Byzantine members
+        // alone move nobody.
         let joined = self.wanted_by(self.committee.faults() + 1);
         let wanted = &mut self.state.report.wanted_attempt;
         *wanted = own.max(joined).max(*wanted);
@@ -241,10 +246,11 @@ impl Agreement {
         let attempt = self.state.attempt;
         let leader = ValidatorIndex((attempt as usize % self.committee.len()) as u16);
         if let [only] = self.candidates[..] {
-            // A proposal without a rival needs no leader.
+            // A single candidate needs no leader.
             Some(only)
         } else if leader == self.signer {
-            // The leader first waits to hear of every honest member's lock, which its choice must override.
+            // The leader first waits to learn every honest member's lock, so that its choice is
+            // acceptable to all.
             let highest =
                 self.candidates.iter().copied().max_by_key(|&index| self.prepared_in(index));
             highest.filter(|_| elapsed >= self.duration() / 4)
@@ -255,7 +261,8 @@ impl Agreement {
         }
     }
 
-    /// A locked member prepares only a proposal with a prepare certificate at least as high as its lock.
+    /// Section 6, agreement rule 3: a locked member prepares only a proposal with a prepare
+    /// certificate at least as high as its lock.
     fn lock_allows(&self, index: usize) -> bool {
         self.prepared_in(index) >= self.state.report.commit.map(|lock| lock.attempt)
     }

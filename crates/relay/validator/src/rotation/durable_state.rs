@@ -1,15 +1,16 @@
-//! What validators say to each other about the next committee.
+//! The rotation state that has been synced to disk, and the requests and replies that are built
+//! from it.
 //!
 //! A member that holds an undecided proposal polls its peers, and offers each what that peer's last
-//! reply showed it to lack. While nothing is proposed, nobody asks anything.
+//! reply lacked. While nothing is proposed, no member polls.
 
 use tidewater_aggregator::{CommitteeChain, Offer, Reply, Request};
 use tidewater_protocol::{Digest, Epoch};
 
 use super::agreement::State;
 
-/// A validator's state as it is on disk. Requests and replies are made from nothing else, so no
-/// vote leaves that a crash could make it forget.
+/// A validator's rotation state as it is on disk. Requests and replies are built only from this, so
+/// no vote leaves that a crash could erase.
 #[derive(Clone, Debug)]
 pub struct DurableRotation {
     pub(super) chain: CommitteeChain,
@@ -24,12 +25,14 @@ impl DurableRotation {
         &self.chain
     }
 
-    /// Whether it holds a proposal that can still get its vote, and so should poll the other sitting members.
+    /// Whether a proposal can still get this validator's vote, in which case it polls the other
+    /// members.
     pub fn is_deciding(&self) -> bool {
         self.is_deciding
     }
 
-    /// Whether the chain dropped this validator so long ago that it must erase its key, whatever the sources lack.
+    /// Whether the validator left the committee so long ago that it must erase its key, even if a
+    /// source has not handed over.
     pub fn is_past_deadline(&self, now_ms: u64) -> bool {
         let deadline_ms = self.chain.genesis().handover_deadline_ms;
         self.dropped_at_ms.is_some_and(|since| now_ms.saturating_sub(since) >= deadline_ms)

@@ -1,5 +1,7 @@
-//! A validator's part in changing the committee: its chain of committees, and the agreement that
-//! extends it. This is a pure core. No ledger takes part, so none can force, block or delay a change.
+//! A validator's chain of committees, and its part in the agreement that extends the chain
+//! (protocol.md, section 6).
+//!
+//! This state machine has no I/O. No ledger takes part, so none can force, block or delay a change.
 
 mod agreement;
 mod durable_state;
@@ -14,14 +16,14 @@ use tidewater_protocol::{
     Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, VerifyError, VoteKey,
 };
 
-/// One validator's view of who sits, and its votes on who sits next.
+/// One validator's chain of committees, and its votes on the next committee.
 #[derive(Debug)]
 pub struct Rotation {
     key: PublicKey,
     chain: CommitteeChain,
-    /// Present while this validator has a seat in the newest committee.
+    /// The agreement in progress, while this validator is a member of the newest committee.
     agreement: Option<Agreement>,
-    /// When it learnt that the chain has dropped it, in Unix milliseconds.
+    /// When this validator learned that it has left the committee, in Unix milliseconds.
     dropped_at_ms: Option<u64>,
     synced: Option<Arc<DurableRotation>>,
 }
@@ -109,7 +111,7 @@ impl Rotation {
         self.dropped_at_ms = is_dropped.then(|| self.dropped_at_ms.unwrap_or(now_ms));
     }
 
-    /// Has `store` make the state durable if it has changed, and only then gives it out.
+    /// Calls `store` to make the state durable if it has changed, and only then returns it.
     pub fn sync(
         &mut self,
         store: impl FnOnce(&[u8]) -> io::Result<()>,

@@ -1,7 +1,7 @@
-//! The journal's medium on a real disk.
+//! The validator's write-ahead log in a real file.
 //!
-//! The file is written at its full length once, so that no later sync has to touch the file system's metadata.
-//! It is locked, because two processes with one journal would each forget the other's votes.
+//! The file is preallocated, so that no later sync touches the file system's metadata. It is
+//! locked, because two processes with one log would each overwrite the other's votes.
 
 use std::{
     fs::{self, File},
@@ -21,9 +21,9 @@ use tidewater_wal::WalStorage;
 pub struct VoteLogFile(File);
 
 impl VoteLog<VoteLogFile> {
-    /// Opens the journal at `path`, or makes a new one. A damaged one is reported, and kept under another
-    /// name. The validator goes on with the records before the damage if they are complete, and otherwise
-    /// as with an empty disk. Any error leaves the file as it is.
+    /// Opens the log at `path`, or creates one. A damaged log is reported, and kept under another
+    /// name. The validator then goes on with the records before the damage if they are complete,
+    /// and otherwise with an empty log. An error leaves the file unchanged.
     pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, VoteLogError> {
         let open = || VoteLogFile::open(path, genesis.ledgers.len());
         let file = open()?;
@@ -60,7 +60,7 @@ fn damaged_path(path: &Path, number: usize) -> PathBuf {
 }
 
 impl VoteLogFile {
-    /// How many damaged journals are kept beside the one at `path`.
+    /// How many damaged logs are kept beside the one at `path`.
     pub fn count_damaged(path: &Path) -> usize {
         (0..usize::MAX).take_while(|&number| damaged_path(path, number).exists()).count()
     }
