@@ -1,4 +1,4 @@
-//! What one certificate of 27 out of 40 costs a collector, with and without attackers.
+//! What one certificate of 27 out of 40 costs an aggregator, with and without attackers.
 #![allow(missing_docs)]
 
 use std::time::Duration;

@@ -16,13 +16,13 @@ pub struct Timers {
     pub vote_stream_cost: Duration,
     /// The burst allowance of a vote stream's rate limit.
     pub vote_stream_burst: Duration,
-    /// How long a collector waits for a vote that it asked for.
+    /// How long an aggregator waits for a vote that it asked for.
     pub sign_request_timeout: Duration,
     /// How long a request for an aggregate certificate may take.
     pub aggregate_timeout: Duration,
     /// How long a request about a change of committee may take.
     pub rotation_request_timeout: Duration,
-    /// How often each sitting member is asked whether a change has been decided.
+    /// How often each current member is asked whether a change has been decided.
     pub change_poll: Duration,
     /// The pause before a requested vote is reported missing or requested again. An immediate
     /// answer would invite a busy loop.

@@ -66,7 +66,7 @@ pub struct VoteAggregator {
 }
 
 impl VoteAggregator {
-    /// A collector for the votes that `committee` casts on `source` during `epoch`.
+    /// An aggregator for the votes that `committee` casts on `source` during `epoch`.
     pub fn new(genesis: &Genesis, source: LedgerId, epoch: Epoch, committee: Committee) -> Self {
         Self {
             network: genesis.network,
@@ -143,7 +143,7 @@ impl VoteAggregator {
         self.certified.keys().next_back().copied()
     }
 
-    /// The seats whose votes are set aside because one was invalid.
+    /// The members whose votes are set aside because one was invalid.
     pub fn suspects(&self) -> impl Iterator<Item = ValidatorIndex> {
         self.validators.iter().filter(|(_, state)| state.suspect).map(|(signer, _)| *signer)
     }
@@ -164,6 +164,7 @@ impl VoteAggregator {
 
     /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
     fn certify(&mut self, id: CheckpointId) -> Option<VerifiedCertificate> {
+        let _span = tracing::debug_span!("aggregate", source = %self.source, height = %id.0).entered();
         loop {
             let trusted = |vote: &&Vote| !self.validators[&vote.signer].suspect;
             let votes = choose(self.buffer.votes(id).filter(trusted), self.committee.quorum())?;
@@ -171,6 +172,7 @@ impl VoteAggregator {
             let signatures = votes.iter().map(|vote| (vote.signer, &vote.signature));
             let certificate = Certificate::from_votes(checkpoint, &self.committee, signatures);
             if let Ok(certified) = certificate.and_then(|made| made.verify(&self.committee)) {
+                tracing::debug!(signers = votes.len(), "certified");
                 return Some(certified);
             }
             let (offenders, others): (Vec<_>, Vec<_>) = votes
@@ -189,7 +191,8 @@ impl VoteAggregator {
         let mut all_valid = true;
         for signer in signers {
             let Some(vote) = self.buffer.vote(id, signer) else { continue };
-            let valid = vote.verify(&self.committee).is_ok();
+            let verified = vote.verify(&self.committee);
+            let valid = verified.inspect_err(|error| tracing::debug!(%signer, %error, "invalid vote")).is_ok();
             let state = self.validators.entry(signer).or_default();
             state.suspect = !valid;
             if !valid {

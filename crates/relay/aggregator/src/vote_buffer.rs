@@ -87,7 +87,7 @@ impl VoteBuffer {
         self.votes.range(all).map(|(id, _)| *id)
     }
 
-    /// One seat's votes at one height.
+    /// One member's votes at one height.
     pub fn votes_by(&self, signer: ValidatorIndex, height: Height) -> impl Iterator<Item = &Vote> {
         self.at(height).filter_map(move |id| self.vote(id, signer))
     }

@@ -1,6 +1,6 @@
-//! What a destination pays for a delivery, against the floor: the same pairing and hashes, bare.
-//! Ours and the floor take turns, so that a busy machine slows both alike. Exits with an error
-//! if a bound is missed.
+//! Benchmarks a delivery's verification against its lower bound: the same pairing and hashes alone.
+//! The two alternate, so that a busy machine slows both alike. It exits with an error if a bound is
+//! missed.
 
 use std::error::Error;
 use std::hint::black_box;
@@ -33,9 +33,9 @@ fn main() -> Outcome<()> {
     let delivery = |range: Range<u64>| -> Outcome<Delivery> {
         let mut run = MessageBatchBuilder::new(LANE, Sequence(range.start));
         range.for_each(|_| _ = run.push(&BODY));
-        let excerpt =
+        let batch =
             BatchWithProof::build(&tree, run.finish(), LANE_SIZE).ok_or("outside the lane")?;
-        Ok(Delivery { certificate: certificate.clone(), batch: excerpt })
+        Ok(Delivery { certificate: certificate.clone(), batch: batch })
     };
     let bytes = delivery(FIRST..FIRST + COUNT)?.to_bytes();
     let single = MessageProof { chain: Chain::EMPTY, delivery: delivery(FIRST..FIRST + 1)? };
@@ -49,7 +49,7 @@ fn main() -> Outcome<()> {
         Ok(certificate.verify(client.committee_for(&certificate.checkpoint)?)?)
     };
 
-    let keys = certificate.signers.iter().map(|seat| committee.members()[seat.index()].key);
+    let keys = certificate.signers.iter().map(|signer| committee.members()[signer.index()].key);
     let keys: Vec<_> =
         keys.flat_map(|key| min_pk::PublicKey::from_bytes(&key.to_bytes())).collect();
     let keys: Vec<_> = keys.iter().collect();

@@ -74,11 +74,13 @@ pub(crate) fn claims(
 ) -> Result<Vec<Claim>, VerifyError> {
     let (mut found, mut claims) = (SignerBitmap::none(committee.len()), Vec::new());
     for SignatureGroup { path, signatures } in groups {
+        // Section 5: no group is empty.
         if signatures.is_empty() {
             return Err(VerifyError::SignersMismatch);
         }
         let digest = path.signed_digest(checkpoint);
         for &(signer, signature) in signatures {
+            // Section 5: each signer is a member, and appears once.
             let member = committee.member(signer).ok_or(VerifyError::NoSuchSeat { signer })?;
             if !found.insert(signer) {
                 return Err(VerifyError::SignersMismatch);
@@ -86,6 +88,7 @@ pub(crate) fn claims(
             claims.push((member.batch_key, digest, signature));
         }
     }
+    // Section 5: the groups hold exactly the signers of the bitmap.
     if found != *signers {
         return Err(VerifyError::SignersMismatch);
     }

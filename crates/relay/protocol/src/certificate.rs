@@ -35,22 +35,24 @@ impl SignerBitmap {
             && fresh
     }
 
-    /// Whether `seat` is in the set.
+    /// Whether `signer` is in the set.
     pub fn contains(&self, signer: ValidatorIndex) -> bool {
         self.0.get(signer.index() / 8).is_some_and(|byte| byte >> (signer.0 % 8) & 1 == 1)
     }
 
-    /// How many seats are in the set.
+    /// How many members are in the set.
     pub fn count(&self) -> usize {
         self.0.iter().map(|byte| byte.count_ones() as usize).sum()
     }
 
     /// Checks that this is a bitmap for `committee`, with a quorum's bits set.
     pub(crate) fn check_quorum(&self, committee: &Committee) -> Result<(), VerifyError> {
+        // Section 5: the bitmap has one bit for each member, rounded up to whole bytes.
         let (found, expected) = (self.0.len(), committee.len().div_ceil(8));
         if found != expected {
             return Err(VerifyError::BitmapLength { found, expected });
         }
+        // Section 5: at least a quorum signed.
         let (found, needed) = (self.count(), committee.quorum());
         (found >= needed).then_some(()).ok_or(VerifyError::TooFewSigners { found, needed })
     }
@@ -178,6 +180,7 @@ impl Certificate {
     pub fn verify(&self, committee: &Committee) -> Result<VerifiedCertificate, VerifyError> {
         let mut claims = Claims::default();
         self.add_claims(committee, &mut claims)?;
+        // Section 5: the aggregate, or else every batch vote, is valid.
         for (signature, digest, keys) in claims.aggregates {
             signature.verify(&digest.0, keys)?;
         }
@@ -206,12 +209,14 @@ impl Certificate {
         committee: &'a Committee,
         claims: &mut Claims<'a>,
     ) -> Result<(), VerifyError> {
+        // Section 5: the checkpoint names this committee.
         self.checkpoint.check_committee(committee)?;
         self.signers.check_quorum(committee)?;
         let digest = self.checkpoint.digest();
         match &self.signature {
             CertificateSignature::Aggregate(signature) => {
                 let signature = signature.expand()?;
+                // Section 3: every signer is a member, and every key has a proof of possession.
                 let keys = committee.possessed_keys(self.signers.iter())?;
                 claims.aggregates.push((signature, digest, keys));
             }

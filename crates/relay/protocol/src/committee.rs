@@ -15,7 +15,7 @@ use crate::{
     VerifyError, VerifyingKey, VoteKey, VoteSignature, canonical,
 };
 
-/// The most seats that a committee may have.
+/// The most members that a committee may have.
 pub const MAX_MEMBERS: usize = 1024;
 
 /// The fault threshold `f`: how many of `n` may be Byzantine. It is 13 of 40.
@@ -77,11 +77,13 @@ impl Committee {
     }
 
     fn from_members(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
+        // Section 3: a committee has from 1 to 1,024 members.
         if !(1..=MAX_MEMBERS).contains(&members.len()) {
             return Err(VerifyError::CommitteeSize { found: members.len() });
         }
         let (mut keys, mut batch_keys) = (BTreeSet::new(), BTreeSet::new());
         for (signer, member) in (0..).map(ValidatorIndex).zip(&members) {
+            // Section 3: no key is repeated or is another's negation, and no batch key is repeated.
             if !keys.insert(member.key.unsigned()) || !batch_keys.insert(member.batch_key) {
                 return Err(VerifyError::SeatedTwice { signer });
             }
@@ -91,7 +93,7 @@ impl Committee {
         Ok(Self(Arc::new(Inner { members, digest, possessed })))
     }
 
-    /// Checks that it has at least the `minimum` number of seats that genesis names.
+    /// Checks that it has at least the `minimum` number of members that genesis names.
     pub fn check_size(&self, minimum: u16) -> Result<(), VerifyError> {
         let found = self.len();
         (found >= minimum.into())

@@ -39,6 +39,7 @@ impl QuorumSignature {
 
     /// Checks that a quorum of `committee` signed `digest`.
     pub fn verify(&self, committee: &Committee, digest: &Digest) -> Result<(), VerifyError> {
+        // Section 6: a quorum signature is checked like an aggregate certificate.
         self.signers.check_quorum(committee)?;
         committee.verify(digest, self.signers.iter(), &self.signature.expand()?)
     }
@@ -70,6 +71,7 @@ impl Proposal {
     /// eligible.
     pub fn check(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
         self.check_current(current)?;
+        // Section 3: the new committee is large enough, has valid addresses and proves possession.
         self.next.check_size(genesis.min_committee)?;
         self.addresses.check(&self.next)?;
         self.next.inherit_possession(current);
@@ -102,8 +104,8 @@ impl ApprovedProposal {
         Digest::tagged("tidewater/approval/1", &(proposal, expires_ms).to_bytes())
     }
 
-    /// Checks that a quorum of `sitting` approved a sound proposal. It may have expired since.
-    /// The caller checks that `sitting` is the committee of the proposal's epoch.
+    /// Checks that a quorum of `current` approved a sound proposal. It may have expired since.
+    /// The caller checks that `current` is the committee of the proposal's epoch.
     pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
         let digest = Self::approval_digest(self.proposal.digest(genesis.network), self.expires_ms);
         // Section 6: a quorum approved. This is checked first, so that only a quorum can make us
@@ -132,9 +134,11 @@ impl CommitteeChange {
         Digest::tagged("tidewater/commit/1", &(proposal, attempt).to_bytes())
     }
 
-    /// Checks that a quorum of `sitting` committed to a sound proposal.
-    /// The caller checks that `sitting` is the committee of the proposal's epoch.
+    /// Checks that a quorum of `current` committed to a sound proposal.
+    /// The caller checks that `current` is the committee of the proposal's epoch.
     pub fn verify(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
+        // Section 6: a quorum of the committee that the proposal names committed to it, and it is
+        // sound.
         self.proposal.check_current(current)?;
         let digest = Self::commit_digest(self.proposal.digest(genesis.network), self.attempt);
         self.commits.verify(current, &digest)?;

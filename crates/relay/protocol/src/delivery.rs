@@ -64,6 +64,7 @@ impl BatchWithProof {
 
     fn head_in<'a>(&self, checkpoint: &'a Checkpoint) -> Result<&'a TreeHead, VerifyError> {
         let lane = self.messages.lane();
+        // Section 7: the batch is from the checkpoint's source, and the checkpoint has its lane.
         let head = checkpoint.lane(lane.destination).filter(|_| lane.source == checkpoint.source);
         head.ok_or(VerifyError::WrongLane { found: lane })
     }
@@ -100,25 +101,26 @@ impl Delivery {
     /// A digest of everything but the message bodies. Once [`prove`](Self::prove) succeeds it
     /// determines the bodies too. An unproved delivery can have the same id as another.
     pub fn id(&self) -> Digest {
-        let outline = (&self.certificate, self.lane(), self.range(), &self.batch.proof);
-        Digest::tagged("tidewater/delivery/1", &outline.to_bytes())
+        let without_bodies = (&self.certificate, self.lane(), self.range(), &self.batch.proof);
+        Digest::tagged("tidewater/delivery/1", &without_bodies.to_bytes())
     }
 
     /// Verifies the range proof against the certificate's checkpoint. This does not verify the
     /// certificate.
     pub fn prove(self) -> Result<ProvenDelivery, VerifyError> {
         let head = *self.batch.head_in(&self.certificate.checkpoint)?;
+        // Section 7: the range proof is valid against that lane's head.
         let frontier = self.batch.walk(&head)?;
-        Ok(ProvenDelivery(Arc::new(Walked { delivery: self, head, frontier })))
+        Ok(ProvenDelivery(Arc::new(ProvenParts { delivery: self, head, frontier })))
     }
 }
 
 /// A delivery whose range proof has been verified. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ProvenDelivery(Arc<Walked>);
+pub struct ProvenDelivery(Arc<ProvenParts>);
 
 #[derive(Debug, PartialEq, Eq)]
-struct Walked {
+struct ProvenParts {
     delivery: Delivery,
     /// The lane's head in the checkpoint.
     head: TreeHead,
@@ -154,7 +156,7 @@ impl ProvenDelivery {
     /// The head of the messages before `end`, with its consistency proof to the checkpoint's lane.
     /// No message is hashed if `end` is the end of the batch.
     pub(crate) fn prefix(&self, end: Sequence) -> Option<(TreeHead, ConsistencyProof)> {
-        let Walked { delivery, head, frontier } = &*self.0;
+        let ProvenParts { delivery, head, frontier } = &*self.0;
         let BatchWithProof { messages, proof } = &delivery.batch;
         if end == messages.end() {
             return Some((frontier.head(), frontier.consistency(&proof.right, head.size)?));

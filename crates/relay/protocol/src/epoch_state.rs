@@ -88,10 +88,13 @@ impl EpochState {
 
     /// Checks that `checkpoint` belongs to this epoch. No signature is verified.
     pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
+        // Section 6: the checkpoint has this network and source, and one entry for each ledger.
         self.check_source(checkpoint)?;
+        // Section 6: it is of this era.
         if checkpoint.era != self.era {
             return Err(VerifyError::OtherEra { found: checkpoint.era, current: self.era });
         }
+        // Section 6: it is of exactly this epoch. There is no grace period.
         let (found, current) = (checkpoint.epoch, self.epoch);
         if found < current {
             return Err(VerifyError::EpochOver { found, current });
@@ -99,7 +102,9 @@ impl EpochState {
         if found > current {
             return Err(VerifyError::EpochAhead { found, current });
         }
+        // Section 6: it names this epoch's committee.
         checkpoint.check_committee(&self.committee)?;
+        // Section 6: it is above the handover that began this epoch.
         match self.began {
             Some(handover) if checkpoint.height <= handover => {
                 Err(VerifyError::BeforeHandover { found: checkpoint.height, handover })
@@ -121,6 +126,7 @@ impl EpochState {
     /// Verifies `handover`, and returns the state of the next epoch.
     pub fn apply_handover(&self, handover: &Handover) -> Result<Self, VerifyError> {
         let Handover { certificate, next } = handover;
+        // Section 6: the outgoing committee certified the handover.
         self.verify_certificate(certificate)?;
         let last = &certificate.checkpoint;
         // Section 6: the checkpoint names this successor, and the epoch can still rise. The
@@ -132,6 +138,7 @@ impl EpochState {
         {
             return Err(VerifyError::NotAHandover);
         }
+        // Section 6: the new committee is large enough, and proves possession of its keys.
         next.check_size(self.min_committee)?;
         next.inherit_possession(&self.committee);
         next.check_possession()?;
@@ -142,12 +149,14 @@ impl EpochState {
     /// Verifies a governance recovery, and returns the first state of its era. The result ignores
     /// this state's epoch, committee and height, because a Byzantine quorum may have chosen those.
     pub fn recover(&self, proof: &RecoveryProof, genesis: &Genesis) -> Result<Self, VerifyError> {
+        // Section 6: the recovery's header has this network and source.
         self.check_source(&proof.signed_header.header.checkpoint())?;
         let (era, epoch) = (proof.recovery.era, proof.recovery.epoch);
         // Section 6: eras only rise, so a recovery cannot be replayed.
         if era <= self.era {
             return Err(VerifyError::EraReached { found: era, current: self.era });
         }
+        // Section 6: the source's governors ordered the recovery, and it has taken effect.
         proof.verify(genesis)?;
         Ok(Self { era, epoch, committee: proof.recovery.committee.clone(), began: None, ..*self })
     }

@@ -30,14 +30,14 @@ pub enum VerifyError {
         "each member needs a number of its own and one address, of at most 255 printable ASCII characters"
     )]
     BadAddresses,
-    #[error("the key in seat {signer} already has a seat")]
+    #[error("the key of member {signer} appears twice in the committee")]
     SeatedTwice { signer: ValidatorIndex },
-    #[error("the member in seat {signer} has not proved that it holds its key")]
+    #[error("member {signer} has no valid proof of possession")]
     NoPossession { signer: ValidatorIndex },
     #[error("ledger {ledger} needs distinct keys, a replica, and a quorum of 2 or more governors")]
     UnsoundLedger { ledger: LedgerId },
 
-    #[error("the committee has no seat {signer}")]
+    #[error("the committee has no member {signer}")]
     NoSuchSeat { signer: ValidatorIndex },
     #[error("the ledger has no replica or governor {index}")]
     NoSuchSigner { index: u16 },
@@ -75,7 +75,7 @@ pub enum VerifyError {
     UnknownCommittee { era: Era, epoch: Epoch },
     #[error("not yet: the certificate's time is {found_ms} ms, and this ledger's is {now_ms} ms")]
     TimeAhead { found_ms: u64, now_ms: u64 },
-    #[error("not yet: this ledger's new committees of the last day have {members} seats already")]
+    #[error("not yet: this ledger's new committees of the last day have {members} members already")]
     ChangesTooFast { members: usize },
     #[error("height {found} is not above the handover at {handover}")]
     BeforeHandover { found: Height, handover: Height },
@@ -121,7 +121,7 @@ pub enum VerifyError {
     #[error("account {account} does not exist, is a contract, or cannot hold so much")]
     InvalidPayee { account: u64 },
 
-    #[error("the two attestations do not clash in the way that is claimed")]
+    #[error("the two attestations do not conflict in the way that is claimed")]
     NoClash,
     #[error("nobody signed both attestations")]
     NoCulprit,

@@ -29,7 +29,7 @@ pub struct Genesis {
     pub addresses: Addresses,
     /// Each ledger's keys, by id.
     pub ledgers: Vec<LedgerKeys>,
-    /// The fewest seats that any committee may have.
+    /// The fewest members that any committee may have.
     pub min_committee: u16,
     /// How long a validator that has left the committee keeps its key for sources that have not
     /// handed over.
@@ -111,13 +111,16 @@ pub(crate) fn verify_quorum(
     digest: &Digest,
     signatures: &[(u16, Signature)],
 ) -> Result<(), VerifyError> {
+    // Section 1: the indices strictly ascend, so no signer counts twice.
     if !signatures.is_sorted_by(|a, b| a.0 < b.0) {
         return Err(VerifyError::SignersOutOfOrder);
     }
+    // Section 1: there are enough signatures.
     let (found, needed) = (signatures.len(), needed.max(1));
     if found < needed {
         return Err(VerifyError::TooFewSigners { found, needed });
     }
+    // Section 1: each index names a key, and every signature is valid.
     let signed = signatures.iter().map(|&(index, signature)| {
         let key = keys.get(usize::from(index)).ok_or(VerifyError::NoSuchSigner { index })?;
         Ok((*key, digest, signature))

@@ -126,8 +126,10 @@ canonical!(struct SignedHeader { header, signatures <= MAX_MEMBERS });
 impl SignedHeader {
     /// Checks that a quorum of the ledger's replicas signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedHeader, VerifyError> {
+        // Section 4: the header is of this network, with one entry for each ledger.
         genesis.check_network(self.header.network)?;
         self.header.check_lane_count(genesis.ledgers.len())?;
+        // Section 4: a quorum of the ledger's replicas signed it.
         let replicas = &genesis.ledger(self.header.ledger)?.replicas;
         verify_quorum(replicas, quorum(replicas.len()), &self.header.digest(), &self.signatures)?;
         Ok(VerifiedHeader(Arc::new(self.clone())))

@@ -206,6 +206,8 @@ impl LightClient {
     /// signature is verified.
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<&Committee, VerifyError> {
         self.check_active()?;
+        // Section 7: only the current committee is trusted, except for the last handover's own
+        // checkpoint.
         let last = self.chain.handovers.last().map(|handover| &handover.certificate);
         let epoch_state = match (&self.outgoing, last) {
             (Some(outgoing), Some(last)) if last.checkpoint == *checkpoint => outgoing,
@@ -232,16 +234,16 @@ impl LightClient {
         certified: &VerifiedCertificate,
     ) -> Result<RangeStatus, VerifyError> {
         self.check(proven, certified)?;
-        let admission =
+        let status =
             self.classify_range(proven.messages().first()..proven.messages().end().min(end));
-        if let RangeStatus::Fresh(fresh) = &admission {
+        if let RangeStatus::Fresh(fresh) = &status {
             let (head, proof) = proven.prefix(fresh.end).ok_or(VerifyError::ProofShape)?;
             let certificate = certified.certificate().clone();
             self.applied = head;
             self.last_applied = Some(Arc::new(CertifiedPrefix { certificate, head, proof }));
             self.remember(certified.certificate());
         }
-        Ok(admission)
+        Ok(status)
     }
 
     /// Makes every check of [`accept_delivery`](Self::accept_delivery), and changes nothing.
@@ -251,9 +253,11 @@ impl LightClient {
         certified: &VerifiedCertificate,
     ) -> Result<(), VerifyError> {
         let messages = proven.messages();
+        // Section 7, delivery: it is for this client's lane.
         if messages.lane() != self.lane {
             return Err(VerifyError::WrongLane { found: messages.lane() });
         }
+        // Section 7, delivery: the range proof and the certificate are of the same checkpoint.
         if proven.checkpoint() != certified.checkpoint() {
             return Err(VerifyError::WrongCheckpoint);
         }
@@ -277,6 +281,8 @@ impl LightClient {
         sent: u64,
     ) -> Result<bool, VerifyError> {
         let checkpoint = certified.checkpoint();
+        // Section 7, acknowledgement: the certificate is acceptable, and has a count for this
+        // ledger.
         self.committee_for(checkpoint)?;
         let applied = checkpoint.applied.get(self.lane.destination.index());
         let &found = applied.ok_or(VerifyError::WrongLane { found: self.lane.reverse() })?;
@@ -286,21 +292,25 @@ impl LightClient {
         if adopted != Some(era) {
             return Err(VerifyError::OtherEra { found: adopted.unwrap_or_default(), current: era });
         }
+        // Section 7, acknowledgement: the count is at most the size of the reverse lane.
         if found > sent {
             return Err(VerifyError::NeverSent { found, sent });
         }
-        let is_news = found > self.acknowledged;
-        if is_news {
+        // Section 7, acknowledgement: the count never falls.
+        let has_risen = found > self.acknowledged;
+        if has_risen {
             self.acknowledged = found;
             self.last_acknowledgement = Some(Arc::new(certified.certificate().clone()));
             self.remember(certified.certificate());
         }
-        Ok(is_news)
+        Ok(has_risen)
     }
 
     /// Moves on to the next committee, if the current one certified `handover`.
     pub fn apply_handover(&mut self, handover: &Handover) -> Result<(), VerifyError> {
         self.check_active()?;
+        // Section 7, handover: the client is active, and the handover passes the rules of section
+        // 6.
         let next = self.epoch_state.apply_handover(handover)?;
         self.outgoing = Some(core::mem::replace(&mut self.epoch_state, next));
         Arc::make_mut(&mut self.chain).handovers.push(handover.clone());
@@ -315,6 +325,8 @@ impl LightClient {
     /// era has no effect.
     pub fn check_evidence(&self, evidence: &Evidence) -> Result<bool, VerifyError> {
         let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
+        // Section 7, evidence: it is about this source, and is a fork or accuses a committee that
+        // was trusted.
         if source != self.lane.source {
             Err(VerifyError::WrongLedger { found: source, expected: self.lane.source })
         } else if evidence.is_fork() || self.has_followed(era, epoch, committee) {
@@ -335,6 +347,8 @@ impl LightClient {
     /// Freezes the lane if `verified` calls for it, and returns whether it did.
     pub fn freeze(&mut self, verified: &VerifiedEvidence) -> bool {
         let (era, epoch) = (verified.era(), verified.epoch());
+        // Section 7, evidence: only evidence of this network, source and era freezes the lane, and
+        // only if it is a fork or accuses a committee that was trusted.
         let freezes = !self.frozen
             && verified.freezes()
             && verified.network() == self.epoch_state.network()
@@ -355,6 +369,7 @@ impl LightClient {
     /// Applies one page of an adoption, by which this ledger's governors accept the source's
     /// recovery. The last page moves the client to the new era and unfreezes the lane.
     pub fn adopt(&mut self, adoption: &Adoption, genesis: &Genesis) -> Result<(), VerifyError> {
+        // Section 7, adoption: it is for this ledger, and this ledger's own governors approved it.
         let (found, expected) = (adoption.destination, self.lane.destination);
         if found != expected {
             return Err(VerifyError::WrongLedger { found, expected });
@@ -366,6 +381,7 @@ impl LightClient {
             let found = adoption.proof.recovery.era;
             return Err(VerifyError::EraReached { found, current: self.newest_era });
         }
+        // Section 7, adoption: the recovery passes the rules of section 6.
         let epoch_state = self.epoch_state.recover(&adoption.proof, genesis)?;
         let sent = adoption.proof.signed_header.header.outbound.get(expected.index()).copied();
         let sent = sent.ok_or(VerifyError::WrongLane { found: self.lane })?;
@@ -396,6 +412,8 @@ impl LightClient {
         proof: &RecoveryProof,
         genesis: &Genesis,
     ) -> Result<bool, VerifyError> {
+        // Section 7, end of an era: the proof is valid, for this source, and of a later era than
+        // any known.
         let (found, expected) = (proof.recovery.source, self.lane.source);
         if found != expected {
             return Err(VerifyError::WrongLedger { found, expected });
@@ -417,6 +435,7 @@ impl LightClient {
     }
 
     fn check_active(&self) -> Result<(), VerifyError> {
+        // Section 7: a client that awaits an adoption, or is frozen, accepts no certificate.
         if self.era() < self.newest_era && !self.frozen {
             return Err(VerifyError::AwaitsAdoption { ledger: self.lane.source });
         }

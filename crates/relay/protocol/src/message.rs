@@ -205,7 +205,7 @@ pub struct MessageBatchBuilder {
 }
 
 impl MessageBatchBuilder {
-    /// Starts a run at `first`.
+    /// Starts a batch at `first`.
     pub fn new(lane: Lane, first: Sequence) -> Self {
         Self { lane, range: first..first, packed: Vec::new() }
     }
@@ -238,7 +238,7 @@ impl MessageBatchBuilder {
         self.packed.is_empty()
     }
 
-    /// The finished run.
+    /// The finished batch.
     pub fn finish(self) -> MessageBatch {
         MessageBatch { lane: self.lane, range: self.range, packed: self.packed.into() }
     }

@@ -32,10 +32,13 @@ impl MessageProof {
     pub fn verify(&self, genesis: &Genesis) -> Result<(Message, VerifiedCertificate), VerifyError> {
         let Delivery { certificate, batch } = &self.delivery;
         let messages = &batch.messages;
+        // Section 7: a message proof holds exactly one message.
         let Some((sequence, body)) = messages.iter().next().filter(|_| messages.len() == 1) else {
             return Err(DecodeError::Invalid("number of messages").into());
         };
+        // Section 7: the message is under the checkpoint's root.
         batch.verify_under(&certificate.checkpoint)?;
+        // Section 7: the chain leads from genesis to the committee that signed the certificate.
         let epoch_state = EpochState::from_chain(genesis, messages.lane().source, &self.chain)?;
         let id = MessageId { lane: messages.lane(), sequence };
         Ok((

@@ -55,10 +55,13 @@ impl Recovery {
     }
 
     fn verify_order(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        // Section 6: a quorum of the source's governors approved.
         verify_governors(genesis, self.source, &self.digest(genesis.network), &self.approvals)?;
+        // Section 6: the epoch is below 2^32.
         if self.epoch > LAST_EPOCH {
             return Err(DecodeError::Invalid("epoch of a recovery").into());
         }
+        // Section 3: the committee is large enough, and has valid addresses.
         self.committee.check_size(genesis.min_committee)?;
         self.addresses.check(&self.committee)
     }
@@ -89,6 +92,7 @@ impl RecoveryProof {
     pub fn verify_began(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (Recovery { source, era, epoch, committee, .. }, header) =
             (&self.recovery, &self.signed_header.header);
+        // Section 6: a final header has the order's source, era, epoch and committee.
         let ordered = (*source, *era, *epoch, committee.digest());
         if (header.ledger, header.era, header.epoch, header.committee) != ordered {
             return Err(VerifyError::NotARecovery);
@@ -154,5 +158,6 @@ fn verify_governors(
     approvals: &[(u16, Signature)],
 ) -> Result<(), VerifyError> {
     let keys = genesis.ledger(ledger)?;
+    // Section 6: one governor is never enough, whatever genesis says.
     verify_quorum(&keys.governors, keys.governor_quorum.max(2).into(), digest, approvals)
 }

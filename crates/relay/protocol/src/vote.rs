@@ -69,6 +69,7 @@ impl Vote {
 
     /// Checks that the checkpoint names `committee`, and that the signer's signature is valid.
     pub fn verify(&self, committee: &Committee) -> Result<(), VerifyError> {
+        // Section 5: the checkpoint names this committee.
         self.checkpoint.check_committee(committee)?;
         let (digest, signer) = (self.checkpoint.digest(), self.signer);
         match &self.signature {

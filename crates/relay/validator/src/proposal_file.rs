@@ -34,7 +34,7 @@ pub enum ProposalError {
         current: Epoch,
     },
     /// The approver is not a member of the current committee.
-    #[error("that vote key has no seat in the sitting committee")]
+    #[error("that vote key is not a member of the current committee")]
     NotAMember,
     /// The proposed committee is invalid, or the approvals are invalid or too few.
     #[error(transparent)]
@@ -96,7 +96,7 @@ impl ProposalFile {
         (self.epoch == current).then_some(()).ok_or(other_epoch)
     }
 
-    /// Adds the approval of the member of `sitting` who holds `key`, and returns its seat.
+    /// Adds the approval of the member of `current` who holds `key`, and returns its member.
     /// Drops the approvals that are invalid, so that no one member can spoil the others'.
     pub fn approve(
         &mut self,
@@ -118,7 +118,7 @@ impl ProposalFile {
         Ok(seat)
     }
 
-    /// The seats that the file says have approved.
+    /// The members that the file says have approved.
     pub fn approvers(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> {
         self.approvals.iter().map(|approval| approval.seat)
     }

@@ -58,7 +58,9 @@ impl SourceTask {
                     reading.spawn(async move { chain.read_committees(committees, &*source).await });
                     read_at = Instant::now();
                 }
-                Some(read) = reading.join_next() => if let Ok(Ok(committees)) = read {
+                Some(read) = reading.join_next() => if let Ok(Err(error)) = &read {
+                    tracing::debug!(source = %self.source.ledger(), %error, "cannot read the handovers");
+                } else if let Ok(Ok(committees)) = read {
                     core.on_committees(committees);
                     self.streams.update_members(core.committees());
                     let source = self.source.ledger();

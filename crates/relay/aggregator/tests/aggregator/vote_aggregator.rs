@@ -1,4 +1,4 @@
-//! A collector among 13 attackers, and among more.
+//! An aggregator among 13 attackers, and among more.
 
 use std::{ops::Range, time::Duration};
 
@@ -52,7 +52,7 @@ fn twenty_six_votes_are_not_enough_however_often_they_are_sent() {
     assert_eq!(certified(&aggregator.poll(START)), [&checkpoint]);
 }
 
-/// Sui, Aptos.
+/// Regression test for an attack that is known from Sui and Aptos.
 #[test]
 fn bad_votes_that_arrive_first_or_in_honest_names_shut_no_honest_validator_out() {
     let (mut history, mut aggregator) = start();

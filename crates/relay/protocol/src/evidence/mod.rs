@@ -71,6 +71,7 @@ impl Evidence {
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
         self.check_conflict(genesis)?;
         match (&self.first, &self.second, &self.committee) {
+            // Section 8, rule 2: two signed headers are both valid, and have no committee.
             (Attestation::Header(a), Attestation::Header(b), None) => {
                 VerifiedEvidence::of_replicas(
                     self,
@@ -79,6 +80,7 @@ impl Evidence {
                     genesis,
                 )
             }
+            // Section 8, rule 3: otherwise there is a committee, and both attestations are valid.
             (first, second, Some(committee)) if !self.is_fork() => {
                 first.verify(genesis, committee)?;
                 second.verify(genesis, committee)?;
@@ -91,10 +93,13 @@ impl Evidence {
     /// Checks that the two statements conflict, whoever signed them.
     fn check_conflict(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
+        // Section 8, rule 1: both are about one source of this network, with one entry for each
+        // ledger.
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
         first.check_lane_count(genesis.ledgers.len())?;
         second.check_lane_count(genesis.ledgers.len())?;
+        // Section 8, rules 1 and 3: they may be compared, and the claimed conflict holds.
         let holds = self.first.is_comparable(&self.second) && self.conflict.holds(&first, &second);
         holds.then_some(()).ok_or(VerifyError::NoClash)
     }

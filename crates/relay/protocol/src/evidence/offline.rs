@@ -42,10 +42,13 @@ impl OfflineEvidence {
             (self.first.clone(), self.second.clone(), self.conflict.clone());
         let mut evidence = Evidence { first, second, conflict, committee: None };
         evidence.check_conflict(genesis)?;
+        // Section 8, offline evidence: two signed headers have no chain.
         if evidence.is_fork() {
             let needless = DecodeError::Invalid("handovers in evidence against replicas");
             return (self.chain == Chain::EMPTY).then_some(evidence).ok_or(needless.into());
         }
+        // Section 8, offline evidence: the chain is valid, and ends in the validators' era and
+        // epoch.
         let subject = evidence.subject();
         let epoch_state = EpochState::from_chain(genesis, subject.source, &self.chain)?;
         if (epoch_state.era(), epoch_state.epoch()) != (subject.era, subject.epoch) {
@@ -68,7 +71,7 @@ impl OfflineEvidence {
     ) -> Option<(Self, VerifiedEvidence)> {
         let (a, b) = (a.into(), b.into());
         let judge = |a: &Attestation, b: &Attestation| {
-            let evidence = Evidence::accuse(a, b, batches)?;
+            let evidence = Evidence::build_unverified(a, b, batches)?;
             let chain = match evidence.is_fork() {
                 true => Chain::EMPTY,
                 false => known.leading_to(&evidence.subject())?,

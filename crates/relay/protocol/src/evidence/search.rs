@@ -24,13 +24,13 @@ impl Evidence {
         committee: Option<&Committee>,
         batches: &[BatchWithProof],
     ) -> Option<(Self, VerifiedEvidence)> {
-        let evidence = Self::accuse(&a.into(), &b.into(), batches)?;
+        let evidence = Self::build_unverified(&a.into(), &b.into(), batches)?;
         let evidence = Self { committee: committee.cloned(), ..evidence };
         evidence.verify(genesis).ok().map(|verified| (evidence, verified))
     }
 
     /// The unverified evidence, without its committee.
-    pub(super) fn accuse(
+    pub(super) fn build_unverified(
         a: &Attestation,
         b: &Attestation,
         batches: &[BatchWithProof],

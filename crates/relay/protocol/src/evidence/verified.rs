@@ -66,6 +66,7 @@ impl VerifiedEvidence {
         genesis: &Genesis,
     ) -> Result<Self, VerifyError> {
         let Evidence { first, second, .. } = evidence;
+        // Section 8: only a key's own two signatures name it.
         let offenders: Vec<_> = (committee.indices().zip(committee.members()))
             .filter(|&(signer, _)| first.is_signed_by(signer) && second.is_signed_by(signer))
             .map(|(signer, &ValidatorInfo { key, .. })| Offender {
@@ -74,6 +75,7 @@ impl VerifiedEvidence {
                 key,
             })
             .collect();
+        // Section 8: the table of offences.
         let offence = match offenders.len() {
             _ if first.is_header() || second.is_header() => Offence::Dispute,
             0 => return Err(VerifyError::NoCulprit),

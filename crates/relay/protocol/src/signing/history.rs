@@ -50,18 +50,24 @@ impl SigningHistory {
             Ordering::Greater => return Ok(()),
             Ordering::Equal => {}
         }
+        // Section 5, rule 3: one checkpoint for each height. The same bytes may be signed again.
         if let Some(signed) = self.at(height) {
             return if signed == checkpoint { Ok(()) } else { Err(SignError::Conflict(height)) };
         }
         let Some(newest) = self.newest() else { return Ok(()) };
+        // Section 5, rule 5: only the handover of an earlier epoch may still be signed.
         if checkpoint.next.is_some() && checkpoint.epoch < newest.epoch {
             return self.check_late_handover(checkpoint, proofs);
         }
+        // Section 5, rule 3: no conflict with the nearest signed checkpoint below, which must be
+        // remembered.
         let (_, before) =
             self.recent.range(..height).next_back().ok_or(SignError::TooOld(height))?;
         if !may_follow(before, checkpoint) {
             return Err(SignError::Conflict(before.height));
         }
+        // Section 5, rules 3 to 5: the lanes are consistent with the newest checkpoint. A skipped
+        // height must also be of the newest epoch, and not conflict with the checkpoint above it.
         match self.recent.range(height..).next() {
             None => continues(newest, checkpoint, proofs),
             Some(_) if checkpoint.epoch < newest.epoch => Err(SignError::TooOld(height)),

@@ -63,7 +63,7 @@ pub fn decoders(data: &[u8]) {
 }
 
 /// A light client fed a series of byte strings applies only certified messages, each once and in
-/// order, and a refusal leaves it as it was. It applies no true message twice, whatever governors sign.
+/// order, and an error leaves it as it was. It applies no true message twice, whatever governors sign.
 pub fn light_client(genesis: &Genesis, data: &[u8]) {
     let mut reader = Reader::new(Bytes::copy_from_slice(data));
     let mut client = LightClient::new(genesis, LANE);

@@ -44,7 +44,7 @@ fn seed(name: &str) -> [u8; 32] {
     Digest::tagged("tidewater/testing", name.as_bytes()).0
 }
 
-/// The vote key of validator `number`, which need not be a founder.
+/// The vote key of validator `number`, which need not be a genesis validator.
 pub fn vote_key(number: u16) -> VoteKey {
     VoteKey::from_seed(seed(&format!("validator/{number}")))
 }
@@ -77,7 +77,7 @@ pub fn addresses(committee: &Committee) -> Addresses {
     Addresses(committee.members().iter().map(number_of).map(address).collect())
 }
 
-/// The signature over `digest` of the first seats that make a quorum.
+/// The signature over `digest` of the first members that make a quorum.
 pub fn quorum_signature(committee: &Committee, digest: &Digest) -> QuorumSignature {
     let signers = committee.indices().take(committee.quorum());
     let signed: Vec<_> =
@@ -86,12 +86,12 @@ pub fn quorum_signature(committee: &Committee, digest: &Digest) -> QuorumSignatu
         .expect("a quorum")
 }
 
-/// The proposal that `next` succeed `sitting`, the committee of `epoch`.
+/// The proposal that `next` succeed `current`, the committee of `epoch`.
 pub fn proposal(epoch: Epoch, current: &Committee, next: &Committee) -> Proposal {
     Proposal { epoch, current: current.digest(), next: next.clone(), addresses: addresses(next) }
 }
 
-/// `proposal`, approved for ever by a quorum of `sitting`.
+/// `proposal`, approved for ever by a quorum of `current`.
 pub fn approve(network: NetworkId, proposal: Proposal, current: &Committee) -> ApprovedProposal {
     approve_until(u64::MAX, network, proposal, current)
 }
@@ -107,7 +107,7 @@ pub fn approve_until(
     ApprovedProposal { proposal, expires_ms, approvals: quorum_signature(current, &digest) }
 }
 
-/// `proposal`, decided by a quorum of `sitting`.
+/// `proposal`, decided by a quorum of `current`.
 pub fn decide(network: NetworkId, proposal: Proposal, current: &Committee) -> CommitteeChange {
     let digest = CommitteeChange::commit_digest(proposal.digest(network), 0);
     CommitteeChange { proposal, attempt: 0, commits: quorum_signature(current, &digest) }
@@ -118,12 +118,12 @@ pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
     Committee::new(numbers.into_iter().map(member).collect()).expect("distinct numbers")
 }
 
-/// The vote key of the member in `seat`.
+/// The vote key of member `signer`.
 pub fn key_in(committee: &Committee, signer: ValidatorIndex) -> VoteKey {
     vote_key(number_of(&committee.members()[signer.index()]))
 }
 
-/// The vote of the member in `seat`.
+/// The vote of member `signer`.
 pub fn vote(checkpoint: &Checkpoint, committee: &Committee, signer: u16) -> Vote {
     Vote::sign(
         checkpoint.clone(),
@@ -132,12 +132,12 @@ pub fn vote(checkpoint: &Checkpoint, committee: &Committee, signer: u16) -> Vote
     )
 }
 
-/// The certificate of the first seats that make a quorum.
+/// The certificate of the first members that make a quorum.
 pub fn certify(checkpoint: &Checkpoint, committee: &Committee) -> Certificate {
     certify_by(checkpoint, committee, 0..committee.quorum() as u16)
 }
 
-/// The sum of the votes of `seats`, however few.
+/// The sum of the votes of `signers`, however few.
 pub fn certify_by(
     checkpoint: &Checkpoint,
     committee: &Committee,
@@ -149,7 +149,7 @@ pub fn certify_by(
     Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
 }
 
-/// The batch vote of the member in `seat`, for a batch that holds `others` after `checkpoint`.
+/// The batch vote of member `signer`, for a batch that holds `others` after `checkpoint`.
 pub fn batch_vote(
     checkpoint: &Checkpoint,
     others: &[Checkpoint],
@@ -162,7 +162,7 @@ pub fn batch_vote(
         .swap_remove(0)
 }
 
-/// The batch votes of `seats`, however few. Each seat's batch holds `seat % 3` other checkpoints.
+/// The batch votes of `signers`, however few. Each member's batch holds `member % 3` other checkpoints.
 pub fn certify_in_batches(
     checkpoint: &Checkpoint,
     committee: &Committee,
@@ -176,7 +176,7 @@ pub fn certify_in_batches(
     Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
 }
 
-/// The finality proof of the first three replicas.
+/// The signed header of the first three replicas.
 pub fn finalize(header: &Header) -> SignedHeader {
     finalize_by(header, 0..3)
 }
@@ -194,7 +194,7 @@ pub fn adoption(destination: LedgerId, proof: &RecoveryProof, resumption: Resump
     adoption
 }
 
-/// A network of founders numbered from 0.
+/// A network of genesis validators numbered from 0.
 #[derive(Clone, Debug)]
 pub struct Testnet {
     /// Its root of trust.
@@ -251,7 +251,7 @@ impl Testnet {
         }
     }
 
-    /// The change from `sitting`, the committee of `epoch`, to `next`.
+    /// The change from `current`, the committee of `epoch`, to `next`.
     pub fn change(&self, epoch: Epoch, current: &Committee, next: &Committee) -> CommitteeChange {
         decide(self.genesis.network, proposal(epoch, current, next), current)
     }

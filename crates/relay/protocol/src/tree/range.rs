@@ -49,9 +49,11 @@ impl RangeProof {
         leaves: impl IntoIterator<Item = Digest>,
         head: &TreeHead,
     ) -> Result<Frontier, VerifyError> {
+        // Section 2: the range is not empty, and is within the tree.
         if range.is_empty() || range.end > head.size {
             return Err(VerifyError::OutsideTree { range, size: head.size });
         }
+        // Section 2: the proof has exactly the hashes that the positions call for.
         let fits = self.right.len() == spans_after(range.end, head.size).count();
         let mut frontier =
             self.frontier(range.start).filter(|_| fits).ok_or(VerifyError::ProofShape)?;
@@ -60,6 +62,7 @@ impl RangeProof {
         if frontier.size() != range.end || leaves.next().is_some() {
             return Err(VerifyError::ProofShape);
         }
+        // Section 2: the hashes lead to the root.
         frontier.grows_into(&self.right, head).then_some(frontier).ok_or(VerifyError::WrongRoot)
     }
 

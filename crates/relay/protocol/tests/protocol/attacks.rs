@@ -1,7 +1,7 @@
-//! Attacks that have worked on other bridges, against a committee of 40.
-//! Each is refused for a specific reason and leaves the light client as it was.
+//! Attacks that have worked on other bridges, against a committee of 40. Each fails with a specific
+//! error, and leaves the light client unchanged.
 
-mod batch;
+mod batch_verification;
 mod keys;
 mod quorum;
 
@@ -11,7 +11,7 @@ use tidewater_protocol::testing::fuzz::{FORGED, LANE};
 use tidewater_protocol::testing::{self, Outcome, TestSource, Testnet};
 use tidewater_protocol::*;
 
-use crate::world::{TO, changed, forge, name, run, source};
+use crate::fixtures::{TO, changed, forge, name, run, source};
 
 static NET: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(40, 6));
 
@@ -31,7 +31,7 @@ impl Target {
         Self { client: LightClient::new(&NET.genesis, LANE), source, checkpoint, honest }
     }
 
-    /// What the client, which stays as it is, would make of `bytes`.
+    /// The result of submitting `bytes` to a copy of the client.
     fn verdict(&self, bytes: &[u8]) -> Result<Outcome, VerifyError> {
         let mut client = self.client.clone();
         let verdict = testing::submit(&mut client, &NET.genesis, 0, Bytes::copy_from_slice(bytes));
@@ -44,11 +44,11 @@ impl Target {
     }
 
     #[track_caller]
-    fn refuses(&self, refusal: &str, change: impl FnOnce(&mut Delivery)) {
+    fn refuses(&self, error: &str, change: impl FnOnce(&mut Delivery)) {
         let delivery = changed(&self.honest, change);
-        batch::agrees_on(&delivery.certificate, &self.honest.certificate);
+        batch_verification::agrees_on(&delivery.certificate, &self.honest.certificate);
         let bytes = Submission::Delivery(delivery).to_bytes();
-        assert_eq!(name(&self.verdict(&bytes).unwrap_err()), refusal);
+        assert_eq!(name(&self.verdict(&bytes).unwrap_err()), error);
     }
 }
 
@@ -109,7 +109,7 @@ fn dragonberry_bytes_cannot_move_between_neighbours() {
     });
     target.refuses("ProofShape", |d| d.batch.proof.left.push(d.batch.proof.right.remove(0)));
 
-    // The delivery ends in a hash, which these make 31 and 33 bytes long.
+    // The delivery ends in a hash, which these cases make 31 and 33 bytes long.
     let bytes = target.honest_bytes();
     assert_eq!(target.verdict(&bytes[..bytes.len() - 1]), Err(DecodeError::Truncated.into()));
     assert_eq!(
@@ -188,8 +188,8 @@ fn a_delivery_cannot_be_replayed_elsewhere() {
             Sequence(0),
             target.honest.batch.messages.packed().clone(),
         );
-        let refusal = if source == 0 { "OutsideTree" } else { "WrongLane" };
-        target.refuses(refusal, |d| d.batch.messages = relabelled.unwrap());
+        let error = if source == 0 { "OutsideTree" } else { "WrongLane" };
+        target.refuses(error, |d| d.batch.messages = relabelled.unwrap());
     }
     let elsewhere = changed(&NET.genesis, |genesis| genesis.network = NetworkId::default());
     target.client = LightClient::new(&elsewhere, LANE);

@@ -1,4 +1,4 @@
-//! Canonical bytes, runs and names.
+//! The canonical encoding, message batches and the text form of ids.
 
 use std::collections::{BTreeMap, BTreeSet};
 

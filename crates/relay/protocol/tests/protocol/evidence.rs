@@ -1,4 +1,4 @@
-//! Finding evidence: every lie is reduced to something that convicts, and no truth is.
+//! Building evidence: every forgery yields valid evidence, and no honest history does.
 
 use std::sync::LazyLock;
 
@@ -9,11 +9,11 @@ use tidewater_protocol::testing::{
 };
 use tidewater_protocol::*;
 
-use crate::world::{TO, changed, forge, indices, send, source};
+use crate::fixtures::{TO, changed, forge, indices, send, source};
 
 static NET: LazyLock<Testnet> = LazyLock::new(network);
 
-/// The conviction, as a stranger who is handed the evidence's bytes reaches it.
+/// Verifies the evidence from its bytes, as a third party would.
 fn convict(
     a: impl Into<Attestation>,
     b: impl Into<Attestation>,
@@ -70,9 +70,9 @@ fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover
     lingering.header.height = source.header.height;
     let (truth, lie) = (source.cut().checkpoint(), lingering.cut().checkpoint());
     let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
-    let conviction = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
+    let verified = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
     assert_eq!(
-        (conviction.conflict(), indices(&conviction)),
+        (verified.conflict(), indices(&verified)),
         (&ConflictKind::PastHandover, vec![2, 3, 4])
     );
 }
@@ -84,10 +84,10 @@ fn two_committees_for_one_epoch_convict_the_committee_that_named_both() {
     let usurpers = committee(100..104);
     let handovers = [source.hand_over(&committee(10..14)), fork.hand_over(&usurpers)];
     let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
-    let conviction = convict(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
-    assert_eq!((conviction.epoch(), conviction.freezes()), (Epoch(0), true));
+    let verified = convict(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
+    assert_eq!((verified.epoch(), verified.freezes()), (Epoch(0), true));
     assert!(
-        conviction
+        verified
             .offenders()
             .iter()
             .all(|c| NET.genesis.committee.index_of(&c.key) == Some(c.signer))
@@ -102,8 +102,8 @@ fn a_forged_handover_is_disputed_by_the_sources_next_header() {
     let accepted = fork.cut().checkpoint();
     source.header.height = Height(50);
     let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
-    let conviction = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
-    assert_eq!((indices(&conviction), conviction.offence()), (vec![], Offence::Dispute));
+    let verified = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
+    assert_eq!((indices(&verified), verified.offence()), (vec![], Offence::Dispute));
 }
 
 #[test]
@@ -112,22 +112,22 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     let mut fork = forge(&source, 100);
     fork.header.height = Height(u64::MAX - 1);
     let checkpoint = fork.cut().checkpoint();
-    let Delivery { certificate, batch: excerpt } = fork.delivery(&checkpoint, TO, 3..103);
-    let so_far = [excerpt.clone(), source.batch(TO, 0..3, 3)];
+    let Delivery { certificate, batch: batch } = fork.delivery(&checkpoint, TO, 3..103);
+    let so_far = [batch.clone(), source.batch(TO, 0..3, 3)];
     assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
 
-    let clash = |header: &Header, batches: &[BatchWithProof]| {
+    let conflict = |header: &Header, batches: &[BatchWithProof]| {
         convict(certificate.clone(), finalize(header), &[], batches).unwrap().conflict().clone()
     };
     let mut busy_elsewhere = source.clone();
     busy_elsewhere.send(LedgerId(2), b"anything");
     assert_eq!(
-        clash(&busy_elsewhere.cut(), &[]),
+        conflict(&busy_elsewhere.cut(), &[]),
         ConflictKind::LaneShrank { destination: LedgerId(2) }
     );
 
     send(&mut source, 1);
-    assert!(matches!(clash(&source.cut(), &[excerpt]), ConflictKind::LanesDiverge { size: 4, .. }));
+    assert!(matches!(conflict(&source.cut(), &[batch]), ConflictKind::LanesDiverge { size: 4, .. }));
 }
 
 #[test]
@@ -143,9 +143,9 @@ fn a_second_header_for_a_certified_height_freezes_its_source_and_names_no_valida
     assert_eq!([dispute.offence(), fork.offence()], [Offence::Dispute, Offence::Fork]);
     assert!(dispute.replicas().is_empty());
     assert_eq!(fork.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
-    for conviction in [dispute, fork] {
-        assert!(conviction.offenders().is_empty());
-        assert!(LightClient::new(&NET.genesis, LANE).freeze(&conviction));
+    for verified in [dispute, fork] {
+        assert!(verified.offenders().is_empty());
+        assert!(LightClient::new(&NET.genesis, LANE).freeze(&verified));
     }
 }
 
@@ -161,9 +161,9 @@ fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_p
         convict(forged.clone(), source.certify(&truth), &[], &[])
     };
     assert_eq!(at(2000), None);
-    let conviction = at(2001).unwrap();
+    let verified = at(2001).unwrap();
     assert_eq!(
-        (conviction.conflict(), indices(&conviction)),
+        (verified.conflict(), indices(&verified)),
         (&ConflictKind::TimeFell, vec![0, 1, 2, 3, 4])
     );
 }
@@ -195,9 +195,9 @@ fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
     let handovers = [source.hand_over(&forged)];
     let one = source.cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
-    let named = |seat, number| {
+    let named = |signer, number| {
         let sign = |c: &Checkpoint| {
-            Vote::sign(c.clone(), ValidatorIndex(seat), &testing::vote_key(number))
+            Vote::sign(c.clone(), ValidatorIndex(signer), &testing::vote_key(number))
         };
         convict(sign(&one), sign(&other), &handovers, &[]).unwrap().offenders()[0].name.clone()
     };
@@ -223,8 +223,8 @@ fn exactly_f_culprits_freeze_nothing() {
     let one = source(&net, 1).cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
     let [a, b] = [one, other].map(|checkpoint| vote(&checkpoint, &net.genesis.committee, 0));
-    let (_, conviction) = OfflineEvidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
-    assert_eq!((conviction.offenders().len(), conviction.freezes()), (faults(4), false));
+    let (_, verified) = OfflineEvidence::find(&net.genesis, a, b, &Chain::EMPTY, &[]).unwrap();
+    assert_eq!((verified.offenders().len(), verified.freezes()), (faults(4), false));
 }
 
 proptest! {
@@ -243,16 +243,17 @@ proptest! {
             fork.batch(TO, before.min(shared)..shared + after.min(lies), shared + lies),
             source.batch(TO, shared..shared + 1, shared + truths),
         ];
-        // The longer lane is at the greater height, so that only the messages give the lie away.
+        // The longer lane is at the greater height, so that only the messages reveal the forgery.
         if lies > truths { &mut fork } else { &mut source }.cut();
         let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
-        let conviction = convict(source.certify(&truth), fork.certify(&lie), &[], &batches).unwrap();
-        let diverge = matches!(conviction.conflict(), ConflictKind::LanesDiverge { .. });
-        prop_assert!(diverge && conviction.freezes());
+        let verified = convict(source.certify(&truth), fork.certify(&lie), &[], &batches).unwrap();
+        let diverge = matches!(verified.conflict(), ConflictKind::LanesDiverge { .. });
+        prop_assert!(diverge && verified.freezes());
     }
 }
 
-/// An accuser chooses the clash, so each must fail on true checkpoints, even where nothing has changed.
+/// An accuser chooses the kind of conflict, so every kind must fail on honest checkpoints, even
+/// identical ones.
 #[test]
 fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
     let mut source = source(&NET, 3);
@@ -278,10 +279,10 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
         },
     ];
     for (a, b) in certificates.iter().flat_map(|a| certificates.iter().map(move |b| (a, b))) {
-        for clash in clashes.clone() {
+        for conflict in clashes.clone() {
             let (first, second) = (a.clone().into(), b.clone().into());
             let committee = Some(NET.genesis.committee.clone());
-            let accusation = Evidence { first, second, conflict: clash, committee };
+            let accusation = Evidence { first, second, conflict: conflict, committee };
             assert_eq!(accusation.verify(&NET.genesis), Err(VerifyError::NoClash));
         }
     }
@@ -289,16 +290,16 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
 
 #[test]
 fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() {
-    let conviction = |ledger, height, epoch, seat| {
-        let (mut one, sitting) = (NET.source(LedgerId(ledger)).cut().checkpoint(), committee(0..4));
-        (one.height, one.epoch, one.committee) = (Height(height), Epoch(epoch), sitting.digest());
-        let [a, b] = [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &sitting, seat));
-        Evidence::find(&NET.genesis, a, b, Some(&sitting), &[]).unwrap().1
+    let verified = |ledger, height, epoch, signer| {
+        let (mut one, current) = (NET.source(LedgerId(ledger)).cut().checkpoint(), committee(0..4));
+        (one.height, one.epoch, one.committee) = (Height(height), Epoch(epoch), current.digest());
+        let [a, b] = [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &current, signer));
+        Evidence::find(&NET.genesis, a, b, Some(&current), &[]).unwrap().1
     };
-    let first = conviction(1, 5, 0, 0);
+    let first = verified(1, 5, 0, 0);
     assert_eq!((first.source(), first.height()), (LedgerId(1), Height(5)));
     let news = [(1, 6, 0, 0), (1, 5, 0, 1), (1, 5, 1, 0), (0, 5, 0, 0)].map(|(a, b, c, d)| {
-        conviction(a, b, c, d)
+        verified(a, b, c, d)
             .findings()
             .filter(|it| first.findings().all(|old| old != *it))
             .count()
@@ -308,11 +309,11 @@ fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() 
 
 #[test]
 fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_refused() {
-    let sitting = &NET.genesis.committee;
+    let current = &NET.genesis.committee;
     let truth = source(&NET, 3).cut().checkpoint();
     let verdict = |pair: [&Checkpoint; 2]| {
-        let [first, second] = pair.map(|it| certify(it, sitting).into());
-        let committee = Some(sitting.clone());
+        let [first, second] = pair.map(|it| certify(it, current).into());
+        let committee = Some(current.clone());
         Evidence { first, second, conflict: ConflictKind::SameHeight, committee }
             .verify(&NET.genesis)
     };

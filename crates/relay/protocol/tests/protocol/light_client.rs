@@ -4,7 +4,7 @@ use tidewater_protocol::testing::fuzz::{LANE, body};
 use tidewater_protocol::testing::{self, TestSource, Testnet, adoption, committee};
 use tidewater_protocol::*;
 
-use crate::world::{TO, changed, forge, send, source};
+use crate::fixtures::{TO, changed, forge, send, source};
 
 /// A client that has applied the three messages of its source.
 fn following(net: &Testnet) -> (LightClient, TestSource) {
@@ -92,14 +92,14 @@ fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_
     let one = changed(&source.header, |it| it.committee = puppets.digest());
     let both = [changed(&one, |it| it.time_ms += 1), one];
     let [a, b] = both.each_ref().map(|it| testing::certify(&it.checkpoint(), &puppets));
-    let (invented, conviction) = Evidence::find(&net.genesis, a, b, Some(&puppets), &[]).unwrap();
-    assert!(client.check_evidence(&invented).is_err() && !client.freeze(&conviction));
+    let (invented, verified) = Evidence::find(&net.genesis, a, b, Some(&puppets), &[]).unwrap();
+    assert!(client.check_evidence(&invented).is_err() && !client.freeze(&verified));
 
     let [a, b] = both.each_ref().map(testing::finalize);
-    let (fork, conviction) = Evidence::find(&net.genesis, a, b, None, &[]).unwrap();
-    assert!(client.freeze(&conviction));
+    let (fork, verified) = Evidence::find(&net.genesis, a, b, None, &[]).unwrap();
+    assert!(client.freeze(&verified));
     assert_ne!(fork.id(), invented.id());
-    // With a committee, two finality proofs would pass for a dispute that names no replica.
+    // With a committee, two signed headers would verify as a dispute that names no replica.
     assert!(Evidence { committee: Some(puppets), ..fork }.verify(&net.genesis).is_err());
 }
 

@@ -1,4 +1,4 @@
-//! The proof crate, tested through its public interface.
+//! Tests of the protocol crate, through its public interface.
 
 #![expect(clippy::unwrap_used, reason = "a test fails by panicking")]
 
@@ -7,9 +7,9 @@ mod codec;
 mod evidence;
 mod golden;
 mod light_client;
-mod mutations;
+mod fuzz_regression;
 mod reference_tree;
-mod third_party;
+mod third_party_vectors;
 mod twins;
-mod values;
-mod world;
+mod checks_and_ids;
+mod fixtures;

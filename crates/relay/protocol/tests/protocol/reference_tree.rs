@@ -1,4 +1,4 @@
-//! The fast tree against a slow, obvious one that follows the definitions word for word.
+//! Compares the optimised Merkle tree with a slow one that follows RFC 9162 word for word.
 
 use std::ops::Range;
 

@@ -1,12 +1,13 @@
-//! A forked source, 40 validators, and twins who sign both branches while the rest pick one.
+//! Twins tests: a forked source and 40 validators, of whom some sign both branches and the rest
+//! one.
 
 use rand::prelude::*;
 use tidewater_protocol::testing::{Testnet, certify_by, committee};
 use tidewater_protocol::*;
 
-use crate::world::{forge, indices, source};
+use crate::fixtures::{forge, indices, source};
 
-/// What each branch can certify at one height, and the twins' seats. Odd seeds fork at a handover.
+/// What each branch can certify at one height, and the twins' members. Odd seeds fork at a handover.
 fn play(net: &Testnet, twins: usize, seed: u64) -> ([Option<Certificate>; 2], Vec<u16>) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut order: Vec<u16> = (0..40).collect();
@@ -22,9 +23,9 @@ fn play(net: &Testnet, twins: usize, seed: u64) -> ([Option<Certificate>; 2], Ve
         left.cut().checkpoint()
     };
     let certificate = |checkpoint, only: &[u16]| {
-        let sitting = &net.genesis.committee;
-        let certificate = certify_by(checkpoint, sitting, [both, only].concat());
-        certificate.verify(sitting).is_ok().then_some(certificate)
+        let current = &net.genesis.committee;
+        let certificate = certify_by(checkpoint, current, [both, only].concat());
+        certificate.verify(current).is_ok().then_some(certificate)
     };
     let mut both_sorted = both.to_vec();
     both_sorted.sort();
@@ -36,10 +37,10 @@ fn fourteen_twins_fork_a_lane_and_exactly_they_are_named() {
     let net = Testnet::new(40, 2);
     for seed in 0..20 {
         let ([left, right], twins) = play(&net, 14, seed);
-        let (_, conviction) =
+        let (_, verified) =
             OfflineEvidence::find(&net.genesis, left.unwrap(), right.unwrap(), &Chain::EMPTY, &[])
                 .unwrap();
-        assert_eq!((indices(&conviction), conviction.freezes()), (twins, true), "seed {seed}");
+        assert_eq!((indices(&verified), verified.freezes()), (twins, true), "seed {seed}");
     }
 }
 

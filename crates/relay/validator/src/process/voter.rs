@@ -101,6 +101,7 @@ impl Voter {
             let votes = unsynced.release(durable?);
             let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             for checkpoint in votes.iter().map(|vote| &vote.checkpoint) {
+                tracing::debug!(source = %checkpoint.source, height = %checkpoint.height, "released a vote");
                 self.timestamps.lock().note(checkpoint.source, checkpoint.height, now_ms);
             }
             self.votes.publish(votes);

@@ -74,7 +74,7 @@ pub(super) struct Agreement {
     /// The indices of the proposals that could still get this member's vote at the last step.
     candidates: Vec<usize>,
     /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
-    ballots: BTreeMap<(Phase, ValidatorIndex), PhaseVote>,
+    votes: BTreeMap<(Phase, ValidatorIndex), PhaseVote>,
     /// The members that sent an invalid signature. Their reports are ignored.
     faulty: BTreeSet<ValidatorIndex>,
     wanted_attempts: BTreeMap<ValidatorIndex, u32>,
@@ -88,7 +88,7 @@ impl Agreement {
         state: State,
     ) -> Self {
         let own = [(Phase::Prepare, state.report.prepare), (Phase::Commit, state.report.commit)];
-        let ballots =
+        let votes =
             own.into_iter().filter_map(|(phase, it)| Some(((phase, signer), it?))).collect();
         Self {
             genesis,
@@ -97,7 +97,7 @@ impl Agreement {
             state,
             began: None,
             candidates: Vec::new(),
-            ballots,
+            votes,
             faulty: BTreeSet::new(),
             wanted_attempts: BTreeMap::new(),
         }
@@ -145,7 +145,7 @@ impl Agreement {
         Ok(())
     }
 
-    /// Takes in a report, which the connection proves to be from the member in `seat`.
+    /// Takes in a report, which the connection proves to be from member `signer`.
     /// An error shows that this member is faulty.
     pub fn on_report(&mut self, signer: ValidatorIndex, report: Report) -> Result<(), VerifyError> {
         if self.faulty.contains(&signer) {
@@ -154,10 +154,10 @@ impl Agreement {
         let wanted = self.wanted_attempts.entry(signer).or_default();
         *wanted = report.wanted_attempt.max(*wanted);
         report.proposals.into_iter().try_for_each(|status| self.on_status(status))?;
-        for (phase, ballot) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
-            let known = self.ballots.get(&(phase, signer)).map(|it| it.attempt);
-            if let Some(ballot) = ballot.filter(|it| known < Some(it.attempt)) {
-                self.ballots.insert((phase, signer), ballot);
+        for (phase, vote) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
+            let known = self.votes.get(&(phase, signer)).map(|it| it.attempt);
+            if let Some(vote) = vote.filter(|it| known < Some(it.attempt)) {
+                self.votes.insert((phase, signer), vote);
             }
         }
         Ok(())
@@ -255,8 +255,8 @@ impl Agreement {
                 self.candidates.iter().copied().max_by_key(|&index| self.prepared_in(index));
             highest.filter(|_| elapsed >= self.duration() / 4)
         } else {
-            let ballot = self.ballots.get(&(Phase::Prepare, leader));
-            let chosen = self.position(ballot.filter(|it| it.attempt == attempt)?.proposal);
+            let vote = self.votes.get(&(Phase::Prepare, leader));
+            let chosen = self.position(vote.filter(|it| it.attempt == attempt)?.proposal);
             chosen.filter(|index| self.candidates.contains(index))
         }
     }
@@ -268,20 +268,20 @@ impl Agreement {
     }
 
     fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> PhaseVote {
-        let ballot = phase.sign(self.state.attempt, self.state.report.proposals[index].digest, key);
-        self.ballots.insert((phase, self.signer), ballot);
-        ballot
+        let vote = phase.sign(self.state.attempt, self.state.report.proposals[index].digest, key);
+        self.votes.insert((phase, self.signer), vote);
+        vote
     }
 
     /// The proposal for which a quorum's latest votes of `phase` were cast in one attempt, and their sum.
     /// A prepare certificate that is no higher than the known one is left out.
     fn quorum_of(&mut self, phase: Phase) -> Option<(usize, (u32, QuorumSignature))> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for ((_, signer), ballot) in self.ballots.iter().filter(|((of, _), _)| *of == phase) {
+        for ((_, signer), vote) in self.votes.iter().filter(|((of, _), _)| *of == phase) {
             groups
-                .entry((ballot.attempt, ballot.proposal))
+                .entry((vote.attempt, vote.proposal))
                 .or_default()
-                .push((*signer, ballot.signature));
+                .push((*signer, vote.signature));
         }
         let ((attempt, proposal), votes) =
             groups.into_iter().find(|(_, votes)| votes.len() >= self.committee.quorum())?;
@@ -299,7 +299,7 @@ impl Agreement {
             };
             let (valid, invalid): (Vec<_>, Vec<_>) = votes.into_iter().partition(is_valid);
             self.faulty.extend(invalid.into_iter().map(|(signer, _)| signer));
-            self.ballots.retain(|(_, signer), _| !self.faulty.contains(signer));
+            self.votes.retain(|(_, signer), _| !self.faulty.contains(signer));
             self.sum(&digest, &valid)
         });
         Some((index, (attempt, sum?)))

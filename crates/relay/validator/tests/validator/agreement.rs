@@ -1,4 +1,5 @@
-//! The agreement on the next committee, with two rival proposals, crashes, lost reports and f liars.
+//! The agreement on the next committee, with two competing proposals, crashes, lost reports and f
+//! Byzantine members.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -60,16 +61,16 @@ impl Honest {
 
 type Ballots = BTreeMap<(Phase, u32, Digest), BTreeMap<ValidatorIndex, PhaseVote>>;
 
-/// The first f seats, which lead the first f attempts. They see every honest vote, and tell each
-/// member something else.
-struct Liars {
+/// The Byzantine members: the first f, which lead the first f attempts. They see every honest vote,
+/// and equivocate.
+struct ByzantineMembers {
     committee: Committee,
     rivals: [Digest; 2],
     seen: Ballots,
     signed: BTreeMap<(Phase, u32, Digest, u16), PhaseVote>,
 }
 
-impl Liars {
+impl ByzantineMembers {
     fn signers(&self) -> std::ops::Range<u16> {
         0..self.committee.faults() as u16
     }
@@ -138,25 +139,26 @@ fn rivals(genesis: &Genesis) -> [ApprovedProposal; 2] {
     })
 }
 
-/// Plays `stormy` steps of loss, crashes and lies. Then reports arrive, and the liars go on or fall silent.
-fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, stormy: u32) {
+/// Runs `faulty_steps` steps with lost reports, crashes and equivocation. After that reports arrive, and
+/// the Byzantine members go on or fall silent.
+fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, faulty_steps: u32) {
     let (current, rng) = (&genesis.committee, &mut Rng(seed));
     let digests = rivals.each_ref().map(|it| it.proposal.digest(genesis.network));
-    let mut liars = Liars {
+    let mut byzantine = ByzantineMembers {
         committee: current.clone(),
         rivals: digests,
         seen: Ballots::new(),
         signed: BTreeMap::new(),
     };
-    let numbers = Vec::from_iter(liars.signers().end..current.len() as u16);
+    let numbers = Vec::from_iter(byzantine.signers().end..current.len() as u16);
     let mut members = Vec::from_iter(numbers.iter().map(|&it| Honest::start(genesis, it, None)));
     for (index, member) in members.iter_mut().enumerate() {
         member.core.on_offer(Offer::Proposal(rivals[index % 2].clone())).unwrap();
         member.step(Duration::ZERO);
     }
     let (arrives, keep_lying) = (10 + rng.below(40), seed % 2 == 1);
-    for step in 1..stormy + 400 {
-        let (now, is_stormy) = (STEP * step, step < stormy);
+    for step in 1..faulty_steps + 400 {
+        let (now, is_stormy) = (STEP * step, step < faulty_steps);
         for (index, &number) in numbers.iter().enumerate() {
             for peer in (0..members.len()).filter(|&peer| peer != index) {
                 let reply = members[peer].synced.reply(Epoch(0), current.digest());
@@ -172,10 +174,10 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
             if let Reply::Undecided(.., report) = member.synced.reply(Epoch(0), current.digest())
                 && (is_stormy || keep_lying)
             {
-                liars.deceive(member, report.wanted_attempt, rng);
+                byzantine.deceive(member, report.wanted_attempt, rng);
             }
             if is_stormy && rng.percent(5) {
-                // It crashes after it has cast votes and before they are on disk.
+                // The member crashes after it has cast votes and before they are on disk.
                 member.core.advance(now, 0, &member.key);
                 *member = Honest::start(genesis, number, member.disk.clone());
             }
@@ -184,21 +186,21 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
             else {
                 continue;
             };
-            for (phase, ballot) in
+            for (phase, vote) in
                 [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)]
             {
-                let Some(it) = ballot else { continue };
-                liars
+                let Some(it) = vote else { continue };
+                byzantine
                     .seen
                     .entry((phase, it.attempt, it.proposal))
                     .or_default()
                     .insert(ValidatorIndex(number), it);
             }
         }
-        // Not only what is decided: nothing else may even be decidable with the liars' votes.
+        // No other proposal may be decidable either, even with the Byzantine members' votes.
         let decided =
             members.iter().filter_map(Honest::decision).map(|it| it.digest(genesis.network));
-        let decidable = liars.within_reach(Phase::Commit).map(|(_, proposal)| proposal);
+        let decidable = byzantine.within_reach(Phase::Commit).map(|(_, proposal)| proposal);
         assert!(
             BTreeSet::from_iter(decided.chain(decidable)).len() <= 1,
             "seed {seed} decides twice"
@@ -210,10 +212,10 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, storm
     panic!("seed {seed} deadlocks");
 }
 
-fn play_seeds(validators: u16, seeds: std::ops::Range<u64>, stormy: u32) {
+fn play_seeds(validators: u16, seeds: std::ops::Range<u64>, faulty_steps: u32) {
     let genesis = genesis(validators);
     let rivals = rivals(&genesis);
-    seeds.for_each(|seed| play(&genesis, &rivals, seed, stormy));
+    seeds.for_each(|seed| play(&genesis, &rivals, seed, faulty_steps));
 }
 
 #[test]
@@ -301,7 +303,7 @@ fn a_proposal_with_a_prepare_certificate_never_expires() {
     let ([approved, _], current) = (rivals(&genesis), &genesis.committee);
     let digest = approved.proposal.digest(genesis.network);
     let mut members = bare_quorum(&genesis, &expiring(&genesis, &approved, 5000));
-    // Only the first member hears the liar's vote, and locks. The third has heard nothing at all.
+    // Only the first member hears the Byzantine member's vote, and locks. The third has heard nothing at all.
     let prepare = Some(Phase::Prepare.sign(0, digest, &vote_key(0)));
     let reply =
         Reply::Undecided(Epoch(0), current.digest(), Report { prepare, ..Report::default() });

@@ -1,4 +1,4 @@
-//! What a validator signs and declines while the committee changes, and when it retires.
+//! What a validator signs and does not sign while the committee changes, and when it retires.
 
 use std::sync::Arc;
 
@@ -270,7 +270,8 @@ fn a_validator_stays_within_a_few_epochs_of_a_handover_that_is_not_final() {
     core.offer(&handovers[0], &history).unwrap();
 }
 
-/// A source that its governors recovered to puppets, who have handed over twenty times.
+/// A source whose governors recovered it to a committee of their own keys, which has handed over
+/// twenty times.
 fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
     let (mut history, puppets) = (History::new(genesis, SOURCE), committee(4..8));
     let addresses = testing::addresses(&puppets);

@@ -1,4 +1,4 @@
-//! The committee's promises, from its core up to real sockets.
+//! Tests of the validator, from its state machines up to processes on real sockets.
 #![allow(clippy::unwrap_used)]
 
 mod agreement;

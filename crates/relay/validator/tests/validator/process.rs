@@ -1,4 +1,4 @@
-//! Validators on real sockets and disks. The founding committee is four, of whom three are needed.
+//! Validators on real sockets and disks. The genesis committee is four, of whom three are needed.
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,7 +13,7 @@ use tokio::{net::TcpSocket, task::JoinHandle, time::timeout};
 
 use crate::{fixtures::*, test_ledger::Ledger};
 
-/// Only so that a failure does not hang.
+/// A generous timeout, so that a failure does not hang.
 const FOR_EVER: Duration = Duration::from_secs(120);
 
 struct NetworkDir {
@@ -21,7 +21,7 @@ struct NetworkDir {
     genesis: Arc<Genesis>,
     members: Vec<ValidatorEntry>,
     ledgers: [Ledger; 2],
-    /// Bound but not listening, so that nobody else is given these ports.
+    /// Sockets that are bound but not listening, so that no other test is given these ports.
     _ports: Vec<TcpSocket>,
 }
 
@@ -255,7 +255,7 @@ async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
     let site = NetworkDir::new();
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
-    // The certificate shows that the follower has the vote of each of these three.
+    // The certificate shows that the aggregator has the vote of each of these three.
     let ([_, _, liar], mut subscription) = (site.start([0, 1, 3]), site.subscribe());
     await_certificate(&mut subscription, &site.send(1)).await;
     stop(liar).await;

@@ -1,4 +1,4 @@
-//! A proposal's way from one operator to the next.
+//! Collecting operators' approvals in a proposal file.
 
 use tidewater_protocol::*;
 use tidewater_validator::*;

@@ -1,4 +1,4 @@
-//! What a validator signs and declines within one epoch, on true and on forked sources.
+//! What a validator signs and does not sign within one epoch, on true and on forked sources.
 
 use std::time::Duration;
 
@@ -91,7 +91,7 @@ fn a_block_that_is_not_a_checkpoint_is_not_signed() {
     assert_eq!(declined, Err(SignError::NotACheckpoint(Height(1))));
 }
 
-/// BEEFY.
+/// Regression test for a failure that is known from BEEFY.
 #[test]
 fn with_thirteen_silent_all_others_restart_between_journal_and_send_and_still_certify() {
     let genesis = genesis(40);
@@ -139,8 +139,8 @@ fn one_signature_covers_a_whole_batch_and_all_of_it_is_journalled() {
 }
 
 #[test]
-#[should_panic(expected = "not the ones that were journalled")]
-fn votes_of_a_batch_that_was_never_journalled_cannot_leave_with_another() {
+#[should_panic(expected = "the log synced another batch")]
+fn votes_of_a_batch_that_was_never_logged_cannot_leave_with_another() {
     let (mut history, mut core, _) = start();
     let (first, second) = (history.send("a"), history.send("b"));
     core.signer.on_header(&first, NO_PROOFS).unwrap();

@@ -1,4 +1,4 @@
-//! A validator's signer and journal, on a disk that can lose power at any moment.
+//! A validator's signer and write-ahead log, on a disk that can lose power at any moment.
 
 use std::{cell::RefCell, io, rc::Rc, sync::Arc};
 
@@ -55,7 +55,7 @@ impl WalStorage for Disk {
     }
 }
 
-/// A validator's core on such a disk.
+/// A signer and its write-ahead log on a [`Disk`].
 pub struct TestValidator {
     pub signer: Signer,
     pub log: VoteLog<Disk>,

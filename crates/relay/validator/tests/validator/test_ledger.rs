@@ -105,7 +105,8 @@ impl Destination for Ledger {
         match submission {
             // As on a real ledger, a handover of an earlier era changes nothing.
             Submission::Handover(handover) if handover.certificate.checkpoint.era >= era => {
-                // Like a real ledger, it takes no certificate for another branch's or era's handover.
+                // Like a real ledger, this one rejects a handover certificate of another branch or
+                // era.
                 let history = self.history.borrow();
                 let mut own = history.awaited.iter().map(|it| it.finality.header().checkpoint());
                 if !own.any(|own| own == handover.certificate.checkpoint) {

@@ -1,4 +1,4 @@
-//! What the journal keeps through a power cut, and what it refuses to open.
+//! What the write-ahead log keeps through a power cut, and which files it does not open.
 
 use tidewater_protocol::*;
 use tidewater_validator::*;
@@ -88,7 +88,7 @@ fn two_processes_cannot_share_a_journal() {
     assert!(VoteLog::open_file(&path, &genesis(4)).is_err());
 }
 
-/// The contents of a journal with one vote in it.
+/// The contents of a write-ahead log with one vote in it.
 fn used_log() -> Vec<u8> {
     let (genesis, disk) = (genesis(4), Disk::new());
     let mut history = History::new(&genesis, SOURCE);

@@ -1,11 +1,11 @@
-//! Attacks on BLS aggregation and on who may take a seat.
+//! Attacks on BLS aggregation, and on which keys may join a committee.
 
 use blst::min_pk::{AggregatePublicKey, PublicKey as Point, Signature as SignaturePoint};
 use tidewater_protocol::testing::{member, vote, vote_key};
 use tidewater_protocol::*;
 
 use super::{NET, Target};
-use crate::world::{changed, unchecked_committee};
+use crate::fixtures::{changed, unchecked_committee};
 
 fn negated(key: PublicKey) -> PublicKey {
     PublicKey::from_bytes(changed(&key.to_bytes().to_vec(), |bytes| bytes[0] ^= 0x20).into())
@@ -20,14 +20,14 @@ fn point<const N: usize>(flags: u8, x: u8) -> [u8; N] {
 #[test]
 fn one_vote_cannot_count_27_times() {
     let target = Target::new();
-    let sitting = &NET.genesis.committee;
-    let only = vote(&target.checkpoint, sitting, 0).signature;
+    let current = &NET.genesis.committee;
+    let only = vote(&target.checkpoint, current, 0).signature;
     let aggregate =
-        |votes: Vec<_>| Certificate::from_votes(target.checkpoint.clone(), sitting, votes);
+        |votes: Vec<_>| Certificate::from_votes(target.checkpoint.clone(), current, votes);
     target.refuses("TooFewSigners", |d| {
         d.certificate = aggregate(vec![(ValidatorIndex(0), &only); 27]).unwrap()
     });
-    let in_every_name = (0..27).map(|seat| (ValidatorIndex(seat), &only)).collect();
+    let in_every_name = (0..27).map(|signer| (ValidatorIndex(signer), &only)).collect();
     target.refuses("BadSignature", |d| d.certificate = aggregate(in_every_name).unwrap());
 }
 
@@ -70,18 +70,18 @@ fn a_rogue_key_cannot_sign_for_an_honest_member() {
     let rogue = AggregatePublicKey::aggregate(&parts.each_ref(), false).unwrap().to_public_key();
     let rogue = PublicKey::from_bytes(rogue.compress().to_bytes()).unwrap();
 
-    // The arithmetic works: the attacker alone makes the sum of both signatures.
+    // The rogue-key arithmetic works: the attacker alone makes the aggregate of both signatures.
     let digest = Digest::of(b"a lie");
     assert_eq!(attacker.sign(&digest).verify(&digest.0, [&honest.key, &rogue]), Ok(()));
 
     let members = vec![honest, changed(&member(1), |member| member.key = rogue)];
-    let refusal = VerifyError::NoPossession { signer: ValidatorIndex(1) };
+    let error = VerifyError::NoPossession { signer: ValidatorIndex(1) };
     let decoded = unchecked_committee(&members);
     assert_eq!(
         decoded.verify(&digest, decoded.indices(), &attacker.sign(&digest)),
-        Err(refusal.clone())
+        Err(error.clone())
     );
-    assert_eq!(Committee::new(members), Err(refusal));
+    assert_eq!(Committee::new(members), Err(error));
 }
 
 #[test]

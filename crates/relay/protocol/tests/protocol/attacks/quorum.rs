@@ -5,7 +5,7 @@ use tidewater_protocol::testing::{certify, certify_by, committee};
 use tidewater_protocol::*;
 
 use super::{NET, Target};
-use crate::world::{TO, changed, forge, name};
+use crate::fixtures::{TO, changed, forge, name};
 
 #[test]
 fn wormhole_outsiders_cannot_bring_their_own_committee() {
@@ -15,7 +15,7 @@ fn wormhole_outsiders_cannot_bring_their_own_committee() {
     target.refuses("WrongCommittee", |d| d.certificate = certify(&theirs, &outsiders));
     target.refuses("BadSignature", |d| d.certificate = certify(&target.checkpoint, &outsiders));
 
-    // Nor does it help if a careless caller verifies the certificate against them.
+    // The attack also fails if a careless caller verifies the certificate against those keys.
     let certificate = certify(&theirs, &outsiders);
     let certified = certificate.verify(&outsiders).unwrap();
     let proven = Delivery { certificate, ..target.honest }.prove().unwrap();
@@ -72,27 +72,27 @@ fn a_valid_certificate_vouches_for_no_other_root_at_its_height() {
 
 #[test]
 fn no_minority_can_change_the_committee() {
-    let (genesis, sitting) = (&NET.genesis, &NET.genesis.committee);
-    let decided = NET.change(Epoch(0), sitting, &committee(1..5));
-    assert_eq!(decided.verify(genesis, sitting), Ok(()));
-    let refusal = |change: fn(&mut CommitteeChange)| {
-        name(&changed(&decided, change).verify(genesis, sitting).unwrap_err())
+    let (genesis, current) = (&NET.genesis, &NET.genesis.committee);
+    let decided = NET.change(Epoch(0), current, &committee(1..5));
+    assert_eq!(decided.verify(genesis, current), Ok(()));
+    let error = |change: fn(&mut CommitteeChange)| {
+        name(&changed(&decided, change).verify(genesis, current).unwrap_err())
     };
-    assert_eq!(refusal(|it| it.commits.signers.0[0] &= !1), "TooFewSigners");
-    assert_eq!(refusal(|it| it.commits.signers.0.push(1)), "BitmapLength");
-    assert_eq!(refusal(|it| it.attempt = 1), "BadSignature");
-    assert_eq!(refusal(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
-    assert_eq!(refusal(|it| it.proposal.next = committee(2..6)), "BadSignature");
-    assert_eq!(refusal(|it| it.proposal.addresses.0[0].endpoint.push('0')), "BadSignature");
+    assert_eq!(error(|it| it.commits.signers.0[0] &= !1), "TooFewSigners");
+    assert_eq!(error(|it| it.commits.signers.0.push(1)), "BitmapLength");
+    assert_eq!(error(|it| it.attempt = 1), "BadSignature");
+    assert_eq!(error(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
+    assert_eq!(error(|it| it.proposal.next = committee(2..6)), "BadSignature");
+    assert_eq!(error(|it| it.proposal.addresses.0[0].endpoint.push('0')), "BadSignature");
     let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
-    assert_eq!(decided.verify(&elsewhere, sitting), Err(VerifyError::BadSignature));
+    assert_eq!(decided.verify(&elsewhere, current), Err(VerifyError::BadSignature));
 }
 
 #[test]
 fn a_signature_counts_only_for_the_committee_that_its_checkpoint_names() {
     let (checkpoint, outsiders) = (Target::new().checkpoint, committee(100..104));
-    let refusal =
+    let error =
         VerifyError::WrongCommittee { found: checkpoint.committee, expected: outsiders.digest() };
-    assert_eq!(testing::vote(&checkpoint, &outsiders, 0).verify(&outsiders), Err(refusal.clone()));
-    assert_eq!(certify(&checkpoint, &outsiders).verify(&outsiders), Err(refusal));
+    assert_eq!(testing::vote(&checkpoint, &outsiders, 0).verify(&outsiders), Err(error.clone()));
+    assert_eq!(certify(&checkpoint, &outsiders).verify(&outsiders), Err(error));
 }

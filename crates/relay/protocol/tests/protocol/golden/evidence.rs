@@ -1,4 +1,4 @@
-//! `vectors/evidence.json`. What convicts whom, and what only looks as if it did.
+//! `vectors/evidence.json`: valid evidence with its offenders, and invalid evidence.
 
 use serde_json::json;
 use tidewater_protocol::testing::fuzz::network;
@@ -6,17 +6,17 @@ use tidewater_protocol::testing::{certify, certify_by, committee, finalize, fina
 use tidewater_protocol::*;
 
 use super::{Cases, pin};
-use crate::world::{TO, changed, forge, indices, send, source};
+use crate::fixtures::{TO, changed, forge, indices, send, source};
 
 fn accuse(
     first: impl Into<Attestation>,
     second: impl Into<Attestation>,
-    clash: ConflictKind,
+    conflict: ConflictKind,
 ) -> OfflineEvidence {
     OfflineEvidence {
         first: first.into(),
         second: second.into(),
-        conflict: clash,
+        conflict: conflict,
         chain: Chain::EMPTY,
     }
 }
@@ -27,19 +27,19 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     let net = network();
     let founders = &net.genesis.committee;
     let mut cases = Cases::new(|bytes| {
-        let conviction = OfflineEvidence::from_bytes(bytes)?.verify(&net.genesis)?;
-        let replicas: Vec<_> = conviction.replicas().iter().map(|(index, _)| index).collect();
+        let verified = OfflineEvidence::from_bytes(bytes)?.verify(&net.genesis)?;
+        let replicas: Vec<_> = verified.replicas().iter().map(|(index, _)| index).collect();
         Ok(json!({
-            "seats": indices(&conviction),
-            "names": conviction.offenders().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
+            "seats": indices(&verified),
+            "names": verified.offenders().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
             "replicas": replicas,
-            "offence": conviction.offence(),
-            "freezes": conviction.freezes(),
+            "offence": verified.offence(),
+            "freezes": verified.freezes(),
         }))
     });
     let low = |header: &Header| certify_by(&header.checkpoint(), founders, 0..5);
     let high = |header: &Header| certify_by(&header.checkpoint(), founders, 2..7);
-    let cast = |header: &Header, seat| vote(&header.checkpoint(), founders, seat);
+    let cast = |header: &Header, signer| vote(&header.checkpoint(), founders, signer);
 
     let mut honest = source(&net, 5);
     let mut fork = forge(&honest, 1);
@@ -54,11 +54,11 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         OfflineEvidence::find(&net.genesis, low(&false_1), high(&true_2), &Chain::EMPTY, &batches)
             .unwrap();
 
-    let mut convicts = |about, seats: &[u16], evidence: &OfflineEvidence| {
+    let mut convicts = |about, signers: &[u16], evidence: &OfflineEvidence| {
         let verdict = cases.valid(about, evidence);
         assert_eq!(
             (&verdict["seats"], &verdict["freezes"]),
-            (&json!(seats), &json!(seats.len() > 2))
+            (&json!(signers), &json!(signers.len() > 2))
         );
     };
     let twice = accuse(low(&true_1), high(&false_1), SameHeight);
@@ -77,7 +77,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         &accuse(low(&true_1), cast(&false_1, 1), SameHeight),
     );
     let batched =
-        |header: &Header, seats| testing::certify_in_batches(&header.checkpoint(), founders, seats);
+        |header: &Header, signers| testing::certify_in_batches(&header.checkpoint(), founders, signers);
     let both = accuse(batched(&true_1, 0..5), batched(&false_1, 2..7), SameHeight);
     convicts("two certificates of batch votes", &[2, 3, 4], &both);
     let mixed = accuse(low(&true_1), batched(&false_1, 2..7), SameHeight);

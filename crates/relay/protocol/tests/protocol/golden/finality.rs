@@ -6,7 +6,7 @@ use tidewater_protocol::testing::{finalize, finalize_by};
 use tidewater_protocol::*;
 
 use super::{Cases, pin};
-use crate::world::{changed, source};
+use crate::fixtures::{changed, source};
 
 #[test]
 fn finality_proofs_keep_their_bytes_and_verdicts() {

@@ -8,23 +8,23 @@ use tidewater_protocol::testing::{
 use tidewater_protocol::*;
 
 use super::{Cases, pin};
-use crate::world::changed;
+use crate::fixtures::changed;
 
 #[test]
 fn approvals_keep_their_bytes_and_verdicts() {
     let net = network();
-    let (id, sitting) = (net.genesis.network, &net.genesis.committee);
+    let (id, current) = (net.genesis.network, &net.genesis.committee);
     let mut cases = Cases::new(|bytes| {
         let approved = ApprovedProposal::from_bytes(bytes)?;
-        approved.verify(&net.genesis, sitting)?;
+        approved.verify(&net.genesis, current)?;
         Ok(
             json!({ "proposal_digest": approved.proposal.digest(id), "expires_ms": approved.expires_ms }),
         )
     });
-    let proposed = proposal(Epoch(0), sitting, &committee(3..7));
-    let good = approve_until(1_800_000_000_000, id, proposed.clone(), sitting);
+    let proposed = proposal(Epoch(0), current, &committee(3..7));
+    let good = approve_until(1_800_000_000_000, id, proposed.clone(), current);
     let with = |change: fn(&mut ApprovedProposal)| changed(&good, change);
-    let commits = decide(id, proposed, sitting).commits;
+    let commits = decide(id, proposed, current).commits;
 
     cases.valid("five of seven approve", &good);
     cases.refused("four of seven", "TooFewSigners", &with(|it| it.approvals.signers.0[0] &= !1));
@@ -41,17 +41,17 @@ fn approvals_keep_their_bytes_and_verdicts() {
 #[test]
 fn committee_changes_keep_their_bytes_and_verdicts() {
     let net = network();
-    let (id, sitting) = (net.genesis.network, &net.genesis.committee);
+    let (id, current) = (net.genesis.network, &net.genesis.committee);
     let mut cases = Cases::new(|bytes| {
         let change = CommitteeChange::from_bytes(bytes)?;
-        change.verify(&net.genesis, sitting)?;
+        change.verify(&net.genesis, current)?;
         let proposal = change.proposal;
         Ok(json!({ "proposal_digest": proposal.digest(id), "next": proposal.next.digest() }))
     });
-    let proposed = proposal(Epoch(0), sitting, &committee(3..7));
-    let good = decide(id, proposed.clone(), sitting);
+    let proposed = proposal(Epoch(0), current, &committee(3..7));
+    let good = decide(id, proposed.clone(), current);
     let with = |change: fn(&mut CommitteeChange)| changed(&good, change);
-    let approvals = approve(id, proposed.clone(), sitting).approvals;
+    let approvals = approve(id, proposed.clone(), current).approvals;
     let unreachable = changed(&proposed, |it| _ = it.addresses.0.pop());
 
     cases.valid("five of seven commit", &good);
@@ -77,7 +77,7 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
     cases.refused(
         "another network",
         "BadSignature",
-        &decide(NetworkId::default(), proposed, sitting),
+        &decide(NetworkId::default(), proposed, current),
     );
     cases.refused(
         "decided by its own members",
@@ -87,9 +87,9 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
     cases.refused(
         "three members",
         "CommitteeTooSmall",
-        &net.change(Epoch(0), sitting, &committee(0..3)),
+        &net.change(Epoch(0), current, &committee(0..3)),
     );
-    cases.refused("a member without an address", "BadAddresses", &decide(id, unreachable, sitting));
+    cases.refused("a member without an address", "BadAddresses", &decide(id, unreachable, current));
     pin("committee_changes.json", cases.cases.into());
 }
 

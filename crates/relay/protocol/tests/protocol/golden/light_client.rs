@@ -1,4 +1,4 @@
-//! `vectors/light_client.json`. Three stories, each told to a new light client.
+//! `vectors/light_client.json`: three sequences of submissions, each to a new light client.
 
 use serde_json::{Value, json};
 use tidewater_protocol::testing::fuzz::{LANE, SENT, network};
@@ -8,9 +8,9 @@ use tidewater_protocol::testing::{
 use tidewater_protocol::*;
 
 use super::{Cases, pin};
-use crate::world::{TO, changed, forge, send, source};
+use crate::fixtures::{TO, changed, forge, send, source};
 
-/// A new light client, whose verdicts say what it did and its state afterwards.
+/// A new light client, whose results show each submission's effect and the state after it.
 fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>> {
     let mut client = LightClient::new(&net.genesis, LANE);
     Cases::new(move |bytes| {
@@ -67,7 +67,7 @@ fn in_order(net: &Testnet) -> Vec<Value> {
         &Submission::Delivery(source.delivery(&new, LedgerId(2), 0..1)),
     );
     let forged = changed(&source.delivery(&new, TO, 6..10), |d| {
-        d.batch = forge(&crate::world::source(net, 9), 1).batch(TO, 6..10, 10)
+        d.batch = forge(&crate::fixtures::source(net, 9), 1).batch(TO, 6..10, 10)
     });
     story.refused("a forged last message", "WrongRoot", &Submission::Delivery(forged));
     let latest_ms = NOW_MS + net.genesis.max_clock_skew_ms;
@@ -178,8 +178,8 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     );
     let honest = Checkpoint { outbound: truth.outbound.clone(), ..forged.clone() };
     for (about, first) in [("a true message after a forged one", 4), ("and with an overlap", 1)] {
-        let excerpt = source.batch(TO, first..5, 5);
-        let delivery = Delivery { certificate: fork.certify(&honest), batch: excerpt };
+        let batch = source.batch(TO, first..5, 5);
+        let delivery = Delivery { certificate: fork.certify(&honest), batch: batch };
         story.refused(about, "Diverges", &Submission::Delivery(delivery));
     }
     story.refused("the invented committee, in an epoch that is over", "UnknownCommittee", &framed);

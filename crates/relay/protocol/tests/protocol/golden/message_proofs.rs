@@ -6,7 +6,7 @@ use tidewater_protocol::testing::{certify, certify_by, committee, finalize, memb
 use tidewater_protocol::*;
 
 use super::{Cases, pin};
-use crate::world::{TO, changed, run, source, unchecked_committee};
+use crate::fixtures::{TO, changed, run, source, unchecked_committee};
 
 #[test]
 fn message_proofs_keep_their_bytes_and_verdicts() {

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tidewater_protocol::testing::fuzz::network;
 use tidewater_protocol::*;
 
-use crate::world::name;
+use crate::fixtures::name;
 
 fn path(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../vectors").join(file)
@@ -34,7 +34,7 @@ fn pin(file: &str, vectors: Value) {
     }
 }
 
-/// Inputs of one type, each with the verdict of `judge`.
+/// Inputs of one type, each with the result that `judge` gives.
 struct Cases<J> {
     judge: J,
     cases: Vec<Value>,
@@ -54,15 +54,15 @@ impl<J: FnMut(Bytes) -> Result<Value, VerifyError>> Cases<J> {
     }
 
     #[track_caller]
-    fn refused(&mut self, about: &str, refusal: &str, input: &impl Encode) {
-        self.refused_bytes(about, refusal, &input.to_bytes());
+    fn refused(&mut self, about: &str, error: &str, input: &impl Encode) {
+        self.refused_bytes(about, error, &input.to_bytes());
     }
 
     #[track_caller]
-    fn refused_bytes(&mut self, about: &str, refusal: &str, bytes: &[u8]) {
+    fn refused_bytes(&mut self, about: &str, error: &str, bytes: &[u8]) {
         let found = (self.judge)(Bytes::copy_from_slice(bytes)).expect_err(about);
-        assert_eq!(name(&found), refusal, "{about}");
-        self.cases.push(json!({ "about": about, "bytes": hex::encode(bytes), "refused": refusal }));
+        assert_eq!(name(&found), error, "{about}");
+        self.cases.push(json!({ "about": about, "bytes": hex::encode(bytes), "refused": error }));
     }
 }
 

@@ -1,4 +1,4 @@
-//! The story that most tests start from: ledger 0 has sent ledger 1 some messages.
+//! Test fixtures: a source, ledger 0, that has sent ledger 1 some messages.
 
 use tidewater_protocol::testing::fuzz::{FORGED, LANE, body};
 use tidewater_protocol::testing::{TestSource, Testnet};
@@ -42,14 +42,14 @@ pub fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
     value
 }
 
-/// The refusal's name in the protocol.
-pub fn name(refusal: &VerifyError) -> String {
+/// The error's name in `docs/protocol.md`.
+pub fn name(error: &VerifyError) -> String {
     format!("{refusal:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
-/// The seats that `conviction` names.
-pub fn indices(conviction: &VerifiedEvidence) -> Vec<u16> {
-    conviction.offenders().iter().map(|culprit| culprit.signer.0).collect()
+/// The indices of the offenders that the evidence names.
+pub fn indices(verified: &VerifiedEvidence) -> Vec<u16> {
+    verified.offenders().iter().map(|culprit| culprit.signer.0).collect()
 }
 
 /// A committee decoded from `members`, whose possession has not been checked.

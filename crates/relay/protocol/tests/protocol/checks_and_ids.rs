@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_protocol::testing::{self, Testnet, committee, replica_key};
 use tidewater_protocol::*;
 
-use crate::world::{TO, changed, source};
+use crate::fixtures::{TO, changed, source};
 
 #[test]
 fn one_ed25519_signature_holds_only_for_its_key_tag_and_message() {
@@ -27,18 +27,18 @@ fn one_ed25519_signature_holds_only_for_its_key_tag_and_message() {
 #[test]
 fn a_proposal_is_approved_only_by_the_sitting_quorum_and_only_as_it_was_signed() {
     let (genesis, next) = (Testnet::new(4, 2).genesis, committee(1..5));
-    let sitting = &genesis.committee;
+    let current = &genesis.committee;
     let approved_by = |next: &Committee, signers| {
-        testing::approve(genesis.network, testing::proposal(Epoch(0), sitting, next), signers)
+        testing::approve(genesis.network, testing::proposal(Epoch(0), current, next), signers)
     };
-    let approved = approved_by(&next, sitting);
-    assert_eq!(approved.verify(&genesis, sitting), Ok(()));
+    let approved = approved_by(&next, current);
+    assert_eq!(approved.verify(&genesis, current), Ok(()));
     let other_expiry = changed(&approved, |it| it.expires_ms -= 1);
-    let too_small = approved_by(&committee(0..3), sitting);
+    let too_small = approved_by(&committee(0..3), current);
     let of_others =
-        testing::approve(genesis.network, testing::proposal(Epoch(0), &next, &next), sitting);
+        testing::approve(genesis.network, testing::proposal(Epoch(0), &next, &next), current);
     for refused in [other_expiry, too_small, of_others, approved_by(&next, &next)] {
-        assert!(refused.verify(&genesis, sitting).is_err());
+        assert!(refused.verify(&genesis, current).is_err());
     }
 }
 
@@ -84,10 +84,10 @@ fn deliveries_of_other_messages_or_under_other_certificates_have_other_ids() {
 #[test]
 fn an_excerpt_shows_the_tree_before_it_and_gives_a_message_only_if_it_holds_no_other() {
     let source = source(&Testnet::new(4, 2), 7);
-    let (tree, excerpt) = (source.tree(TO), source.batch(TO, 3..5, 7));
+    let (tree, batch) = (source.tree(TO), source.batch(TO, 3..5, 7));
     let before = tree.head_at(3).zip(ConsistencyProof::build(tree, 3, 7));
-    assert_eq!(excerpt.prefix(&tree.head()), before);
-    assert!(excerpt.only_message().is_err());
+    assert_eq!(batch.prefix(&tree.head()), before);
+    assert!(batch.only_message().is_err());
     assert_eq!(source.batch(TO, 3..4, 7).only_message().unwrap().id.sequence, Sequence(3));
     assert_eq!([3..3, 3..7].map(|range| RangeProof::build(tree, range, 6)), [None, None]);
 }

@@ -1,19 +1,19 @@
-//! Attacks on certificates that are verified together. A replica does so with whichever of a block's
-//! it has not met, so a verdict that depended on the company would split a ledger.
+//! Attacks on batch verification of certificates. Replicas batch different subsets of a block's
+//! certificates, so a result that depended on the rest of the batch would split a ledger.
 
 use blst::min_pk::{AggregateSignature, Signature as Point};
 use tidewater_protocol::testing::{certify, certify_by, committee, vote_key};
 use tidewater_protocol::*;
 
 use super::{NET, Target};
-use crate::world::{changed, unchecked_committee};
+use crate::fixtures::{changed, unchecked_committee};
 
 fn together(all: &[&Certificate]) -> Option<Vec<VerifiedCertificate>> {
     let all = Vec::from_iter(all.iter().map(|&it| (it, &NET.genesis.committee)));
     Certificate::verify_all(&all, &Digest::of(b"secret"))
 }
 
-/// Every refused delivery of these tests comes through here.
+/// Every invalid delivery of these tests is also checked here.
 #[track_caller]
 pub fn agrees_on(suspect: &Certificate, honest: &Certificate) {
     for all in [&[suspect][..], &[suspect, honest], &[honest, suspect], &[suspect, suspect]] {
@@ -39,29 +39,29 @@ fn true_certificates_pass_together_each_under_its_own_committee() {
     let ([first, second], others) = (two_heights(), committee(100..104));
     agrees_on(&first, &second);
     let theirs = certify(&changed(&second.checkpoint, |c| c.committee = others.digest()), &others);
-    let (sitting, secret) = (&NET.genesis.committee, Digest::of(b"secret"));
-    assert!(Certificate::verify_all(&[(&first, sitting), (&theirs, &others)], &secret).is_some());
-    assert!(Certificate::verify_all(&[(&first, &others), (&theirs, sitting)], &secret).is_none());
+    let (current, secret) = (&NET.genesis.committee, Digest::of(b"secret"));
+    assert!(Certificate::verify_all(&[(&first, current), (&theirs, &others)], &secret).is_some());
+    assert!(Certificate::verify_all(&[(&first, &others), (&theirs, current)], &secret).is_none());
 }
 
 #[test]
 fn every_checkpoint_of_a_batch_of_any_size_has_a_valid_vote_and_no_other_has() {
-    let (checkpoint, sitting) = (Target::new().checkpoint, &NET.genesis.committee);
+    let (checkpoint, current) = (Target::new().checkpoint, &NET.genesis.committee);
     let at = |height| (changed(&checkpoint, |it| it.height = Height(height)), ValidatorIndex(0));
     for size in 1..=MAX_BATCH as u64 + 2 {
         let votes = Vote::sign_batch(&Vec::from_iter((0..size).map(at)), &vote_key(0));
         for vote in &votes {
-            assert_eq!(Vote::from_bytes(vote.to_bytes()).unwrap().verify(sitting), Ok(()));
+            assert_eq!(Vote::from_bytes(vote.to_bytes()).unwrap().verify(current), Ok(()));
         }
         let stray = changed(&votes[votes.len() / 2], |it| it.checkpoint = at(size).0);
-        assert_eq!(stray.verify(sitting), Err(VerifyError::BadSignature));
+        assert_eq!(stray.verify(current), Err(VerifyError::BadSignature));
     }
 }
 
 #[test]
 fn batch_votes_that_were_verified_vouch_for_no_other_bytes() {
-    let ([aggregate, later], sitting) = (two_heights(), &NET.genesis.committee);
-    let honest = testing::certify_in_batches(&aggregate.checkpoint, sitting, 0..27);
+    let ([aggregate, later], current) = (two_heights(), &NET.genesis.committee);
+    let honest = testing::certify_in_batches(&aggregate.checkpoint, current, 0..27);
     assert!(together(&[&honest, &aggregate]).is_some());
     let other_signature = changed(&honest, |it| {
         let CertificateSignature::Batch(groups) = &mut it.signature else { unreachable!() };
@@ -69,13 +69,14 @@ fn batch_votes_that_were_verified_vouch_for_no_other_bytes() {
     });
     for forged in [other_signature, changed(&honest, |it| it.checkpoint = later.checkpoint.clone())]
     {
-        assert_eq!(forged.verify(sitting), Err(VerifyError::BadSignature));
+        assert_eq!(forged.verify(current), Err(VerifyError::BadSignature));
         agrees_on(&forged, &honest);
         agrees_on(&forged, &aggregate);
     }
 }
 
-/// Otherwise a puppet committee could sign in an honest name, and evidence would convict it.
+/// Otherwise a forged committee could sign in an honest validator's name, and evidence would accuse
+/// that validator.
 #[test]
 fn an_honest_key_cannot_be_seated_with_anothers_batch_key() {
     let (honest, attacker) = (testing::member(0), vote_key(99));
