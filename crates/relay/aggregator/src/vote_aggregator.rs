@@ -164,7 +164,8 @@ impl VoteAggregator {
 
     /// Combines the votes first and verifies once. Only a failure costs a check for each vote.
     fn certify(&mut self, id: CheckpointId) -> Option<VerifiedCertificate> {
-        let _span = tracing::debug_span!("aggregate", source = %self.source, height = %id.0).entered();
+        let _span =
+            tracing::debug_span!("aggregate", source = %self.source, height = %id.0).entered();
         loop {
             let trusted = |vote: &&Vote| !self.validators[&vote.signer].suspect;
             let votes = choose(self.buffer.votes(id).filter(trusted), self.committee.quorum())?;
@@ -192,7 +193,9 @@ impl VoteAggregator {
         for signer in signers {
             let Some(vote) = self.buffer.vote(id, signer) else { continue };
             let verified = vote.verify(&self.committee);
-            let valid = verified.inspect_err(|error| tracing::debug!(%signer, %error, "invalid vote")).is_ok();
+            let valid = verified
+                .inspect_err(|error| tracing::debug!(%signer, %error, "invalid vote"))
+                .is_ok();
             let state = self.validators.entry(signer).or_default();
             state.suspect = !valid;
             if !valid {

@@ -35,7 +35,7 @@ fn main() -> Outcome<()> {
         range.for_each(|_| _ = run.push(&BODY));
         let batch =
             BatchWithProof::build(&tree, run.finish(), LANE_SIZE).ok_or("outside the lane")?;
-        Ok(Delivery { certificate: certificate.clone(), batch: batch })
+        Ok(Delivery { certificate: certificate.clone(), batch })
     };
     let bytes = delivery(FIRST..FIRST + COUNT)?.to_bytes();
     let single = MessageProof { chain: Chain::EMPTY, delivery: delivery(FIRST..FIRST + 1)? };

@@ -42,7 +42,9 @@ fn verify(genesis: &Genesis, bytes: Bytes) -> Result<String, VerifyError> {
     }
     Ok(match client.accept_delivery(&proof.delivery.prove()?, &certificate)? {
         RangeStatus::Fresh(_) => format!("{sent}; a new light client applies it"),
-        RangeStatus::Gap { awaited } => format!("{sent}; a new light client first needs number {awaited}"),
+        RangeStatus::Gap { awaited } => {
+            format!("{sent}; a new light client first needs number {awaited}")
+        }
         RangeStatus::AlreadyApplied => format!("{sent}; it was applied before"),
     })
 }

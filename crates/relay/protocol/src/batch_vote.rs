@@ -7,9 +7,10 @@
 use alloc::vec::Vec;
 
 use crate::ed25519::verify_together;
+use crate::signature_cache::{self, Claim};
 use crate::{
     Committee, Digest, MAX_MEMBERS, Signature, SignerBitmap, ValidatorIndex, VerifyError,
-    VerifyingKey, canonical, leaf_hash, node_hash, signature_cache,
+    canonical, leaf_hash, node_hash,
 };
 
 /// The longest Merkle path. It bounds what a Byzantine signer can add to a certificate.
@@ -61,9 +62,6 @@ pub struct SignatureGroup {
 }
 
 canonical!(struct SignatureGroup { path, signatures <= MAX_MEMBERS });
-
-/// An unverified signature: the key, the signed digest and the signature.
-pub(crate) type Claim = (VerifyingKey, Digest, Signature);
 
 /// Lists the signatures to verify in `groups`, which must hold exactly one for each of `signers`.
 pub(crate) fn claims(

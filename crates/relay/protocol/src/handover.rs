@@ -6,8 +6,7 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Attestation, Certificate, Checkpoint, Committee, Epoch, Era, Height, LedgerId, RecoveryProof,
-    canonical,
+    Certificate, Checkpoint, Committee, Epoch, Era, Height, LedgerId, RecoveryProof, canonical,
 };
 
 /// An unverified proof that `next` certifies a source's checkpoints from the following height on.
@@ -50,11 +49,6 @@ impl Handover {
     /// The last height of that epoch.
     pub fn height(&self) -> Height {
         self.certificate.checkpoint.height
-    }
-
-    /// The signatures on the handover's checkpoint, for use as evidence.
-    pub fn attestation(&self) -> Attestation {
-        self.certificate.clone().into()
     }
 }
 

@@ -234,6 +234,8 @@ impl LightClient {
         certified: &VerifiedCertificate,
     ) -> Result<RangeStatus, VerifyError> {
         self.check(proven, certified)?;
+        // Section 7, delivery: only the messages from the cursor on are applied, and the cursor
+        // moves with them.
         let status =
             self.classify_range(proven.messages().first()..proven.messages().end().min(end));
         if let RangeStatus::Fresh(fresh) = &status {

@@ -73,7 +73,8 @@ impl Signer {
         proofs: &LaneProofs,
     ) -> Result<(), SignError> {
         let header = block.header();
-        let _span = tracing::debug_span!("sign", source = %header.ledger, height = %header.height).entered();
+        let _span = tracing::debug_span!("sign", source = %header.ledger, height = %header.height)
+            .entered();
         let source = self.sources.get_mut(&header.ledger);
         let SourceState { committees, signed, ready } =
             source.ok_or(SignError::NotACheckpoint(header.height))?;
@@ -85,7 +86,10 @@ impl Signer {
             successor: self.chain.change(header.epoch).map(|change| change.proposal.next.digest()),
         };
         let accepted = signed.accept(block, proofs, known, &self.public);
-        ready.insert(header.height, accepted.inspect_err(|error| tracing::debug!(%error, "not signed"))?);
+        ready.insert(
+            header.height,
+            accepted.inspect_err(|error| tracing::debug!(%error, "not signed"))?,
+        );
         let skippable = ready.values().rev().map(|(it, _)| it).filter(|it| it.next.is_none());
         if skippable.clone().count() > BACKLOG
             && let Some(skipped) =

@@ -3,9 +3,11 @@
 //! Validators and the reference ledger's replicas both keep their votes in a [`Wal`]. It does its
 //! I/O through [`WalStorage`], so the simulation can crash it at any write.
 
-mod header;
+mod error;
+mod format;
 mod log;
 mod record;
 
-pub use header::Format;
-pub use log::{Contents, Damage, Durable, Wal, WalError, WalStorage};
+pub use error::{Damage, WalError};
+pub use format::Format;
+pub use log::{Contents, Durable, Wal, WalStorage};

@@ -14,8 +14,8 @@ use std::ops::Range;
 
 use tidewater_protocol::Bytes;
 
-use crate::Format;
 use crate::record::MARKER;
+use crate::{Damage, Format, WalError};
 
 /// The file of a log. It starts as [`Format::new_file`], and a crash may lose unsynced writes.
 pub trait WalStorage {
@@ -25,30 +25,6 @@ pub trait WalStorage {
     fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()>;
     /// Returns once every earlier write would survive a power cut.
     fn sync(&mut self) -> io::Result<()>;
-}
-
-/// Why a log cannot be opened. The file is unchanged.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum WalError {
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error("its format is version {found}, and this program reads only version {expected}")]
-    UnknownVersion { found: u32, expected: u32 },
-    #[error("it holds a record in a format that this program does not know")]
-    UnknownRecord,
-}
-
-/// Damage that may have lost synced records.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message is its documentation")]
-pub enum Damage {
-    #[error("its header is damaged")]
-    Header,
-    #[error("it holds {found} bytes, not {expected}")]
-    Length { found: usize, expected: usize },
-    #[error("record {0} is damaged")]
-    Record(u64),
 }
 
 /// What a log held when it was opened.

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewater_protocol::{Bytes, Decode, Digest, Encode, Reader};
+use tidewater_protocol::{Bytes, Digest, Encode, Reader};
 
-use crate::{Format, WalError};
+use crate::WalError;
+use crate::format::{Format, unframe};
 
 pub(crate) const MARKER: [u8; 4] = *b"twal";
 
@@ -84,9 +85,4 @@ impl Format {
         }
         Ok(records)
     }
-}
-
-/// The checksum and the body of what may be a frame at the start of `bytes`.
-pub(crate) fn unframe(bytes: Bytes) -> Option<(Digest, Bytes)> {
-    <(Digest, Bytes)>::decode(&mut Reader::new(bytes)).ok().filter(|(_, body)| !body.is_empty())
 }

@@ -2,8 +2,8 @@
 //! section 8).
 
 use crate::{
-    Certificate, Checkpoint, Committee, Genesis, SignedHeader, ValidatorIndex, VerifiedCertificate,
-    VerifiedHeader, VerifyError, Vote, canonical,
+    Certificate, Checkpoint, Committee, Genesis, Handover, SignedHeader, ValidatorIndex,
+    VerifiedCertificate, VerifiedHeader, VerifyError, Vote, canonical,
 };
 
 /// A signed statement about a source at one height.
@@ -69,6 +69,13 @@ impl Attestation {
             Self::Certificate(certificate) => certificate.verify(committee).map(drop),
             Self::Header(signed_header) => signed_header.verify(genesis).map(drop),
         }
+    }
+}
+
+impl Handover {
+    /// The signatures on the handover's checkpoint, for use as evidence.
+    pub fn attestation(&self) -> Attestation {
+        self.certificate.clone().into()
     }
 }
 

@@ -112,7 +112,7 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     let mut fork = forge(&source, 100);
     fork.header.height = Height(u64::MAX - 1);
     let checkpoint = fork.cut().checkpoint();
-    let Delivery { certificate, batch: batch } = fork.delivery(&checkpoint, TO, 3..103);
+    let Delivery { certificate, batch } = fork.delivery(&checkpoint, TO, 3..103);
     let so_far = [batch.clone(), source.batch(TO, 0..3, 3)];
     assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
 
@@ -127,7 +127,10 @@ fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it()
     );
 
     send(&mut source, 1);
-    assert!(matches!(conflict(&source.cut(), &[batch]), ConflictKind::LanesDiverge { size: 4, .. }));
+    assert!(matches!(
+        conflict(&source.cut(), &[batch]),
+        ConflictKind::LanesDiverge { size: 4, .. }
+    ));
 }
 
 #[test]
@@ -282,7 +285,7 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
         for conflict in clashes.clone() {
             let (first, second) = (a.clone().into(), b.clone().into());
             let committee = Some(NET.genesis.committee.clone());
-            let accusation = Evidence { first, second, conflict: conflict, committee };
+            let accusation = Evidence { first, second, conflict, committee };
             assert_eq!(accusation.verify(&NET.genesis), Err(VerifyError::NoClash));
         }
     }
@@ -293,16 +296,14 @@ fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() 
     let verified = |ledger, height, epoch, signer| {
         let (mut one, current) = (NET.source(LedgerId(ledger)).cut().checkpoint(), committee(0..4));
         (one.height, one.epoch, one.committee) = (Height(height), Epoch(epoch), current.digest());
-        let [a, b] = [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &current, signer));
+        let [a, b] =
+            [changed(&one, |it| it.time_ms += 1), one].map(|it| vote(&it, &current, signer));
         Evidence::find(&NET.genesis, a, b, Some(&current), &[]).unwrap().1
     };
     let first = verified(1, 5, 0, 0);
     assert_eq!((first.source(), first.height()), (LedgerId(1), Height(5)));
     let news = [(1, 6, 0, 0), (1, 5, 0, 1), (1, 5, 1, 0), (0, 5, 0, 0)].map(|(a, b, c, d)| {
-        verified(a, b, c, d)
-            .findings()
-            .filter(|it| first.findings().all(|old| old != *it))
-            .count()
+        verified(a, b, c, d).findings().filter(|it| first.findings().all(|old| old != *it)).count()
     });
     assert_eq!(news, [0, 1, 2, 2]);
 }

@@ -44,7 +44,7 @@ pub fn changed<T: Clone>(value: &T, change: impl FnOnce(&mut T)) -> T {
 
 /// The error's name in `docs/protocol.md`.
 pub fn name(error: &VerifyError) -> String {
-    format!("{refusal:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+    format!("{error:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 /// The indices of the offenders that the evidence names.

@@ -186,8 +186,7 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, fault
             else {
                 continue;
             };
-            for (phase, vote) in
-                [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)]
+            for (phase, vote) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)]
             {
                 let Some(it) = vote else { continue };
                 byzantine

@@ -13,12 +13,7 @@ fn accuse(
     second: impl Into<Attestation>,
     conflict: ConflictKind,
 ) -> OfflineEvidence {
-    OfflineEvidence {
-        first: first.into(),
-        second: second.into(),
-        conflict: conflict,
-        chain: Chain::EMPTY,
-    }
+    OfflineEvidence { first: first.into(), second: second.into(), conflict, chain: Chain::EMPTY }
 }
 
 #[test]
@@ -76,8 +71,9 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         &[1],
         &accuse(low(&true_1), cast(&false_1, 1), SameHeight),
     );
-    let batched =
-        |header: &Header, signers| testing::certify_in_batches(&header.checkpoint(), founders, signers);
+    let batched = |header: &Header, signers| {
+        testing::certify_in_batches(&header.checkpoint(), founders, signers)
+    };
     let both = accuse(batched(&true_1, 0..5), batched(&false_1, 2..7), SameHeight);
     convicts("two certificates of batch votes", &[2, 3, 4], &both);
     let mixed = accuse(low(&true_1), batched(&false_1, 2..7), SameHeight);

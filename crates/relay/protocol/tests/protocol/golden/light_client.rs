@@ -179,7 +179,7 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     let honest = Checkpoint { outbound: truth.outbound.clone(), ..forged.clone() };
     for (about, first) in [("a true message after a forged one", 4), ("and with an overlap", 1)] {
         let batch = source.batch(TO, first..5, 5);
-        let delivery = Delivery { certificate: fork.certify(&honest), batch: batch };
+        let delivery = Delivery { certificate: fork.certify(&honest), batch };
         story.refused(about, "Diverges", &Submission::Delivery(delivery));
     }
     story.refused("the invented committee, in an epoch that is over", "UnknownCommittee", &framed);

@@ -2,9 +2,7 @@
 //!
 //! The header's layout is the same in every version. Its checksum tells another version from damage.
 
-use tidewater_protocol::{Bytes, Digest, Encode};
-
-use crate::record::unframe;
+use tidewater_protocol::{Bytes, Decode, Digest, Encode, Reader};
 
 /// The constants of one kind of log.
 #[derive(Clone, Copy, Debug)]
@@ -38,4 +36,9 @@ impl Format {
         let version = u32::from_be_bytes(*image.strip_prefix(self.magic)?.first_chunk()?);
         image.starts_with(&Self { version, ..*self }.header()).then_some(version)
     }
+}
+
+/// The checksum and the body of what may be a frame at the start of `bytes`.
+pub(crate) fn unframe(bytes: Bytes) -> Option<(Digest, Bytes)> {
+    <(Digest, Bytes)>::decode(&mut Reader::new(bytes)).ok().filter(|(_, body)| !body.is_empty())
 }

@@ -5,6 +5,8 @@
 //! who signed only if every key has a valid proof of possession, which [`crate::Committee`]
 //! enforces.
 
+mod pop_cache;
+
 use alloc::vec::Vec;
 use core::cmp::Ordering;
 use core::fmt;
@@ -15,7 +17,6 @@ use blst::{BLST_ERROR, blst_scalar, min_pk};
 use crate::text::hexadecimal;
 use crate::{
     Decode, DecodeError, Digest, Encode, Reader, SigningKey, VerifyError, VerifyingKey, canonical,
-    signature_cache,
 };
 
 const SIGNING: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -91,8 +92,7 @@ hexadecimal!(PublicKey, "a BLS key of 96 hexadecimal digits");
 impl PublicKey {
     /// Whether `proof` is a valid proof of possession for this key and `batch_key`.
     pub fn is_possessed(&self, batch_key: &VerifyingKey, proof: &CompactSignature) -> bool {
-        if signature_cache::recall(&self.bytes)
-            .is_some_and(|known| known == (*self, *batch_key, *proof))
+        if pop_cache::recall(&self.bytes).is_some_and(|known| known == (*self, *batch_key, *proof))
         {
             return true;
         }
@@ -101,7 +101,7 @@ impl PublicKey {
                 == BLST_ERROR::BLST_SUCCESS
         });
         if is_possessed {
-            signature_cache::remember(self.bytes, (*self, *batch_key, *proof));
+            pop_cache::remember(self.bytes, (*self, *batch_key, *proof));
         }
         is_possessed
     }
@@ -142,7 +142,7 @@ impl Decode for PublicKey {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         reader.allow_key()?;
         let bytes: [u8; 48] = reader.read()?;
-        if let Some((key, ..)) = signature_cache::recall(&bytes) {
+        if let Some((key, ..)) = pop_cache::recall(&bytes) {
             return Ok(key);
         }
         let point = min_pk::PublicKey::key_validate(&bytes);
