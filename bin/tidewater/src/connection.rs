@@ -41,7 +41,7 @@ pub fn with_observer<T>(
 
 fn add_hint(error: anyhow::Error) -> anyhow::Error {
     match error.downcast_ref() {
-        Some(Error::Unanswered(LedgerError::Unavailable(_))) => {
+        Some(Error::Ledger(LedgerError::Unavailable(_))) => {
             anyhow!("{error:#}. {NETWORK_DOWN_HINT}")
         }
         _ => error,

@@ -93,8 +93,8 @@ impl Sender {
             let sending =
                 timeout(self.timeout, client.send_noting_limits(transaction.clone(), note));
             let used = match sending.await.map_err(undecided)? {
-                Err(used @ Error::TurnedAway(Declined::NonceUsed, _)) => used,
-                Err(rejected @ Error::Rejected(_)) => {
+                Err(used @ Error::Invalid(Declined::NonceUsed, _)) => used,
+                Err(rejected @ Error::Failed(_)) => {
                     bail!("{rejected}. It had no effect. For a proof: tidewater proof {id}")
                 }
                 accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
@@ -178,7 +178,7 @@ impl Sender {
 }
 
 pub fn is_transient(error: &Error) -> bool {
-    matches!(error, Error::Unanswered(LedgerError::NotYet | LedgerError::Unavailable(_)))
+    matches!(error, Error::Ledger(LedgerError::NotYet | LedgerError::Unavailable(_)))
 }
 
 /// The key of a genesis account.

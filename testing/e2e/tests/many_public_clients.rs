@@ -76,7 +76,7 @@ async fn a_payroll_that_must_wait_is_paid_in_full_though_a_crowd_has_borrowed_al
         let all = senders.flat_map(|account| (0..each).map(move |nonce| (account, nonce)));
         let all = all.map(|(account, nonce)| sign(&dir, account, nonce, action.clone()));
         let outcomes = outcomes(&dir, &Dialer::anonymous(), all.collect()).await;
-        assert!(outcomes.iter().any(|it| matches!(it, Event::Rejected { .. })), "state is left");
+        assert!(outcomes.iter().any(|it| matches!(it, Event::Failed { .. })), "state is left");
     }
 
     // Nine seconds of the lane's budget, so most of it is told to try again.

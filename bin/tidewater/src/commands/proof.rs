@@ -49,7 +49,7 @@ fn for_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCod
     let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
     with_client(&args.dir_arg, async |_, client| {
         let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
-            Error::Unanswered(LedgerError::NotYet) => anyhow!(
+            Error::Ledger(LedgerError::NotYet) => anyhow!(
                 "transaction {id:.16} is not final yet. Send it again: after its deadline, that yields a receipt of its failure"
             ),
             error => error.into(),
@@ -71,7 +71,7 @@ fn for_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> 
             client.prove(message).await
         };
         let proof = proof.map_err(|error| match error {
-            Error::Unanswered(LedgerError::NotYet) => anyhow!("there is no message {message} yet"),
+            Error::Ledger(LedgerError::NotYet) => anyhow!("there is no message {message} yet"),
             error => error.into(),
         })?;
         let (outcome, proof) = (proof.verify(dir.network().genesis())?.outcome, proof.to_bytes());

@@ -48,7 +48,7 @@ pub fn run(Args { target, dir_arg }: Args, out: Output) -> Result<ExitCode> {
 
 fn explain_not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
     move |error| match error {
-        Error::Unanswered(LedgerError::NotYet) => anyhow!(words),
+        Error::Ledger(LedgerError::NotYet) => anyhow!(words),
         error => error.into(),
     }
 }

@@ -66,18 +66,18 @@ impl Recorder {
                 self.answered(*tag, TransactionOutcome::Accepted, *height);
                 self.named(*tag, messages);
             }
-            Event::Rejected { tag, height, reason: ExecutionError::LaneFull { .. }, .. } => {
+            Event::Failed { tag, height, reason: ExecutionError::LaneFull { .. }, .. } => {
                 self.answered(*tag, TransactionOutcome::LaneFull, *height);
             }
-            Event::Rejected { tag, height, .. } => {
+            Event::Failed { tag, height, .. } => {
                 self.answered(*tag, TransactionOutcome::Rejected, *height)
             }
-            Event::TurnedAway { tag, reason: Declined::TryLater, .. }
+            Event::Declined { tag, reason: Declined::TryLater, .. }
                 if self.may_give_up.get(*tag as usize) == Some(&true) =>
             {
                 self.answered(*tag, TransactionOutcome::GivenUp, Height(0));
             }
-            Event::TurnedAway { tag, .. } => {
+            Event::Declined { tag, .. } => {
                 self.answered(*tag, TransactionOutcome::TurnedAway, Height(0))
             }
             Event::Deferred { .. } => {}

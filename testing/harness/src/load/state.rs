@@ -120,11 +120,11 @@ impl State {
                     *progress.awaited.entry(message.lane).or_default() += 1;
                 }
             }
-            Event::TurnedAway { reason: Declined::TryLater, .. } => {
+            Event::Declined { reason: Declined::TryLater, .. } => {
                 progress.answered += 1;
                 progress.given_up += 1;
             }
-            Event::Rejected { .. } | Event::TurnedAway { .. } | Event::TooOld { .. } => {
+            Event::Failed { .. } | Event::Declined { .. } | Event::TooOld { .. } => {
                 progress.answered += 1
             }
             Event::Deferred { .. } => {}

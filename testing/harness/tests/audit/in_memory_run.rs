@@ -120,12 +120,12 @@ impl InMemoryRun {
             });
             let event = match verdict {
                 Some((TransactionResult::Failed(reason), _)) => {
-                    Event::Rejected { tag, ledger, height, reason }
+                    Event::Failed { tag, ledger, height, reason }
                 }
                 Some((verdict, messages)) => {
                     Event::Accepted { tag, ledger, height, messages, verdict }
                 }
-                None => Event::TurnedAway {
+                None => Event::Declined {
                     tag,
                     ledger,
                     reason: pb::Declined::Invalid,

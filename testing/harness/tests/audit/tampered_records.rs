@@ -270,7 +270,7 @@ fn only_the_sources_answers_are_timed_and_only_a_load_that_chose_to_is_excused_f
     recorder.not_sent(0);
     assert!(recorder.answer_times().is_none());
     for tag in [1, 2] {
-        recorder.told(&Event::TurnedAway { tag, ledger, reason, detail: String::new() }, 1 << 20);
+        recorder.told(&Event::Declined { tag, ledger, reason, detail: String::new() }, 1 << 20);
     }
     assert_eq!(recorder.answer_times().unwrap().count, 2);
     recorder.told(&Event::TooOld { tag: 3, ledger }, 1 << 20);

@@ -62,7 +62,7 @@ pub async fn run(
     }
     let sources = Vec::from_iter(open.iter().map(|adoption| adoption.proof.recovery.source));
     let examinations =
-        if open.is_empty() { Vec::new() } else { client.examine(destination, &sources).await? };
+        if open.is_empty() { Vec::new() } else { client.diff_lanes(destination, &sources).await? };
     for (mut adoption, examination) in open.into_iter().zip(examinations) {
         let sent = adoption.proof.signed_header.header.outbound[destination.index()];
         let pages = client.resumption(&examination, sent).await?;

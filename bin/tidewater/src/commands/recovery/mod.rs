@@ -131,7 +131,7 @@ async fn examine(
     out: Output,
 ) -> Result<()> {
     let sources = Vec::from_iter(sources.iter().copied().filter(|id| *id != destination));
-    let examinations = client.examine(destination, &sources).await?;
+    let examinations = client.diff_lanes(destination, &sources).await?;
     let reports = Vec::from_iter(examinations.iter().map(Report::of));
     let text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n");
     out.result(&json!({ "lanes": reports }), text)

@@ -6,7 +6,7 @@ use std::fmt;
 
 use serde::Serialize;
 use tidewater_gateway::Contents;
-use tidewater_ledger_client::{Difference, Examination};
+use tidewater_ledger_client::{Difference, LaneDiff};
 use tidewater_ledger_state::{Body, Content};
 use tidewater_protocol::{Bytes, Height, Lane, MessageId};
 
@@ -51,7 +51,7 @@ fn as_text<S: serde::Serializer>(amount: &u128, serializer: S) -> Result<S::Ok, 
 }
 
 impl Report {
-    pub fn of(&Examination { lane, applied, compared, ref differences, .. }: &Examination) -> Self {
+    pub fn of(&LaneDiff { lane, applied, compared, ref differences, .. }: &LaneDiff) -> Self {
         let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, Totals>::new());
         for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
             let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());

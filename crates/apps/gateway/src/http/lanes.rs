@@ -48,7 +48,7 @@ pub async fn messages(
     let first = paging.after(|text| text.parse().ok())?.map_or(Sequence(0), Sequence::next);
     let tip = gateway.observer.client.tip_including(MessageId { lane, sequence: first }).await;
     let head = match tip {
-        Err(Error::Unanswered(LedgerError::NotYet)) => return paging.page(iter::empty()).map(Json),
+        Err(Error::Ledger(LedgerError::NotYet)) => return paging.page(iter::empty()).map(Json),
         tip => tip?.header().outbound[lane.destination.index()],
     };
     let wanted = first..Sequence(first.0.saturating_add(paging.limit()? as u64).min(head.size));

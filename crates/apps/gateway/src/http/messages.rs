@@ -126,7 +126,7 @@ impl Gateway {
             // Boxed, so that a waiting client does not hold the memory of a lookup.
             let lookup = async { Box::pin(look()).await };
             match self.bulkheads.queue(queue(id.lane), queue_until, lookup).await {
-                Err(Error::NotApplied(_) | Error::Unanswered(LedgerError::Unavailable(_)))
+                Err(Error::NotApplied(_) | Error::Ledger(LedgerError::Unavailable(_)))
                     if until.is_none_or(|until| Instant::now() < until) => {}
                 answer => return answer,
             }

@@ -91,7 +91,7 @@ impl Problem {
     /// Converts a client error, with `detail` as the explanation if the error is "not yet".
     pub fn not_yet(detail: impl ToString) -> impl FnOnce(Error) -> Self {
         move |error| match error {
-            Error::Unanswered(LedgerError::NotYet) => ProblemKind::NotYet.because(detail),
+            Error::Ledger(LedgerError::NotYet) => ProblemKind::NotYet.because(detail),
             error => error.into(),
         }
     }
@@ -106,15 +106,15 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let kind = match error {
             Error::UnknownLedger(_) | Error::UnknownAccount(..) => ProblemKind::NotFound,
-            Error::NotApplied(_) | Error::Unanswered(LedgerError::NotYet) => ProblemKind::NotYet,
-            Error::Unanswered(LedgerError::Pruned) | Error::TooOld(_) => ProblemKind::Pruned,
+            Error::NotApplied(_) | Error::Ledger(LedgerError::NotYet) => ProblemKind::NotYet,
+            Error::Ledger(LedgerError::Pruned) | Error::TooOld(_) => ProblemKind::Pruned,
             Error::Displaced(_) => ProblemKind::Displaced,
-            Error::Unanswered(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
-            Error::TurnedAway(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
-            Error::TurnedAway(..) | Error::Rejected(_) | Error::WrongKey(..) => {
+            Error::Ledger(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
+            Error::Invalid(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
+            Error::Invalid(..) | Error::Failed(_) | Error::WrongKey(..) => {
                 ProblemKind::Invalid
             }
-            Error::Unsignable(_) => ProblemKind::Malformed,
+            Error::Encoding(_) => ProblemKind::Malformed,
         };
         kind.because(error)
     }

@@ -94,8 +94,8 @@ async fn notify_waiters(mut events: mpsc::Receiver<Events>, shared: Weak<SharedS
             let waiter = tag.and_then(|tag| shared.waiting.lock().get_mut(tag as usize)?.take());
             let Some(Waiter { nonce, tell }) = waiter else { continue };
             let verdict = match event {
-                Event::TurnedAway { reason, detail, .. } => {
-                    Err(Error::TurnedAway(reason, detail).into())
+                Event::Declined { reason, detail, .. } => {
+                    Err(Error::Invalid(reason, detail).into())
                 }
                 Event::TooOld { .. } => Err(Error::TooOld(nonce).into()),
                 Event::Deferred { detail, retry_after, .. } => {

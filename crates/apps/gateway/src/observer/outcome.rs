@@ -36,7 +36,7 @@ impl Observer {
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
             Ok(sent) if sent.messages == applied.batch.messages => Ok(Resolution::Applied(applied)),
-            Ok(_) | Err(Error::Unanswered(LedgerError::NotYet)) => Ok(Resolution::Displaced),
+            Ok(_) | Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);

@@ -29,7 +29,7 @@ impl Observer {
     pub async fn transaction_status(&self, id: TransactionId) -> Result<TransactionStatus, Error> {
         // The mempool is asked before the blocks, so that a transaction that becomes final in
         // between is still found.
-        let (ledger, arrived_ms) = (id.ledger, self.client.surely_arrived_ms(id).await);
+        let (ledger, arrived_ms) = (id.ledger, self.client.confirmed_arrived_ms(id).await);
         let (stage, timeline, waiting, receipt) = match self.client.transaction_by_id(id).await {
             Ok(receipt) => {
                 let block = &receipt.signed_header.header;

@@ -113,10 +113,8 @@ impl Client {
                 Ok(Accepted { height, messages: messages.collect(), verdict })
             }
             Some(Event::TooOld { .. }) => Err(Error::TooOld(transaction.nonce())),
-            Some(Event::Rejected { reason, .. }) => Err(Error::Rejected(reason)),
-            Some(Event::TurnedAway { reason, detail, .. }) => {
-                Err(Error::TurnedAway(reason, detail))
-            }
+            Some(Event::Failed { reason, .. }) => Err(Error::Failed(reason)),
+            Some(Event::Declined { reason, detail, .. }) => Err(Error::Invalid(reason, detail)),
             _ => Err(failed("the session has ended".into())),
         }
     }
@@ -135,9 +133,9 @@ impl Client {
     /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.ledger(id.ledger)?;
-        let is_it = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
-        match replicas.find(id.lookup(false), is_it).await {
-            Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), is_it).await?),
+        let matches = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
+        match replicas.find(id.lookup(false), matches).await {
+            Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), matches).await?),
             found => Ok(found?),
         }
     }

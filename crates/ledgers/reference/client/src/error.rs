@@ -19,13 +19,13 @@ pub enum Error {
     WrongKey(LedgerId, AccountId),
     /// The transaction cannot be encoded.
     #[error("the transaction cannot be made: {0}")]
-    Unsignable(#[from] DecodeError),
+    Encoding(#[from] DecodeError),
     /// The transaction is final, and did nothing but use up its nonce.
     #[error("the ledger rejected the transaction: {0}")]
-    Rejected(ExecutionError),
+    Failed(ExecutionError),
     /// The transaction will get into no block.
     #[error("the ledger turned the transaction away: {1}")]
-    TurnedAway(Declined, String),
+    Invalid(Declined, String),
     /// The message has not been applied.
     #[error("message {0} has not been applied yet: wait for its receipt")]
     NotApplied(MessageId),
@@ -43,5 +43,5 @@ pub enum Error {
     TooOld(u64),
     /// The ledger gave no answer.
     #[error(transparent)]
-    Unanswered(#[from] LedgerError),
+    Ledger(#[from] LedgerError),
 }

@@ -28,21 +28,21 @@
 mod blocks;
 mod client;
 mod error;
-mod examination;
+mod lane_diff;
 mod limits;
 mod lookup;
 mod nonces;
+mod origin;
 mod outcome;
 mod reads;
 mod session;
-mod trace;
 mod transaction_id;
 mod wallet;
 
 pub use blocks::FinalBlock;
 pub use client::{Accepted, Client};
 pub use error::Error;
-pub use examination::{Difference, Examination};
+pub use lane_diff::{Difference, LaneDiff};
 pub use lookup::MessageStatus;
 pub use reads::Notice;
 pub use session::{Busy, Event, Events, Session, SessionOptions};

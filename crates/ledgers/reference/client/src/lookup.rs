@@ -36,11 +36,11 @@ impl<R> MessageStatus<R> {
 
 /// Lookups of receipts among a ledger's replicas.
 pub trait Lookups {
-    /// The verified receipt of the entry that `request` asks for, which `is_it` recognises.
+    /// The verified receipt of the entry that `request` asks for, which `matches` recognises.
     async fn find(
         &self,
         request: pb::LookupRequest,
-        is_it: impl Fn(&LedgerEvent) -> bool,
+        matches: impl Fn(&LedgerEvent) -> bool,
     ) -> Result<Receipt, LedgerError>;
 
     /// The verified receipt of whichever transaction used a nonce.
@@ -70,12 +70,12 @@ impl Lookups for Replicas {
     async fn find(
         &self,
         request: pb::LookupRequest,
-        is_it: impl Fn(&LedgerEvent) -> bool,
+        matches: impl Fn(&LedgerEvent) -> bool,
     ) -> Result<Receipt, LedgerError> {
-        let (request, is_it) = (&request, &is_it);
+        let (request, matches) = (&request, &matches);
         let question = |stub| async move {
             let receipt = receipt_in(self, look_up(stub, request.clone()).await?)?;
-            ReplicaError::unless(is_it(&receipt.event), "a receipt of something else")
+            ReplicaError::unless(matches(&receipt.event), "a receipt of something else")
                 .map(|()| receipt)
         };
         self.ask(Route::RoundRobin, question).await
@@ -83,8 +83,8 @@ impl Lookups for Replicas {
 
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {
         let subject = Subject::Nonce(pb::AccountNonce { account: account.0, nonce });
-        let is_it = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Transaction(TransactionEvent { account: a, nonce: n, .. }) if (a, n) == (account, nonce));
-        self.find(about(subject), is_it).await
+        let matches = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Transaction(TransactionEvent { account: a, nonce: n, .. }) if (a, n) == (account, nonce));
+        self.find(about(subject), matches).await
     }
 
     async fn find_number(

@@ -11,7 +11,7 @@ use tidewater_protocol::LedgerId;
 use crate::{Client, Error, Wallet};
 
 /// After losing this many races in a row, a signer takes the other to be a busy one.
-const FAIR_RACES: u32 = 3;
+const RACES_BEFORE_SKIPPING: u32 = 3;
 /// How many pages of accounts are asked for at once, so that a distant ledger is read in few round trips.
 const PAGES_IN_FLIGHT: usize = 8;
 
@@ -23,7 +23,7 @@ impl Client {
     pub async fn skip_taken_nonces(&self, wallet: &mut Wallet, losses: u32) -> Result<(), Error> {
         let fresh = self.wallet(wallet.ledger, wallet.account, wallet.key.clone()).await?;
         let passed = fresh.nonce.saturating_sub(wallet.nonce);
-        let lead = passed.saturating_mul(losses.saturating_sub(FAIR_RACES - 1).into());
+        let lead = passed.saturating_mul(losses.saturating_sub(RACES_BEFORE_SKIPPING - 1).into());
         wallet.nonce = wallet.nonce.max(fresh.nonce).saturating_add(lead);
         Ok(())
     }
@@ -79,12 +79,12 @@ pub enum UsedNonce {
 }
 
 impl UsedNonce {
-    /// What it means that a nonce's lookup found nothing, if `said_used` replicas had called the nonce
+    /// What it means that a nonce's lookup found nothing, if `used_reports` replicas had called the nonce
     /// used **before the lookup began**. Only then has one honest replica said both, in that order.
-    pub fn infer(quorums: Quorums, said_used: usize, absence: &LedgerError) -> Option<Self> {
+    pub fn infer(quorums: Quorums, used_reports: usize, absence: &LedgerError) -> Option<Self> {
         match absence {
-            LedgerError::NotYet if said_used >= quorums.quorum => Some(Self::Retired),
-            LedgerError::Pruned if said_used >= quorums.quorum => Some(Self::TooOld),
+            LedgerError::NotYet if used_reports >= quorums.quorum => Some(Self::Retired),
+            LedgerError::Pruned if used_reports >= quorums.quorum => Some(Self::TooOld),
             _ => None,
         }
     }
@@ -96,7 +96,8 @@ mod tests {
 
     #[test]
     fn only_a_quorum_can_retire_a_nonce() {
-        let infer = |said_used| UsedNonce::infer(Quorums::of(4), said_used, &LedgerError::NotYet);
+        let infer =
+            |used_reports| UsedNonce::infer(Quorums::of(4), used_reports, &LedgerError::NotYet);
         assert_eq!([infer(2), infer(3)], [None, Some(UsedNonce::Retired)]);
     }
 }

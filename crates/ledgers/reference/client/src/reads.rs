@@ -89,11 +89,11 @@ impl Client {
     /// Where each lane into a ledger stands, by source.
     pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
         let replicas = self.ledger(ledger)?;
-        let (mut news, mut lanes) =
+        let (mut updates, mut lanes) =
             (GrpcLedger::new(replicas.clone()).inbound(&[]), BTreeMap::new());
         let deadline = Instant::now() + DEADLINE;
         while lanes.len() + 1 < replicas.genesis.ledgers.len() {
-            match timeout_at(deadline, news.next()).await {
+            match timeout_at(deadline, updates.next()).await {
                 Ok(Some(InboundEvent::Lane(lane))) if lane.source != ledger => {
                     _ = lanes.insert(lane.source, lane)
                 }

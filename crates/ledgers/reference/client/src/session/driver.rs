@@ -29,32 +29,32 @@ use tokio::{
 };
 
 use super::{
-    Command, Counts, Events, SessionOptions,
-    binding::{self, Finding},
+    Command, Events, SessionOptions, SharedCounters,
     dispatch::{Dispatch, Timing},
+    event_builder::EventBuilder,
+    receipt_lookup::{self, Finding},
     receipts::Receipts,
-    settle::Settle,
 };
 use crate::{FinalBlock, blocks::blocks, lookup::Lookups, nonces::UsedNonce, reads::read_account};
 
 const TICK: Duration = Duration::from_millis(25);
 /// Sending waits this long at most for the first block, so that no outcome passes unseen.
-const WARM_UP: Duration = Duration::from_secs(1);
+const FIRST_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BATCH: usize = 256 << 10;
-const BACKLOG: usize = 64 << 20;
+const SEND_QUEUE_BYTES: usize = 64 << 20;
 const MAX_COMMANDS: usize = 16_384;
 const MAX_LOOKUPS: usize = 32;
 /// The pause after a lookup of messages that learned nothing.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Sought {
+enum LookupKey {
     Transaction(Digest),
     Message(MessageId),
 }
 
 /// What arrives that may settle something.
-enum News {
+enum Input {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
     NonceFound(Digest, Box<Result<Receipt, Option<UsedNonce>>>),
@@ -70,11 +70,11 @@ pub struct Driver {
     dispatch: Dispatch,
     receipts: Arc<Mutex<Receipts>>,
     events: mpsc::Sender<Events>,
-    counts: Arc<Counts>,
+    counters: Arc<SharedCounters>,
     options: SessionOptions,
     queues: Vec<Arc<SendQueue<pb::Transactions>>>,
-    sought: HashSet<Sought>,
-    lookups: FuturesUnordered<BoxFuture<'static, News>>,
+    lookup_keys: HashSet<LookupKey>,
+    lookups: FuturesUnordered<BoxFuture<'static, Input>>,
 }
 
 impl Driver {
@@ -83,13 +83,13 @@ impl Driver {
         ledgers: &[Arc<Replicas>],
         receipts: Arc<Mutex<Receipts>>,
         events: mpsc::Sender<Events>,
-        counts: Arc<Counts>,
+        counters: Arc<SharedCounters>,
         options: SessionOptions,
     ) -> Self {
-        let queues = (0..replicas.len()).map(|_| SendQueue::new(BACKLOG)).collect();
+        let queues = (0..replicas.len()).map(|_| SendQueue::new(SEND_QUEUE_BYTES)).collect();
         let timing = Timing::new(replicas.checkpoint_interval, Duration::ZERO);
         let dispatch = Dispatch::new(replicas.len(), timing, Instant::now());
-        let (sought, lookups) = Default::default();
+        let (lookup_keys, lookups) = Default::default();
         let ledgers = ledgers.to_vec();
         Self {
             replicas,
@@ -97,10 +97,10 @@ impl Driver {
             dispatch,
             receipts,
             events,
-            counts,
+            counters,
             options,
             queues,
-            sought,
+            lookup_keys,
             lookups,
         }
     }
@@ -119,26 +119,26 @@ impl Driver {
             }));
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut commands, mut warm_at) = (Vec::new(), Instant::now() + WARM_UP);
+        let (mut commands, mut send_from) = (Vec::new(), Instant::now() + FIRST_BLOCK_TIMEOUT);
         let mut flush_at = Instant::now();
         loop {
-            let is_lingering = Instant::now() < flush_at;
+            let is_batching = Instant::now() < flush_at;
             // Blocks come before ticks: if we were slow ourselves, nothing is late until they are read.
             tokio::select! {
                 biased;
                 Some(block) = blocks.next() => {
-                    warm_at = warm_at.min(Instant::now());
-                    self.report(News::Block(block)).await;
+                    send_from = send_from.min(Instant::now());
+                    self.report(Input::Block(block)).await;
                 }
                 _ = ticks.tick() => self.on_tick(),
                 Some(found) = self.lookups.next() => self.report(found).await,
-                () = sleep_until(flush_at.into()), if is_lingering => {}
-                _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_lingering => if commands.is_empty() {
+                () = sleep_until(flush_at.into()), if is_batching => {}
+                _ = inbox.recv_many(&mut commands, MAX_COMMANDS), if !is_batching => if commands.is_empty() {
                     return;
                 },
                 Some((replica, event)) = links.next() => match event {
                     Resumed::Item(pb::Declines { declines }) => {
-                        self.report(News::Declines(replica, declines)).await;
+                        self.report(Input::Declines(replica, declines)).await;
                     }
                     Resumed::Opened => self.dispatch.on_link(replica, true),
                     Resumed::Lost(_) => {
@@ -148,8 +148,8 @@ impl Driver {
                 },
             }
             commands.drain(..).for_each(|command| self.on_command(command));
-            self.counts.covered_weight.store(self.dispatch.covered_weight(), Relaxed);
-            if warm_at <= Instant::now() && flush_at <= Instant::now() && self.flush() {
+            self.counters.covered_weight.store(self.dispatch.covered_weight(), Relaxed);
+            if send_from <= Instant::now() && flush_at <= Instant::now() && self.flush() {
                 flush_at = Instant::now() + self.dispatch.timing.batching_delay;
             }
         }
@@ -182,7 +182,7 @@ impl Driver {
                 queue.push(pb::Transactions { transactions }, size);
             }
         }
-        self.counts.resent.store(self.dispatch.resent, Relaxed);
+        self.counters.resent.store(self.dispatch.resent, Relaxed);
         has_sent
     }
 
@@ -190,16 +190,17 @@ impl Driver {
         let round_trip = self.replicas.rtt.round_trips().reach();
         self.dispatch.timing = Timing::new(self.replicas.checkpoint_interval, round_trip);
         self.dispatch.on_tick(Instant::now());
-        while self.has_room_for(Sought::Transaction(Digest::default()))
-            && let Some(transaction) = self.dispatch.next_doubtful()
+        while self.has_room_for(LookupKey::Transaction(Digest::default()))
+            && let Some(transaction) = self.dispatch.next_to_look_up()
         {
             let (replicas, id) = (self.replicas.clone(), transaction.id());
-            let said_used = self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
-            self.seek(Sought::Transaction(id), async move {
+            let used_reports =
+                self.dispatch.get(&id).map_or(0, |it| it.declined(Declined::NonceUsed));
+            self.start_lookup(LookupKey::Transaction(id), async move {
                 let found = replicas.find_nonce(transaction.account(), transaction.nonce()).await;
-                let found =
-                    found.map_err(|absent| UsedNonce::infer(replicas.quorums, said_used, &absent));
-                News::NonceFound(id, found.into())
+                let found = found
+                    .map_err(|absent| UsedNonce::infer(replicas.quorums, used_reports, &absent));
+                Input::NonceFound(id, found.into())
             });
         }
         let unsettled: Vec<_> = self.receipts.lock().unsettled(self.replicas.ledger).collect();
@@ -207,71 +208,77 @@ impl Driver {
             let source = self.ledgers.iter().find(|it| it.ledger == ours.lane.source).cloned();
             let (Some(source), destination) = (source, self.replicas.clone()) else { continue };
             let first = MessageId { lane: ours.lane, sequence: ours.sequences.start };
-            self.seek(Sought::Message(first), async move {
-                let findings = binding::look_up(source, &destination, ours).await;
+            self.start_lookup(LookupKey::Message(first), async move {
+                let findings = receipt_lookup::look_up(source, &destination, ours).await;
                 if findings.iter().all(|it| matches!(it, Finding::Unproven(_))) {
                     sleep(LOOKUP_PAUSE).await;
                 }
-                News::MessagesFound(first, findings)
+                Input::MessagesFound(first, findings)
             });
         }
     }
 
     /// Each kind of lookup has its own budget, so that an unreachable source holds up no transaction.
-    fn has_room_for(&self, sought: Sought) -> bool {
-        let is_alike = |other: &&Sought| discriminant(*other) == discriminant(&sought);
-        self.sought.iter().filter(is_alike).count() < MAX_LOOKUPS
+    fn has_room_for(&self, lookup_keys: LookupKey) -> bool {
+        let is_alike = |other: &&LookupKey| discriminant(*other) == discriminant(&lookup_keys);
+        self.lookup_keys.iter().filter(is_alike).count() < MAX_LOOKUPS
     }
 
-    fn seek(&mut self, sought: Sought, lookup: impl Future<Output = News> + Send + 'static) {
-        if self.has_room_for(sought) && self.sought.insert(sought) {
+    fn start_lookup(
+        &mut self,
+        lookup_keys: LookupKey,
+        lookup: impl Future<Output = Input> + Send + 'static,
+    ) {
+        if self.has_room_for(lookup_keys) && self.lookup_keys.insert(lookup_keys) {
             self.lookups.push(lookup.boxed());
         }
     }
 
     /// Events are sent under the lock that all ledgers share, so no receipt overtakes its acceptance.
-    async fn report(&mut self, news: News) {
+    async fn report(&mut self, input: Input) {
         let permit = self.events.clone().reserve_owned().await;
-        let mut settle = Settle::new(&mut self.dispatch, &self.replicas, Instant::now());
-        let mut doubtful = Vec::new();
-        match news {
-            News::Block(block) => settle.block(block),
-            News::Declines(replica, declines) => doubtful = settle.declines(replica, declines),
-            News::AccountFound(id, is_missing) => {
-                self.sought.remove(&Sought::Transaction(id));
+        let mut builder = EventBuilder::new(&mut self.dispatch, &self.replicas, Instant::now());
+        let mut needs_lookup = Vec::new();
+        match input {
+            Input::Block(block) => builder.block(block),
+            Input::Declines(replica, declines) => {
+                needs_lookup = builder.declines(replica, declines)
+            }
+            Input::AccountFound(id, is_missing) => {
+                self.lookup_keys.remove(&LookupKey::Transaction(id));
                 if is_missing {
-                    settle.account_missing(id);
+                    builder.account_missing(id);
                 }
             }
-            News::NonceFound(id, found) => {
-                self.sought.remove(&Sought::Transaction(id));
-                settle.nonce_found(id, *found);
+            Input::NonceFound(id, found) => {
+                self.lookup_keys.remove(&LookupKey::Transaction(id));
+                builder.nonce_found(id, *found);
             }
-            News::MessagesFound(first, findings) => {
-                self.sought.remove(&Sought::Message(first));
-                settle.messages_found(findings);
+            Input::MessagesFound(first, findings) => {
+                self.lookup_keys.remove(&LookupKey::Message(first));
+                builder.messages_found(findings);
             }
         }
         let mut receipts = self.receipts.lock();
-        let told = settle.finish(&mut receipts);
-        let mut ended = told.events.iter().filter(|it| it.tag().is_some()).count();
+        let batch = builder.finish(&mut receipts);
+        let mut ended = batch.events.iter().filter(|it| it.tag().is_some()).count();
         if !self.options.resends_deferred {
             ended += self.dispatch.drop_deferred();
         }
-        self.counts.pending.fetch_sub(ended, Relaxed);
-        if let (Ok(permit), false) = (permit, told.events.is_empty()) {
-            permit.send(told);
+        self.counters.pending.fetch_sub(ended, Relaxed);
+        if let (Ok(permit), false) = (permit, batch.events.is_empty()) {
+            permit.send(batch);
         }
         drop(receipts);
-        doubtful.into_iter().for_each(|transaction| self.seek_account(transaction));
+        needs_lookup.into_iter().for_each(|transaction| self.look_up_account(transaction));
     }
 
-    fn seek_account(&mut self, transaction: Transaction) {
+    fn look_up_account(&mut self, transaction: Transaction) {
         let (replicas, id) = (self.replicas.clone(), transaction.id());
-        self.seek(Sought::Transaction(id), async move {
+        self.start_lookup(LookupKey::Transaction(id), async move {
             let found = replicas.agree(|stub| read_account(stub, transaction.account())).await;
             let key = found.map(|account| account.and_then(|it| it.key));
-            News::AccountFound(id, key.is_ok_and(|key| key.as_ref() != Some(transaction.key())))
+            Input::AccountFound(id, key.is_ok_and(|key| key.as_ref() != Some(transaction.key())))
         });
     }
 }

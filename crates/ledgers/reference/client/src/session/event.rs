@@ -35,7 +35,7 @@ pub enum Event {
         verdict: TransactionResult,
     },
     /// A transaction is final, and did nothing but use up its nonce.
-    Rejected {
+    Failed {
         /// What it was submitted with.
         tag: u64,
         /// Its ledger.
@@ -55,7 +55,7 @@ pub enum Event {
     },
     /// A transaction is in no block, and will get into none, unless the reason is "try later": see
     /// [`Session::try_submit`](super::Session::try_submit).
-    TurnedAway {
+    Declined {
         /// What it was submitted with.
         tag: u64,
         /// Its ledger.
@@ -98,9 +98,9 @@ impl Event {
     pub fn tag(&self) -> Option<u64> {
         match self {
             Self::Accepted { tag, .. }
-            | Self::Rejected { tag, .. }
+            | Self::Failed { tag, .. }
             | Self::TooOld { tag, .. }
-            | Self::TurnedAway { tag, .. } => Some(*tag),
+            | Self::Declined { tag, .. } => Some(*tag),
             _ => None,
         }
     }

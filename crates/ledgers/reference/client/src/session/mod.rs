@@ -2,12 +2,12 @@
 //! Every outcome is proven by a final block, or else stated by f + 1 replicas.
 //! A session keeps nothing on disk: after a crash, submit the same transactions again.
 
-mod binding;
 mod dispatch;
 mod driver;
 mod event;
+mod event_builder;
+mod receipt_lookup;
 mod receipts;
-mod settle;
 
 use std::sync::{
     Arc,
@@ -30,7 +30,7 @@ use self::{
 };
 
 /// Batches of events that may wait for their reader. Beyond that the session waits.
-const UNREAD: usize = 4096;
+const EVENT_QUEUE: usize = 4096;
 
 /// A session's bounds.
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +62,7 @@ enum Command {
 }
 
 #[derive(Default)]
-struct Counts {
+struct SharedCounters {
     pending: AtomicUsize,
     resent: AtomicU64,
     /// The total weight of all submissions, and how much of it the credit covers.
@@ -70,16 +70,16 @@ struct Counts {
     covered_weight: AtomicU64,
 }
 
-struct Desk {
+struct LedgerHandle {
     ledger: LedgerId,
     commands: mpsc::Sender<Command>,
-    counts: Arc<Counts>,
+    counters: Arc<SharedCounters>,
 }
 
 /// The sending half of a session, which ends when its last clone is dropped.
 #[derive(Clone)]
 pub struct Session {
-    desks: Arc<[Desk]>,
+    handles: Arc<[LedgerHandle]>,
     options: SessionOptions,
     _drivers: Arc<JoinSet<()>>,
 }
@@ -98,86 +98,86 @@ impl Session {
         ledgers: &[Arc<Replicas>],
         options: SessionOptions,
     ) -> (Self, mpsc::Receiver<Events>) {
-        let (events, reader) = mpsc::channel(UNREAD);
+        let (events, reader) = mpsc::channel(EVENT_QUEUE);
         let receipts = Arc::new(Mutex::new(Receipts::default()));
         let mut drivers = JoinSet::new();
         let open = |replicas: &Arc<Replicas>| {
             let (commands, inbox) = mpsc::channel(options.max_pending.max(1));
             let covered_weight = AtomicU64::new(INITIAL_WINDOW as u64);
-            let counts = Arc::new(Counts { covered_weight, ..Counts::default() });
+            let counters = Arc::new(SharedCounters { covered_weight, ..SharedCounters::default() });
             let driver = Driver::new(
                 replicas.clone(),
                 ledgers,
                 receipts.clone(),
                 events.clone(),
-                counts.clone(),
+                counters.clone(),
                 options,
             );
             drivers.spawn(driver.run(inbox));
-            Desk { ledger: replicas.ledger, commands, counts }
+            LedgerHandle { ledger: replicas.ledger, commands, counters }
         };
-        let desks = ledgers.iter().map(open).collect();
-        (Self { desks, options, _drivers: Arc::new(drivers) }, reader)
+        let handles = ledgers.iter().map(open).collect();
+        (Self { handles, options, _drivers: Arc::new(drivers) }, reader)
     }
 
     /// Sends a transaction until it is final or turned away. Exactly one event with this [tag](Event::tag)
     /// follows, and then receipts for its messages. Never blocks.
     pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
-        self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag))
+        self.enqueue(transaction.ledger(), PendingTransaction::of(transaction, tag))
     }
 
     /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit.
     /// Without credit it is [`Busy`]. If the replicas say "try later", it is turned away. It may then
     /// still take effect, at most once and not after its [deadline](Transaction::deadline_ms).
     pub fn try_submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
-        self.hand_in(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
+        self.enqueue(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
     }
 
     /// Whether [`try_submit`](Self::try_submit) would find credit on `ledger`.
     pub fn has_credit(&self, ledger: LedgerId) -> bool {
-        self.desk(ledger).is_some_and(|Desk { counts, .. }| {
-            counts.submitted_weight.load(Relaxed) < counts.covered_weight.load(Relaxed)
+        self.handle(ledger).is_some_and(|LedgerHandle { counters, .. }| {
+            counters.submitted_weight.load(Relaxed) < counters.covered_weight.load(Relaxed)
         })
     }
 
     /// Like [`submit`](Self::submit), for bytes that need not be a transaction of that ledger.
     pub fn submit_raw(&self, ledger: LedgerId, bytes: Bytes, tag: u64) -> Result<(), Busy> {
-        self.hand_in(ledger, PendingTransaction::raw(bytes, tag))
+        self.enqueue(ledger, PendingTransaction::raw(bytes, tag))
     }
 
     /// Sends a transaction once, to a replica that would not get it otherwise. No event follows.
     pub fn submit_copy(&self, transaction: Transaction) {
-        if let Some(desk) = self.desk(transaction.ledger()) {
-            let _ = desk.commands.try_send(Command::Copy(transaction));
+        if let Some(handle) = self.handle(transaction.ledger()) {
+            let _ = handle.commands.try_send(Command::Copy(transaction));
         }
     }
 
     /// How many transactions await their outcome.
     pub fn pending(&self) -> usize {
-        self.desks.iter().map(|desk| desk.counts.pending.load(Relaxed)).sum()
+        self.handles.iter().map(|handle| handle.counters.pending.load(Relaxed)).sum()
     }
 
     /// How often a transaction had to be sent again.
     pub fn resent(&self) -> u64 {
-        self.desks.iter().map(|desk| desk.counts.resent.load(Relaxed)).sum()
+        self.handles.iter().map(|handle| handle.counters.resent.load(Relaxed)).sum()
     }
 
-    fn desk(&self, ledger: LedgerId) -> Option<&Desk> {
-        self.desks.iter().find(|desk| desk.ledger == ledger)
+    fn handle(&self, ledger: LedgerId) -> Option<&LedgerHandle> {
+        self.handles.iter().find(|handle| handle.ledger == ledger)
     }
 
-    fn hand_in(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
-        let desk = self.desk(ledger).ok_or(Busy(ledger))?;
-        let (counts, weight) = (&desk.counts, pending.weight() as u64);
+    fn enqueue(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {
+        let handle = self.handle(ledger).ok_or(Busy(ledger))?;
+        let (counters, weight) = (&handle.counters, pending.weight() as u64);
         if pending.gives_up && !self.has_credit(ledger) {
             return Err(Busy(ledger));
         }
-        let has_room = counts.pending.fetch_add(1, Relaxed) < self.options.max_pending;
-        if has_room && desk.commands.try_send(Command::Submit(pending)).is_ok() {
-            counts.submitted_weight.fetch_add(weight, Relaxed);
+        let has_room = counters.pending.fetch_add(1, Relaxed) < self.options.max_pending;
+        if has_room && handle.commands.try_send(Command::Submit(pending)).is_ok() {
+            counters.submitted_weight.fetch_add(weight, Relaxed);
             return Ok(());
         }
-        counts.pending.fetch_sub(1, Relaxed);
+        counters.pending.fetch_sub(1, Relaxed);
         Err(Busy(ledger))
     }
 }

@@ -22,18 +22,18 @@ const MAX_EARLY: usize = 1 << 18;
 /// How many heads are kept though nothing awaited needs them, for acceptances that are learned late.
 const SPARE_HEADS: usize = 1024;
 /// How many ranges of one lane may be looked up at a time.
-const LOOKUPS_A_LANE: usize = 8;
+const LOOKUPS_PER_LANE: usize = 8;
 
 /// Consecutive messages of ours, and a head of the source's lane that includes them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Anchored {
+pub struct SentRange {
     pub lane: Lane,
     pub sequences: Range<Sequence>,
     pub anchor: TreeHead,
 }
 
 #[derive(Default)]
-struct Awaited {
+struct AwaitedLane {
     /// Disjoint ranges by their start: each one's end and anchor.
     ranges: BTreeMap<Sequence, (Sequence, TreeHead)>,
     /// The lane's heads in the unbroken chain of the source's newest headers, by rising size.
@@ -45,7 +45,7 @@ struct Awaited {
     applied: u64,
 }
 
-impl Awaited {
+impl AwaitedLane {
     fn is_in_chain(&self, head: &TreeHead) -> bool {
         let found = self.heads.binary_search_by_key(&head.size, |known| known.size);
         found.is_ok_and(|index| self.heads[index] == *head)
@@ -105,14 +105,14 @@ fn receipts(lane: Lane, sequences: Range<Sequence>, height: Height, applied: &Ap
 
 #[derive(Default)]
 pub struct Receipts {
-    lanes: BTreeMap<Lane, Awaited>,
+    lanes: BTreeMap<Lane, AwaitedLane>,
     /// The digest of each ledger's newest header.
     newest: BTreeMap<LedgerId, Digest>,
 }
 
 impl Receipts {
     /// These messages are ours.
-    pub fn expect(&mut self, Anchored { lane, sequences, anchor }: Anchored) {
+    pub fn expect(&mut self, SentRange { lane, sequences, anchor }: SentRange) {
         let ranges = &mut self.lanes.entry(lane).or_default().ranges;
         match ranges.range_mut(..=sequences.start).next_back() {
             Some((_, (end, known))) if *end >= sequences.start && *known == anchor => {
@@ -185,11 +185,11 @@ impl Receipts {
 
     /// On each lane to `destination`, our first messages whose numbers it has applied, in a block
     /// that we missed or under a head that the source's headers do not bear out.
-    pub fn unsettled(&self, destination: LedgerId) -> impl Iterator<Item = Anchored> {
+    pub fn unsettled(&self, destination: LedgerId) -> impl Iterator<Item = SentRange> {
         let inbound = self.lanes.iter().filter(move |(lane, _)| lane.destination == destination);
         inbound.flat_map(|(&lane, awaited)| {
-            let applied = awaited.ranges.range(..Sequence(awaited.applied)).take(LOOKUPS_A_LANE);
-            applied.map(move |(&start, &(end, anchor))| Anchored {
+            let applied = awaited.ranges.range(..Sequence(awaited.applied)).take(LOOKUPS_PER_LANE);
+            applied.map(move |(&start, &(end, anchor))| SentRange {
                 lane,
                 sequences: start..end,
                 anchor,
@@ -242,7 +242,7 @@ mod tests {
         let parent = receipts.newest.get(&LANE.source).copied().unwrap_or_default();
         let (anchor, header) = (head(sequences.end), header(LANE.source, sequences.end));
         let sequences = Sequence(sequences.start)..Sequence(sequences.end);
-        receipts.expect(Anchored { lane: LANE, sequences, anchor });
+        receipts.expect(SentRange { lane: LANE, sequences, anchor });
         receipts.on_block(&Header { parent, ..header }, events);
     }
 

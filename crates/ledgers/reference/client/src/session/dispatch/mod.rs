@@ -30,10 +30,10 @@ use retry_budget::RetryBudget;
 /// What a transaction counts for against the credit, besides its bytes.
 const OVERHEAD: usize = 256;
 /// The least credit, in bytes: about 8,000 small transactions.
-const LEAST_CREDIT: usize = 4 << 20;
+const MIN_CREDIT: usize = 4 << 20;
 /// Transactions that give up are refused beyond one part in so many of the credit, since their
 /// senders prefer a quick answer.
-const GIVING_UP_PART: usize = 2;
+const WINDOW_DIVISOR: usize = 2;
 
 /// A session's timings on one ledger.
 #[derive(Clone, Copy, Debug)]
@@ -178,7 +178,7 @@ pub struct Dispatch {
     deferred: HashMap<Digest, PendingTransaction>,
     deferred_until: BinaryHeap<Reverse<(Instant, Digest)>>,
     /// Those whose nonce is said to be used, though no block has shown by what.
-    doubtful: VecDeque<Digest>,
+    needs_lookup: VecDeque<Digest>,
     credit: Credit,
     congestion_window: CongestionWindow,
     /// The longest that a transaction has lately taken to become final, or that the ledger has been
@@ -208,8 +208,8 @@ impl Dispatch {
             in_flight_weight: 0,
             deferred: HashMap::new(),
             deferred_until: BinaryHeap::new(),
-            doubtful: VecDeque::new(),
-            credit: Credit::new(LEAST_CREDIT),
+            needs_lookup: VecDeque::new(),
+            credit: Credit::new(MIN_CREDIT),
             congestion_window: CongestionWindow::new(),
             slowest: Duration::ZERO,
             block_at: None,
@@ -341,7 +341,7 @@ impl Dispatch {
 
     /// Returns the transaction once f + 1 replicas have found it invalid, or have said "try later"
     /// and it gives up. A used nonce is never the last word, since the transaction itself may have
-    /// used it: see [`next_doubtful`](Self::next_doubtful).
+    /// used it: see [`next_to_look_up`](Self::next_to_look_up).
     pub fn on_decline(
         &mut self,
         id: &Digest,
@@ -394,7 +394,7 @@ impl Dispatch {
     /// Lets time pass, and sends again what is overdue.
     pub fn on_tick(&mut self, now: Instant) {
         self.credit.expire(self.timing.window, now - self.started);
-        self.congestion_window.on_tick(self.credit.limit() / GIVING_UP_PART);
+        self.congestion_window.on_tick(self.credit.limit() / WINDOW_DIVISOR);
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
         let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());
@@ -406,7 +406,7 @@ impl Dispatch {
 
     fn send_overdue(&mut self, now: Instant) {
         let (faults, timing) = (faults(self.outbox.len()), self.timing);
-        let is_looking_up = !self.doubtful.is_empty();
+        let is_looking_up = !self.needs_lookup.is_empty();
         let (short, usual) =
             (timing.short_timeout.max(self.slowest), timing.timeout.max(2 * self.slowest));
         let due = |it: &PendingTransaction| {
@@ -432,7 +432,7 @@ impl Dispatch {
                 continue;
             }
             if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
-                self.doubtful.push_back(pending.id);
+                self.needs_lookup.push_back(pending.id);
             }
             pending.declines.retain(|it| it.reason != Declined::TryLater);
             pending.send(&self.targets, &mut self.outbox);
@@ -444,8 +444,8 @@ impl Dispatch {
     }
 
     /// An overdue transaction whose nonce is said to be used, which should be looked up.
-    pub fn next_doubtful(&mut self) -> Option<Transaction> {
-        std::iter::from_fn(|| self.doubtful.pop_front())
+    pub fn next_to_look_up(&mut self) -> Option<Transaction> {
+        std::iter::from_fn(|| self.needs_lookup.pop_front())
             .find_map(|id| self.in_flight.get(&id)?.transaction().cloned())
     }
 }

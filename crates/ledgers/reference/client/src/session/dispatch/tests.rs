@@ -54,7 +54,7 @@ fn a_transaction_goes_to_every_replica_and_again_only_when_too_few_have_it() {
 }
 
 #[test]
-fn one_replica_cannot_turn_a_transaction_away_but_two_can() {
+fn one_replica_cannot_make_a_transaction_invalid_but_two_can() {
     let (mut dispatch, now) = four_replicas();
     let id = submit(&mut dispatch, 0);
     sent(&mut dispatch, now);
@@ -98,14 +98,14 @@ fn a_used_nonce_is_looked_up_only_if_no_block_explains_it() {
     }
     dispatch.on_final(&ids[0], now).unwrap();
     dispatch.on_tick(now + 1000 * MS);
-    assert_eq!(Vec::from_iter(std::iter::from_fn(|| dispatch.next_doubtful())), [transaction(1)]);
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| dispatch.next_to_look_up())), [transaction(1)]);
 }
 
 #[test]
 fn a_stalled_ledger_gets_the_least_credit_and_then_four_probes_a_second() {
     let (mut dispatch, start) = four_replicas();
     (0..50_000).for_each(|tag| dispatch.submit(filler(tag)));
-    assert_eq!(sent(&mut dispatch, start)[0], LEAST_CREDIT / 512);
+    assert_eq!(sent(&mut dispatch, start)[0], MIN_CREDIT / 512);
     for second in 1..20 {
         assert_eq!(sent(&mut dispatch, start + 1000 * second * MS), [4; 4]);
     }
@@ -167,10 +167,10 @@ fn a_faulty_replicas_advice_cannot_make_a_transaction_repeat_at_once() {
 #[test]
 fn a_copy_does_not_overtake_a_transaction_that_waits_for_credit() {
     let (mut dispatch, now) = four_replicas();
-    (0..LEAST_CREDIT as u64 / 512).for_each(|tag| dispatch.submit(filler(tag)));
+    (0..MIN_CREDIT as u64 / 512).for_each(|tag| dispatch.submit(filler(tag)));
     submit(&mut dispatch, 0);
     dispatch.send_copy(&transaction(0));
-    assert_eq!(sent(&mut dispatch, now), [LEAST_CREDIT / 512; 4]);
+    assert_eq!(sent(&mut dispatch, now), [MIN_CREDIT / 512; 4]);
     dispatch.on_final(&filler(0).id, now).unwrap();
     assert_eq!(sent(&mut dispatch, now), [1, 1, 1, 2]);
 }

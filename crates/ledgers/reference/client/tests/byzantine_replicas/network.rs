@@ -16,13 +16,13 @@ use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::{
     chain::Chain,
-    replica::{Conduct, Replica},
+    replica::{Behaviour, Replica},
 };
 
 pub const ACCOUNTS: u64 = 8;
 
-pub struct World {
-    pub network: Network,
+pub struct TestNetwork {
+    pub file: Network,
     pub chains: [Arc<Chain>; 2],
     _servers: JoinSet<()>,
 }
@@ -31,12 +31,12 @@ pub fn owner() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }
 
-fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> LedgerEntry {
+fn describe(ledger: LedgerId, listeners: &[TcpListener], behaviour: Behaviour) -> LedgerEntry {
     let replica = |(index, listener): (u16, &TcpListener)| ReplicaEntry {
         identity: testing::replica_key(ledger, index).verifying_key(),
-        address: match (index, conduct) {
-            (0, Conduct::Dead) => "127.0.0.1:1".into(),
-            (_, Conduct::CutOff(replicas)) if index >= replicas => "127.0.0.1:1".into(),
+        address: match (index, behaviour) {
+            (0, Behaviour::Dead) => "127.0.0.1:1".into(),
+            (_, Behaviour::CutOff(replicas)) if index >= replicas => "127.0.0.1:1".into(),
             _ => listener.local_addr().expect("an address").to_string(),
         },
     };
@@ -50,15 +50,15 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], conduct: Conduct) -> Le
     }
 }
 
-impl World {
-    pub fn start(conduct: Conduct) -> Self {
+impl TestNetwork {
+    pub fn start(behaviour: Behaviour) -> Self {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
         let description = Description {
             clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),
-            ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, conduct)).collect(),
+            ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, behaviour)).collect(),
             validators: tidewater_net::ValidatorEntry::join(
                 &testing::committee(0..4),
                 &testing::addresses(&testing::committee(0..4)),
@@ -71,18 +71,18 @@ impl World {
             let chain = Chain::new(network.genesis(), ledger, keys.clone());
             for (index, listener) in (0..).zip(listeners) {
                 let replica = Replica(
-                    match conduct {
-                        Conduct::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
-                        Conduct::Stale if index < 2 => {
+                    match behaviour {
+                        Behaviour::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
+                        Behaviour::Stale if index < 2 => {
                             Chain::new(network.genesis(), ledger, keys.clone())
                         }
                         _ => chain.clone(),
                     },
-                    match (index, conduct) {
-                        (0, _) | (1, Conduct::Stale) | (_, Conduct::Pruned) => conduct,
-                        (2.., Conduct::Stale) | (_, Conduct::Starver) => Conduct::Slow,
-                        (_, Conduct::Early) => Conduct::Late,
-                        _ => Conduct::Honest,
+                    match (index, behaviour) {
+                        (0, _) | (1, Behaviour::Stale) | (_, Behaviour::Pruned) => behaviour,
+                        (2.., Behaviour::Stale) | (_, Behaviour::Starver) => Behaviour::Slow,
+                        (_, Behaviour::Early) => Behaviour::Late,
+                        _ => Behaviour::Honest,
                     },
                 );
                 servers.spawn(async move {
@@ -94,7 +94,7 @@ impl World {
             }
             chain
         });
-        Self { network, chains, _servers: servers }
+        Self { file: network, chains, _servers: servers }
     }
 
     /// From an account of ledger 0 to account `to` of ledger 1.
@@ -103,7 +103,7 @@ impl World {
         let order =
             SendRequest { destination: LedgerId(1), to: AccountId(to), expires_ms: None, payload };
         let action = Action::Send(vec![order]);
-        Transaction::sign(self.network.id(), LedgerId(0), AccountId(from), nonce, action, &owner())
+        Transaction::sign(self.file.id(), LedgerId(0), AccountId(from), nonce, action, &owner())
             .expect("a small transaction")
     }
 
@@ -115,7 +115,7 @@ impl World {
     /// Another history of ledger 0, in which these transactions are all that happened.
     pub fn other_history(&self, transactions: Vec<Transaction>) -> Arc<Chain> {
         let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
-        let chain = Chain::new(self.network.genesis(), LedgerId(0), keys);
+        let chain = Chain::new(self.file.genesis(), LedgerId(0), keys);
         chain.finalize(transactions.into_iter().map(Item::Transaction).collect());
         chain
     }
@@ -125,7 +125,7 @@ impl World {
         let checkpoint = source.tip().header.checkpoint();
         let size = checkpoint.outbound[1].size;
         let delivery = Delivery {
-            certificate: testing::certify(&checkpoint, &self.network.genesis().committee),
+            certificate: testing::certify(&checkpoint, &self.file.genesis().committee),
             batch: BatchWithProof::build(&source.tree(), source.run(0, size), size).expect("held"),
         };
         destination.finalize(vec![Submission::Delivery(delivery).into()]);

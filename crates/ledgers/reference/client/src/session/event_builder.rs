@@ -12,41 +12,41 @@ use tidewater_protocol::{Digest, Header, Lane};
 
 use super::{
     Event, Events,
-    binding::Finding,
     dispatch::{Decline, Dispatch, PendingTransaction},
-    receipts::{Anchored, Receipts},
+    receipt_lookup::Finding,
+    receipts::{Receipts, SentRange},
 };
 use crate::{FinalBlock, nonces::UsedNonce};
 
-pub struct Settle<'a> {
+pub struct EventBuilder<'a> {
     dispatch: &'a mut Dispatch,
     replicas: &'a Replicas,
     now: Instant,
     events: Vec<Event>,
-    notes: Vec<Note>,
+    updates: Vec<ReceiptUpdate>,
 }
 
 /// News for [`Receipts`]. All ledgers share those, so it is gathered first and told at once.
-enum Note {
-    Accepted(Anchored),
+enum ReceiptUpdate {
+    Accepted(SentRange),
     Applied(Box<(Header, Applied)>),
     EndOfBlock(Box<Header>),
     Found(Box<Finding>),
 }
 
-impl<'a> Settle<'a> {
+impl<'a> EventBuilder<'a> {
     pub fn new(dispatch: &'a mut Dispatch, replicas: &'a Replicas, now: Instant) -> Self {
-        Self { dispatch, replicas, now, events: Vec::new(), notes: Vec::new() }
+        Self { dispatch, replicas, now, events: Vec::new(), updates: Vec::new() }
     }
 
     pub fn finish(self, receipts: &mut Receipts) -> Events {
-        let Self { mut events, notes, .. } = self;
-        for note in notes {
+        let Self { mut events, updates, .. } = self;
+        for note in updates {
             match note {
-                Note::Accepted(ours) => receipts.expect(ours),
-                Note::Applied(it) => receipts.on_applied(&it.0, it.1, &mut events),
-                Note::EndOfBlock(header) => receipts.on_block(&header, &mut events),
-                Note::Found(finding) => on_finding(*finding, receipts, &mut events),
+                ReceiptUpdate::Accepted(ours) => receipts.expect(ours),
+                ReceiptUpdate::Applied(it) => receipts.on_applied(&it.0, it.1, &mut events),
+                ReceiptUpdate::EndOfBlock(header) => receipts.on_block(&header, &mut events),
+                ReceiptUpdate::Found(finding) => on_finding(*finding, receipts, &mut events),
             }
         }
         Events { at: Instant::now(), events }
@@ -56,13 +56,13 @@ impl<'a> Settle<'a> {
         let header = block.finality.header();
         self.dispatch.on_block(self.now);
         block.entries.into_iter().for_each(|entry| self.entry(header, entry));
-        self.notes.push(Note::EndOfBlock(header.clone().into()));
+        self.updates.push(ReceiptUpdate::EndOfBlock(header.clone().into()));
     }
 
     /// Returns the transactions whose account should be looked up. A liar and a stale replica may
     /// both miss a new account, so until then "unknown account" counts only as "try later".
     pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) -> Vec<Transaction> {
-        let mut doubtful = Vec::new();
+        let mut needs_lookup = Vec::new();
         for decline in declines {
             let Ok(id) = decline.id[..].try_into().map(Digest) else { continue };
             let (reason, retry_after) =
@@ -72,7 +72,7 @@ impl<'a> Settle<'a> {
             let reason = if is_unknown { Declined::TryLater } else { reason };
             let was_deferred = self.dispatch.deferred(&id).is_some();
             if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
-                self.turn_away(pending, reason, &decline.detail);
+                self.decline_finally(pending, reason, &decline.detail);
             } else if let Some(pending) = self.dispatch.deferred(&id).filter(|_| !was_deferred) {
                 let event =
                     |tag| Event::Deferred { tag, detail: decline.detail.clone(), retry_after };
@@ -81,16 +81,20 @@ impl<'a> Settle<'a> {
                 && let Some(pending) = self.dispatch.get(&id)
                 && pending.declined(reason) >= self.replicas.weak_quorum()
             {
-                doubtful.extend(pending.transaction().cloned());
+                needs_lookup.extend(pending.transaction().cloned());
             }
         }
-        doubtful
+        needs_lookup
     }
 
     /// Learns that as of a quorum's newest block, the key of transaction `id` has no such account.
     pub fn account_missing(&mut self, id: Digest) {
         if let Some(pending) = self.dispatch.remove(&id) {
-            self.turn_away(pending, Declined::Invalid, "there is no such account with this key");
+            self.decline_finally(
+                pending,
+                Declined::Invalid,
+                "there is no such account with this key",
+            );
         }
     }
 
@@ -111,18 +115,19 @@ impl<'a> Settle<'a> {
             Err(None) => return,
         };
         if let Some(pending) = self.dispatch.remove(&id) {
-            self.turn_away(pending, Declined::NonceUsed, detail);
+            self.decline_finally(pending, Declined::NonceUsed, detail);
         }
     }
 
     pub fn messages_found(&mut self, findings: Vec<Finding>) {
-        self.notes.extend(findings.into_iter().map(|finding| Note::Found(finding.into())));
+        self.updates
+            .extend(findings.into_iter().map(|finding| ReceiptUpdate::Found(finding.into())));
     }
 
     fn entry(&mut self, header: &Header, entry: LedgerEvent) {
         match entry {
             LedgerEvent::Applied(applied) => {
-                self.notes.push(Note::Applied((header.clone(), applied).into()))
+                self.updates.push(ReceiptUpdate::Applied((header.clone(), applied).into()))
             }
             LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) => {
                 if let Some(pending) = self.dispatch.on_final(&id, self.now) {
@@ -145,12 +150,12 @@ impl<'a> Settle<'a> {
                 let lane = Lane { source: ledger, destination: span.destination };
                 let Some(&anchor) = header.outbound.get(span.destination.index()) else { continue };
                 let sequences = span.sequences.clone();
-                self.notes.push(Note::Accepted(Anchored { lane, sequences, anchor }));
+                self.updates.push(ReceiptUpdate::Accepted(SentRange { lane, sequences, anchor }));
             }
         }
         let verdicts = std::iter::repeat_n(verdict, pending.tags().count());
         self.events.extend(pending.tags().zip(verdicts).map(|(tag, verdict)| match verdict {
-            TransactionResult::Failed(reason) => Event::Rejected { tag, ledger, height, reason },
+            TransactionResult::Failed(reason) => Event::Failed { tag, ledger, height, reason },
             verdict => {
                 let messages = pending.transaction().map(|sent| verdict.messages(sent));
                 let messages = messages.unwrap_or_default();
@@ -159,9 +164,9 @@ impl<'a> Settle<'a> {
         }));
     }
 
-    fn turn_away(&mut self, pending: PendingTransaction, reason: Declined, detail: &str) {
+    fn decline_finally(&mut self, pending: PendingTransaction, reason: Declined, detail: &str) {
         let ledger = self.replicas.ledger;
-        let event = |tag| Event::TurnedAway { tag, ledger, reason, detail: detail.to_owned() };
+        let event = |tag| Event::Declined { tag, ledger, reason, detail: detail.to_owned() };
         self.events.extend(pending.tags().map(event));
     }
 }

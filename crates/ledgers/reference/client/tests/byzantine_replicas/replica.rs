@@ -27,7 +27,7 @@ use tokio::time::sleep;
 use crate::chain::{Chain, Record};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Conduct {
+pub enum Behaviour {
     Honest,
     /// Refuses connections.
     Dead,
@@ -56,28 +56,28 @@ pub enum Conduct {
 }
 
 #[derive(Clone)]
-pub struct Replica(pub Arc<Chain>, pub Conduct);
+pub struct Replica(pub Arc<Chain>, pub Behaviour);
 
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 impl Replica {
     async fn reply<T>(&self, reply: T) -> Reply<T> {
-        if self.1 == Conduct::Slow {
+        if self.1 == Behaviour::Slow {
             sleep(Duration::from_millis(300)).await;
         }
-        if self.1 == Conduct::Mute { pending().await } else { Ok(Response::new(reply)) }
+        if self.1 == Behaviour::Mute { pending().await } else { Ok(Response::new(reply)) }
     }
 
     async fn caught_up(self) {
-        if self.1 == Conduct::Late {
+        if self.1 == Behaviour::Late {
             _ = self.0.denials.subscribe().wait_for(|count| *count == 3).await;
         }
     }
 
     fn finality(&self, finality: &SignedHeader) -> Bytes {
         let mut finality = finality.clone();
-        finality.header.time_ms += u64::from(self.1 == Conduct::Forger);
+        finality.header.time_ms += u64::from(self.1 == Behaviour::Forger);
         finality.to_bytes()
     }
 
@@ -96,7 +96,7 @@ impl Replica {
         let books = self.0.books.lock();
         transaction.verify(books.header().network).or(Err(Declined::BadSignature))?;
         match books.check_transaction(&transaction) {
-            Ok(()) if self.1 != Conduct::Forger => Ok(Item::Transaction(transaction)),
+            Ok(()) if self.1 != Behaviour::Forger => Ok(Item::Transaction(transaction)),
             Err(InvalidTransaction::NonceUsed { .. }) => Err(Declined::NonceUsed),
             Err(InvalidTransaction::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
             _ => Err(Declined::Invalid),
@@ -105,7 +105,7 @@ impl Replica {
 
     fn take(&self, batch: pb::Transactions) -> pb::Declines {
         let (mut items, mut declines) = (Vec::new(), Vec::new());
-        for bytes in batch.transactions.iter().filter(|_| self.1 != Conduct::Censor) {
+        for bytes in batch.transactions.iter().filter(|_| self.1 != Behaviour::Censor) {
             match self.admit(bytes) {
                 Ok(item) => items.push(item),
                 Err(reason) => {
@@ -114,7 +114,7 @@ impl Replica {
                 }
             }
         }
-        if self.1 != Conduct::Stale {
+        if self.1 != Behaviour::Stale {
             self.0.finalize(items);
         }
         pb::Declines { declines }
@@ -122,9 +122,9 @@ impl Replica {
 
     /// Without a subject, the reply holds only a header.
     async fn look_up(&self, subject: Option<&Subject>) -> Reply<pb::LookupReply> {
-        if self.1 == Conduct::Early {
+        if self.1 == Behaviour::Early {
             sleep(Duration::from_secs(3)).await;
-        } else if self.1 == Conduct::Late && *self.0.denials.borrow() < 3 {
+        } else if self.1 == Behaviour::Late && *self.0.denials.borrow() < 3 {
             self.0.denials.send_modify(|count| *count += 1);
             self.clone().caught_up().await;
             sleep(Duration::from_millis(500)).await;
@@ -134,11 +134,11 @@ impl Replica {
     }
 
     fn find(&self, subject: Option<&Subject>) -> pb::LookupReply {
-        if self.1 == Conduct::Pruned {
+        if self.1 == Behaviour::Pruned {
             return pb::LookupReply { held: pb::Held::Pruned.into(), ..Default::default() };
         }
-        let is_it = |entry: &LedgerEvent| match (subject, entry) {
-            _ if self.1 == Conduct::Forger => true,
+        let matches = |entry: &LedgerEvent| match (subject, entry) {
+            _ if self.1 == Behaviour::Forger => true,
             (
                 Some(Subject::Nonce(wanted)),
                 LedgerEvent::Transaction(TransactionEvent { account, nonce, .. }),
@@ -149,7 +149,7 @@ impl Replica {
             _ => false,
         };
         let found = self.0.history.borrow().iter().find_map(|(finality, entries)| {
-            Receipt::build(finality, entries, entries.iter().position(is_it)?)
+            Receipt::build(finality, entries, entries.iter().position(matches)?)
         });
         let Some(Receipt { signed_header: finality, index, event: entry, path }) = found else {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
@@ -193,7 +193,7 @@ serving! { Ledger {
     }
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Reply<Self::FollowStream> {
-        let (forges, chain, with_blocks) = (self.1 == Conduct::Forger, self.0.clone(), request.get_ref().with_blocks);
+        let (forges, chain, with_blocks) = (self.1 == Behaviour::Forger, self.0.clone(), request.get_ref().with_blocks);
         let blocks = self.records(request.get_ref().from_height).map(move |(finality, mut entries)| {
             if let (true, Some(LedgerEvent::Transaction(TransactionEvent { result: verdict, .. }))) = (forges, entries.first_mut()) {
                 *verdict = TransactionResult::Opened(AccountId(0));
@@ -215,7 +215,7 @@ serving! { Ledger {
         let Some(Account { mut balances, key, .. }) = found else {
             return self.reply(pb::AccountReply { height, ..Default::default() }).await;
         };
-        balances[0] += u64::from(self.1 == Conduct::Forger);
+        balances[0] += u64::from(self.1 == Behaviour::Forger);
         let key = key.expect("no contract").to_bytes();
         self.reply(pb::AccountReply { height, exists: true, balances, key, ..Default::default() }).await
     }
@@ -256,7 +256,7 @@ serving! { Relay {
     async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
         let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
         let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
-        let shows_it = matches!(self.1, Conduct::Slow | Conduct::Forger);
+        let shows_it = matches!(self.1, Behaviour::Slow | Behaviour::Forger);
         let certified = Vec::from_iter(shows_it.then_some(handover));
         self.reply(pb::HandoversReply { certified, ..Default::default() }).await
     }
@@ -267,16 +267,16 @@ serving! { Relay {
 
     async fn read_messages(&self, request: Request<pb::ReadMessagesRequest>) -> Reply<pb::ReadMessagesReply> {
         let span = request.get_ref().sequences.unwrap_or_default();
-        let end = if self.1 == Conduct::Starver { span.start + 1 } else { span.end };
+        let end = if self.1 == Behaviour::Starver { span.start + 1 } else { span.end };
         let end = end.min(request.get_ref().size);
-        let run = self.0.run(span.start + u64::from(self.1 == Conduct::Forger), end);
+        let run = self.0.run(span.start + u64::from(self.1 == Behaviour::Forger), end);
         let excerpt = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
         self.reply(pb::ReadMessagesReply { batch: excerpt.expect("held").to_bytes() }).await
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
         let all = pb::Span { start: 0, end: request.get_ref().size };
-        let granted = (self.1 != Conduct::Starver).then_some(all);
+        let granted = (self.1 != Behaviour::Starver).then_some(all);
         Ok(Response::new(pb::ClaimReply { granted }))
     }
 

@@ -5,27 +5,27 @@ use tidewater_ledger_state::Item;
 use tidewater_net::Dialer;
 use tidewater_protocol::{BatchWithProof, Delivery, Era, LedgerId, Sequence, Submission, testing};
 
-use crate::{replica::Conduct, world::World};
+use crate::{network::TestNetwork, replica::Behaviour};
 
 #[tokio::test]
 async fn a_leaders_copies_of_a_forged_delivery_with_another_era_do_not_make_the_lane_resume_late() {
-    let world = World::start(Conduct::Honest);
-    world.chains[0].finalize(vec![Item::Transaction(world.transfer(1, 0, 2, 5))]);
-    let forged = world.other_history(vec![world.transfer(1, 0, 2, 9)]);
+    let network = TestNetwork::start(Behaviour::Honest);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(1, 0, 2, 5))]);
+    let forged = network.other_history(vec![network.transfer(1, 0, 2, 9)]);
     let checkpoint = forged.tip().header.checkpoint();
     let applied = Delivery {
-        certificate: testing::certify(&checkpoint, &world.network.genesis().committee),
+        certificate: testing::certify(&checkpoint, &network.file.genesis().committee),
         batch: BatchWithProof::build(&forged.tree(), forged.run(0, 1), 1).expect("held"),
     };
     let mut copy = applied.clone();
     copy.certificate.checkpoint.era = Era(1);
     let block = [copy.clone(), applied, copy].map(|it| Submission::Delivery(it).into());
-    world.chains[1].finalize(block.into());
+    network.chains[1].finalize(block.into());
 
-    let client = Client::new(&world.network, &Dialer::anonymous());
-    let lane = &client.examine(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
+    let client = Client::new(&network.file, &Dialer::anonymous());
+    let lane = &client.diff_lanes(LedgerId(1), &[LedgerId(0)]).await.expect("an answer")[0];
     assert_eq!(Vec::from_iter(lane.differences.keys()), [&Sequence(0)]);
-    let sent = world.chains[0].tip().header.outbound[1];
+    let sent = network.chains[0].tip().header.outbound[1];
     let pages = client.resumption(lane, sent).await.expect("an answer");
     assert_eq!((pages[0].from.size, pages[0].reopened.len()), (0, 1));
 }

@@ -20,7 +20,7 @@ use tokio::sync::OnceCell;
 
 use crate::{Client, Error, FinalBlock, blocks::submissions};
 
-const AT_ONCE: usize = 32;
+const CONCURRENT_BLOCKS: usize = 32;
 const READ_BYTES: usize = 4 << 20;
 
 /// A number under which a destination applied something that its source did not send.
@@ -38,7 +38,7 @@ pub struct Difference {
 
 /// What became of one lane.
 #[derive(Clone, Debug)]
-pub struct Examination {
+pub struct LaneDiff {
     /// The lane.
     pub lane: Lane,
     /// How many messages the destination has applied.
@@ -54,7 +54,7 @@ pub struct Examination {
     suffix: Option<(Sequence, MemoryTree)>,
 }
 
-impl Examination {
+impl LaneDiff {
     fn new(lane: Lane, applied: u64) -> Self {
         Self {
             lane,
@@ -111,11 +111,11 @@ impl Finding {
     }
 }
 
-struct Ends {
+struct LaneEnds {
     source: GrpcLedger,
     destination: Arc<Replicas>,
     /// The lane as the source has it now.
-    truth: TreeHead,
+    source_head: TreeHead,
     /// The era of the source that the destination is in.
     adopted: Era,
 }
@@ -123,23 +123,22 @@ struct Ends {
 impl Client {
     /// Compares every message from `sources` that `destination` still remembers with what was sent.
     /// It reads each of the destination's blocks once, however many sources there are.
-    pub async fn examine(
+    pub async fn diff_lanes(
         &self,
         destination: LedgerId,
         sources: &[LedgerId],
-    ) -> Result<Vec<Examination>, Error> {
+    ) -> Result<Vec<LaneDiff>, Error> {
         let tip = self.tip(destination).await?.header().clone();
-        let (mut ends, mut examinations) = (Vec::new(), Vec::new());
+        let (mut ends, mut diffs) = (Vec::new(), Vec::new());
         for &source in sources {
-            let truth = self.tip(source).await?.header().outbound[destination.index()];
-            ends.push(Ends {
+            let source_head = self.tip(source).await?.header().outbound[destination.index()];
+            ends.push(LaneEnds {
                 source: GrpcLedger::new(self.ledger(source)?.clone()),
                 destination: self.ledger(destination)?.clone(),
-                truth,
+                source_head,
                 adopted: tip.adopted[source.index()],
             });
-            examinations
-                .push(Examination::new(Lane { source, destination }, tip.applied[source.index()]));
+            diffs.push(LaneDiff::new(Lane { source, destination }, tip.applied[source.index()]));
         }
 
         let oldest = self.oldest_block(destination, tip.height).await?;
@@ -158,26 +157,26 @@ impl Client {
             }
             stream::iter(lanes.into_iter().map(move |(lane, entries)| {
                 ends[lane]
-                    .judge(height, eras[sources[lane].index()], entries)
+                    .compare_block(height, eras[sources[lane].index()], entries)
                     .map_ok(move |findings| (lane, findings))
             }))
         });
         let add = |(lane, findings): (usize, Vec<_>)| {
-            findings.into_iter().for_each(|finding| examinations[lane].add(finding));
+            findings.into_iter().for_each(|finding| diffs[lane].add(finding));
             ready(Ok(()))
         };
-        findings.buffered(AT_ONCE).try_for_each(add).await?;
-        if last == tip.height { Ok(examinations) } else { Err(LedgerError::Pruned.into()) }
+        findings.buffered(CONCURRENT_BLOCKS).try_for_each(add).await?;
+        if last == tip.height { Ok(diffs) } else { Err(LedgerError::Pruned.into()) }
     }
 
     /// The pages that resume the examined lane, given its head `sent` in the recovery's header: where
     /// the two trees part, as far back as both ledgers still hold them, or where that head ends.
     pub async fn resumption(
         &self,
-        examination: &Examination,
+        diff: &LaneDiff,
         sent: TreeHead,
     ) -> Result<Vec<Resumption>, Error> {
-        let Examination { lane, applied, suffix, .. } = examination;
+        let LaneDiff { lane, applied, suffix, .. } = diff;
         let unknown = (Sequence(*applied), MemoryTree::new());
         let (held_from, tree) =
             suffix.as_ref().filter(|(_, tree)| tree.size() == *applied).unwrap_or(&unknown);
@@ -226,11 +225,11 @@ fn head_after(BatchWithProof { messages: run, proof }: &BatchWithProof) -> Optio
     Some(frontier.head())
 }
 
-impl Ends {
+impl LaneEnds {
     /// Judges the lane's entries in one block. A forger chooses into how many entries a delivery falls,
     /// so the block is fetched at most once, and each delivery is compared once. `era` is the source's
     /// era that the destination was in after the block.
-    async fn judge(
+    async fn compare_block(
         &self,
         height: Height,
         era: Era,
@@ -242,9 +241,9 @@ impl Ends {
         while let Some(mut applied) = entries.next() {
             let claimed = self.source.header_at(applied.certified).await;
             // A header of a later era bears nothing out: a certificate for its lane was forged.
-            let bears_out =
+            let confirms =
                 |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
-            if claimed.is_ok_and(|block| bears_out(block.header())) {
+            if claimed.is_ok_and(|block| confirms(block.header())) {
                 let Applied { mut sequences, head, .. } = applied;
                 while let Some(next) = entries.next_if(|it| it.head == head) {
                     sequences.end = next.sequences.end;
@@ -308,10 +307,11 @@ impl Ends {
         to: LedgerId,
         sequences: Range<Sequence>,
     ) -> Result<Vec<Bytes>, LedgerError> {
-        let mut wanted = sequences.start..sequences.end.min(Sequence(self.truth.size));
+        let mut wanted = sequences.start..sequences.end.min(Sequence(self.source_head.size));
         let mut bodies = Vec::new();
         while !wanted.is_empty() {
-            let run = self.source.read(to, wanted.clone(), self.truth, READ_BYTES).await?.messages;
+            let run =
+                self.source.read(to, wanted.clone(), self.source_head, READ_BYTES).await?.messages;
             bodies.extend(run.iter().map(|(_, body)| Bytes::copy_from_slice(body)));
             wanted.start = run.end();
         }

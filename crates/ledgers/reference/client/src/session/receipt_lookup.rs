@@ -8,7 +8,7 @@ use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{LedgerEvent, Receipt};
 use tidewater_protocol::{Message, MessageId, Sequence};
 
-use super::receipts::Anchored;
+use super::receipts::SentRange;
 use crate::{MessageStatus, lookup::Lookups};
 
 /// How many messages are compared one by one in one attempt, and how many bytes they may have.
@@ -29,9 +29,9 @@ pub enum Finding {
 pub async fn look_up(
     source: Arc<Replicas>,
     destination: &Replicas,
-    ours: Anchored,
+    ours: SentRange,
 ) -> Vec<Finding> {
-    let Anchored { lane, sequences, anchor } = ours;
+    let SentRange { lane, sequences, anchor } = ours;
     let first = MessageId { lane, sequence: sequences.start };
     let receipt = match destination.find_number(first, false).await {
         Ok(MessageStatus::Applied(mut receipts)) => receipts.remove(0),

@@ -1,0 +1,121 @@
+//! A receipt is about the sender's own bytes, and "no" is never the word of too few replicas.
+
+use tidewater_connector::LedgerError;
+use tidewater_ledger_client::{
+    Client, Error, Event, MessageStatus, Session, SessionOptions, TransactionId,
+};
+use tidewater_ledger_state::{AccountId, Action, Item, Transaction, TransactionResult};
+use tidewater_net::Dialer;
+use tidewater_protocol::{LedgerId, MessageId, Sequence};
+
+use crate::{
+    network::{ACCOUNTS, TestNetwork, owner},
+    replica::Behaviour,
+    whatever_one_replica_does,
+};
+
+fn client(network: &TestNetwork) -> Client {
+    Client::new(&network.file, &Dialer::anonymous())
+}
+
+fn first_message() -> MessageId {
+    "0/1/0".parse().expect("a name")
+}
+
+#[tokio::test]
+async fn the_receipt_of_other_bytes_with_the_same_number_is_not_ours() {
+    whatever_one_replica_does(async |network| {
+        network.deliver_from(&network.other_history(vec![network.transfer(0, 0, 0, 1)]));
+        let client = client(&network);
+        let accepted = client.send(network.transfer(0, 0, 0, 500)).await.unwrap();
+        let receipt = client.receipt(&accepted.messages[0]).await;
+        assert_eq!(receipt, Err(Error::Displaced(first_message())));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_session_tells_its_own_messages_in_a_forged_tree_from_those_that_were_displaced() {
+    whatever_one_replica_does(async |network| {
+        let options = SessionOptions::default();
+        let (session, mut events) = Session::start(&network.file, &Dialer::anonymous(), options);
+        let ours = [0, 1].map(|nonce| network.transfer(0, nonce, 0, 10 + nonce));
+        for (tag, transaction) in (0..).zip(&ours) {
+            session.submit(transaction.clone(), tag).unwrap();
+            assert_eq!(events.recv().await.unwrap().events[0].tag(), Some(tag));
+        }
+        let forged = vec![network.transfer(0, 0, 0, 999), ours[1].clone()];
+        network.deliver_from(&network.other_history(forged));
+
+        let mut outcomes = Vec::new();
+        while outcomes.len() < 2 {
+            outcomes.extend(events.recv().await.unwrap().events);
+        }
+        assert!(outcomes.contains(&Event::Displaced(first_message())), "{outcomes:?}");
+        let is_second = |event: &Event| matches!(event, Event::Receipts { sequences, .. } if *sequences == (Sequence(1)..Sequence(2)));
+        assert!(outcomes.iter().any(is_second), "{outcomes:?}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn not_yet_takes_a_quorum_of_replicas() {
+    for cut_off in 1..=3 {
+        let network = TestNetwork::start(Behaviour::CutOff(cut_off));
+        let (client, id) = (client(&network), TransactionId::of(&network.transfer(0, 0, 0, 1)));
+        let message = client.status(first_message()).await;
+        let transaction = client.transaction_by_id(id).await;
+        let answers = (message.clone(), transaction.clone());
+        if cut_off == 3 {
+            assert_eq!(answers, (Ok(MessageStatus::Pending), Err(LedgerError::NotYet.into())));
+        } else {
+            let is_unavailable =
+                |it| matches!(it, Some(Error::Ledger(LedgerError::Unavailable(_))));
+            assert!(
+                is_unavailable(message.err()) && is_unavailable(transaction.err()),
+                "{answers:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_payment_whose_record_is_pruned_is_too_old_to_know_and_has_not_failed() {
+    let network = TestNetwork::start(Behaviour::Pruned);
+    let payment = network.transfer(0, 7, 0, 1);
+    network.chains[0].finalize(vec![Item::Transaction(payment.clone())]);
+    network.chains[0].finalize(Vec::new());
+    assert_eq!(client(&network).send(payment).await, Err(Error::TooOld(7)));
+}
+
+#[tokio::test]
+async fn a_not_yet_that_was_asked_for_before_the_refusals_does_not_make_a_payment_invalid() {
+    let network = TestNetwork::start(Behaviour::Early);
+    let payment = network.transfer(0, 7, 0, 1);
+    network.chains[0].finalize(vec![Item::Transaction(payment.clone())]);
+    network.chains[0].finalize(Vec::new());
+    let accepted = client(&network).send(payment).await.unwrap();
+    assert_eq!(accepted.messages[0].id, first_message());
+}
+
+#[tokio::test]
+async fn a_byzantine_and_a_stale_replica_cannot_show_the_balance_from_before_a_payment() {
+    let network = TestNetwork::start(Behaviour::Stale);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(0, 0, 0, 5))]);
+    let source_head = network.chains[0].books.lock().account(AccountId(0)).unwrap();
+    let batch = client(&network).account(LedgerId(0), AccountId(0)).await.unwrap();
+    assert_eq!(batch.balances, source_head.balances);
+}
+
+#[tokio::test]
+async fn a_byzantine_and_a_stale_replica_cannot_call_a_new_accounts_transaction_invalid() {
+    let network = TestNetwork::start(Behaviour::Stale);
+    let open = |account| {
+        let (action, account) = (Action::Open { key: owner().verifying_key() }, AccountId(account));
+        Transaction::sign(network.file.id(), LedgerId(0), account, 0, action, &owner()).unwrap()
+    };
+    network.chains[0].finalize(vec![Item::Transaction(open(0))]);
+    // The first number after the funded accounts is the example contract's.
+    let accepted = client(&network).send(open(ACCOUNTS + 1)).await.unwrap();
+    assert_eq!(accepted.verdict, TransactionResult::Opened(AccountId(ACCOUNTS + 2)));
+}
