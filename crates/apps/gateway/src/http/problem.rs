@@ -111,9 +111,7 @@ impl From<Error> for Problem {
             Error::Displaced(_) => ProblemKind::Displaced,
             Error::Ledger(LedgerError::Unavailable(_)) => ProblemKind::Unavailable,
             Error::Invalid(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
-            Error::Invalid(..) | Error::Failed(_) | Error::WrongKey(..) => {
-                ProblemKind::Invalid
-            }
+            Error::Invalid(..) | Error::Failed(_) | Error::WrongKey(..) => ProblemKind::Invalid,
             Error::Encoding(_) => ProblemKind::Malformed,
         };
         kind.because(error)

@@ -21,7 +21,7 @@ use hashbrown::HashMap;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::Transaction;
 use tidewater_net::Credit;
-use tidewater_protocol::{Decode, Digest, faults};
+use tidewater_protocol::{Decode, Digest, faults, quorum};
 
 use congestion_window::CongestionWindow;
 pub use congestion_window::INITIAL_WINDOW;
@@ -232,7 +232,8 @@ impl Dispatch {
     /// The total weight of all submissions so far that the credit covers. It is cumulative, like a
     /// window in TCP, so a submitter on another thread can hold its own total against it.
     pub fn covered_weight(&self) -> u64 {
-        self.dequeued_weight - self.in_flight_weight as u64 + self.congestion_window.limit() as u64
+        let window = self.congestion_window.limit().min(self.credit.limit() / WINDOW_DIVISOR);
+        self.dequeued_weight - self.in_flight_weight as u64 + window as u64
     }
 
     /// Sends a transaction once more, to one replica. A copy of the newest submission
@@ -317,7 +318,7 @@ impl Dispatch {
         self.slowest = self.slowest.max(latency);
         self.retries.on_answer(now);
         self.credit.earn(pending.weight(), now - self.started);
-        self.congestion_window.on_final(pending.weight(), latency > 2 * self.timing.window);
+        self.congestion_window.on_final(pending.weight(), now - self.started);
         Some(pending)
     }
 
@@ -364,14 +365,18 @@ impl Dispatch {
         // The least of f + 1 is no more than an honest replica advised.
         let waits = pending.declines.iter().filter(|it| it.reason == Declined::TryLater);
         let retry_after = waits.map(|it| it.retry_after).min().unwrap_or_default();
-        if lacks_room && refusals == faults + 1 && retry_after.is_zero() {
+        let is_full = lacks_room && retry_after.is_zero();
+        if is_full && refusals == faults + 1 {
             self.congestion_window.on_refusal(pending.weight());
         }
         if pending.declined_as_invalid() > faults {
             self.retries.on_answer(now);
             return self.remove(id);
         } else if must_wait && pending.gives_up {
-            return self.remove(id);
+            // Until a quorum has refused it, an honest replica may hold it and will propose it.
+            let may_be_held =
+                is_full && refusals < quorum(self.outbox.len()).min(self.targets.len());
+            return if may_be_held { None } else { self.remove(id) };
         }
         if must_wait && !retry_after.is_zero() {
             let pending = self.remove(id)?;
@@ -394,7 +399,7 @@ impl Dispatch {
     /// Lets time pass, and sends again what is overdue.
     pub fn on_tick(&mut self, now: Instant) {
         self.credit.expire(self.timing.window, now - self.started);
-        self.congestion_window.on_tick(self.credit.limit() / WINDOW_DIVISOR);
+        self.congestion_window.on_tick(2 * self.timing.window, now - self.started);
         // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
         let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());

@@ -234,7 +234,7 @@ fn an_overload_is_refused_at_once_and_costs_neither_throughput_nor_a_long_queue(
 }
 
 #[test]
-fn only_two_busy_replicas_make_a_transaction_wait_or_give_up() {
+fn two_full_replicas_make_a_transaction_wait_and_only_a_quorum_makes_it_give_up() {
     let (mut dispatch, now) = four_replicas();
     let patient = submit(&mut dispatch, 0);
     dispatch.submit(PendingTransaction::of(transaction(1), 1).giving_up());
@@ -243,7 +243,10 @@ fn only_two_busy_replicas_make_a_transaction_wait_or_give_up() {
         let busy = decline(replica, Declined::TryLater);
         [patient, transaction(1).id()].map(|id| dispatch.on_decline(&id, busy, now).is_some())
     });
-    assert_eq!(ended, [[false, false], [false, true]]);
+    assert_eq!(ended, [[false, false], [false, false]]);
+    assert!(
+        dispatch.on_decline(&transaction(1).id(), decline(2, Declined::TryLater), now).is_some()
+    );
     assert_eq!(sent(&mut dispatch, now + 50 * MS), [0; 4]);
     assert_eq!(sent(&mut dispatch, now + 100 * MS), [1; 4]);
 }
