@@ -90,7 +90,7 @@ impl Feed for Blocks {
         if matches!(miss, ReplicaError::Pruned) {
             self.pruned.insert(replica);
         }
-        self.pruned.len() > self.replicas.len() - self.replicas.weak_quorum()
+        self.replicas.quorums.is_quorum(self.pruned.len())
     }
 }
 

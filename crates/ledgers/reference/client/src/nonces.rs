@@ -57,7 +57,7 @@ impl Client {
         let question = |stub: Stub| async move {
             Ok(stub.ledger().balances(request).await?.into_inner().next_nonces)
         };
-        let is_enough = |pages: &[Vec<u64>]| pages.len() >= replicas.quorums.quorum;
+        let is_enough = |pages: &[Vec<u64>]| replicas.quorums.is_quorum(pages.len());
         let pages = replicas.gather(question, is_enough).await?;
         let nonces = Vec::from_iter((0..).map_while(|index| {
             replicas.quorums.reached(pages.iter().filter_map(|page| page.get(index).copied()))
@@ -83,8 +83,8 @@ impl UsedNonce {
     /// used **before the lookup began**. Only then has one honest replica said both, in that order.
     pub fn infer(quorums: Quorums, used_reports: usize, absence: &LedgerError) -> Option<Self> {
         match absence {
-            LedgerError::NotYet if used_reports >= quorums.quorum => Some(Self::Retired),
-            LedgerError::Pruned if used_reports >= quorums.quorum => Some(Self::TooOld),
+            LedgerError::NotYet if quorums.is_quorum(used_reports) => Some(Self::Retired),
+            LedgerError::Pruned if quorums.is_quorum(used_reports) => Some(Self::TooOld),
             _ => None,
         }
     }

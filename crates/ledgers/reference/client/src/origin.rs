@@ -41,8 +41,8 @@ impl Client {
     /// The same, if f + 1 replicas, and so an honest one, say that it has reached them.
     pub async fn confirmed_arrived_ms(&self, id: TransactionId) -> Option<u64> {
         let arrivals = self.arrivals(id).await;
-        let is_vouched = arrivals.len() >= self.ledger(id.ledger).ok()?.weak_quorum();
-        arrivals.into_iter().min().filter(|_| is_vouched)
+        let is_confirmed = self.ledger(id.ledger).ok()?.quorums.confirms(arrivals.len());
+        arrivals.into_iter().min().filter(|_| is_confirmed)
     }
 
     async fn arrivals(&self, id: TransactionId) -> Vec<u64> {

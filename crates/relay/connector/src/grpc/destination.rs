@@ -1,7 +1,7 @@
 //! The implementation of [`Destination`] over gRPC.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     ops::Range,
     time::{Instant, SystemTime},
 };
@@ -11,14 +11,14 @@ use futures::stream::BoxStream;
 use tidewater_net::async_trait;
 use tidewater_protocol::{
     Certificate, Chain, Decode, Delivery, Encode, Epoch, Era, Evidence, Height, LedgerId,
-    MAX_MEMBERS, RECENT_CERTIFICATES, Sequence, Submission, quorum,
+    MAX_MEMBERS, RECENT_CERTIFICATES, Sequence, Submission,
 };
 use tokio::task::spawn_blocking;
 
 use super::{GrpcLedger, inbound::inbound, uploads::Uploads};
 use crate::{
     Destination, HANDOVERS_PER_PAGE, InboundEvent, LedgerError, SubmitResult, pb,
-    replicas::{DEADLINE, ReplicaError, Replicas, Route, Stub},
+    replicas::{DEADLINE, Quorums, ReplicaError, Replicas, Route, Stub},
 };
 
 /// The most evidence that is read from one replica, in items and in bytes.
@@ -75,9 +75,9 @@ impl Destination for GrpcLedger {
     }
 
     async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError> {
-        let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
+        let enough = |lists: &[_]| self.replicas.quorums.is_quorum(lists.len());
         let lists = self.replicas.gather(all_evidence, enough).await?;
-        let pieces = distinct(&lists, self.replicas.weak_quorum(), 0);
+        let pieces = distinct(&lists, self.replicas.quorums, 0);
         // Decoding has a deadline, because its thread cannot be cancelled and a captured ledger can
         // list keys that take a minute to decode.
         let deadline = Instant::now() + 3 * DEADLINE;
@@ -105,11 +105,11 @@ impl Destination for GrpcLedger {
             let fits = certificates.len() <= NEWEST_CERTIFICATES + page_size;
             ReplicaError::unless(fits, "too many certificates").map(|()| certificates)
         };
-        let enough = |lists: &[_]| lists.len() >= quorum(self.replicas.len());
+        let enough = |lists: &[_]| self.replicas.quorums.is_quorum(lists.len());
         let lists = self.replicas.gather(request_fn, enough).await?;
         // The newest certificates count even from one replica: a forger can replace them in every
         // block, so that no two replicas report the same.
-        let certificates = distinct(&lists, self.replicas.weak_quorum(), NEWEST_CERTIFICATES);
+        let certificates = distinct(&lists, self.replicas.quorums, NEWEST_CERTIFICATES);
         decode(|| certificates.into_iter().flat_map(Certificate::from_bytes).collect()).await
     }
 
@@ -130,16 +130,13 @@ impl Destination for GrpcLedger {
 }
 
 /// Merges the replicas' lists, in order and without duplicates. An item is kept if it is in
-/// `weak_quorum` lists, or among the first `lone` items of any list.
-fn distinct(lists: &[Vec<Bytes>], weak_quorum: usize, lone: usize) -> Vec<Bytes> {
-    let mut counts = HashMap::<&Bytes, usize>::new();
-    for item in lists.iter().flat_map(HashSet::<&Bytes>::from_iter) {
-        *counts.entry(item).or_default() += 1;
-    }
+/// f + 1 lists, or among the first `lone` items of any list.
+fn distinct(lists: &[Vec<Bytes>], quorums: Quorums, lone: usize) -> Vec<Bytes> {
+    let (confirmed, mut seen) = (quorums.confirmed_items(lists), HashSet::new());
     let mut items = Vec::from_iter(lists.iter().flat_map(|list| list.iter().enumerate()));
-    items.retain(|(index, item)| *index < lone || counts[item] >= weak_quorum);
+    items.retain(|(index, item)| *index < lone || confirmed.contains(item));
     items.sort_by_key(|(index, _)| *index);
-    items.into_iter().filter_map(|(_, item)| counts.remove(item).map(|_| item.clone())).collect()
+    items.into_iter().filter(|(_, item)| seen.insert(*item)).map(|(_, item)| item.clone()).collect()
 }
 
 /// Runs `work` on a blocking thread, since BLS keys are slow to decode and the caller's thread

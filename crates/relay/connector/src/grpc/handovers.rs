@@ -8,14 +8,14 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tidewater_protocol::{
     Chain, Checkpoint, Committee, CommitteeChange, Decode, Encode, Epoch, Era, Handover,
-    RecoveryProof, SignedHeader, quorum,
+    RecoveryProof, SignedHeader,
 };
 use tokio::time::Instant;
 
 use super::{GrpcLedger, response_filter::ResponseFilter};
 use crate::{
     AwaitedHandover, EPOCHS_PER_READ, Handovers, LedgerError, pb,
-    replicas::{ReplicaError, Replicas, Stub},
+    replicas::{Quorums, ReplicaError, Replicas, Stub},
 };
 
 /// The bound on a reply, which fits a recovery and [`EPOCHS_PER_READ`] epochs of the largest
@@ -72,14 +72,14 @@ impl GrpcLedger {
         };
         // A quorum of replies includes f + 1 honest ones, however fast the Byzantine replicas are.
         // While the replies differ, a further one may bring an item to f + 1, so we wait for it.
-        let quorum = quorum(self.replicas.len());
+        let quorums = self.replicas.quorums;
         let enough = |replies: &[pb::HandoversReply]| {
             let is_same = |it: &&pb::HandoversReply| {
                 (&it.certified, &it.changes) == (&replies[0].certified, &replies[0].changes)
             };
-            replies.iter().filter(is_same).count() >= quorum
+            quorums.is_quorum(replies.iter().filter(is_same).count())
         };
-        let replies = self.replicas.gather_at_least(quorum, request_fn, enough).await?;
+        let replies = self.replicas.gather_at_least(Quorums::is_quorum, request_fn, enough).await?;
 
         // Decoding gets its own thread, because the caller's thread serves other ledgers too.
         let (handover_limit, recovery) = (self.handover_limit.clone(), self.recovery.clone());

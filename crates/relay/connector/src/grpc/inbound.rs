@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 
 use super::report_filter::ReportFilter;
-use crate::{InboundEvent, InboundLane, pb, replicas::Replicas};
+use crate::{
+    InboundEvent, InboundLane, pb,
+    replicas::{Quorums, Replicas},
+};
 use bytes::Bytes;
 use futures::{
     StreamExt,
@@ -14,7 +17,7 @@ use futures::{
 };
 use tidewater_net::{Resumed, resume};
 use tidewater_protocol::{
-    Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence, faults, quorum,
+    Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence,
 };
 
 /// The most certificates that are read from one update.
@@ -52,8 +55,7 @@ struct Reports {
 struct LaneTracker {
     /// The reports on each lane, indexed by source.
     lanes: Vec<Reports>,
-    weak_quorum: usize,
-    quorum: usize,
+    quorums: Quorums,
     certificates: ReportFilter,
     /// The last report of each connected replica.
     heights: BTreeMap<usize, Height>,
@@ -65,8 +67,7 @@ impl LaneTracker {
     fn new(ledgers: usize, replicas: usize) -> Self {
         Self {
             lanes: vec![Reports::default(); ledgers],
-            weak_quorum: faults(replicas) + 1,
-            quorum: quorum(replicas),
+            quorums: Quorums::of(replicas),
             certificates: ReportFilter::new(replicas),
             heights: BTreeMap::new(),
             reached: None,
@@ -77,7 +78,7 @@ impl LaneTracker {
         let Resumed::Item(update) = event else {
             self.lanes.iter_mut().for_each(|lane| _ = lane.latest.remove(&replica));
             self.heights.remove(&replica);
-            self.reached.take_if(|_| self.heights.len() < self.weak_quorum);
+            self.reached.take_if(|_| !self.quorums.confirms(self.heights.len()));
             return Vec::new();
         };
         let lanes = update.lanes.into_iter().take(self.lanes.len());
@@ -92,50 +93,33 @@ impl LaneTracker {
 
     fn on_height(&mut self, replica: usize, height: Height) {
         self.heights.insert(replica, height);
-        let mut heights: Vec<_> = self.heights.values().copied().collect();
-        heights.sort_unstable();
-        let reached_by_weak_quorum = heights.into_iter().nth_back(self.weak_quorum - 1);
-        if let Some(height) =
-            reached_by_weak_quorum.filter(|_| reached_by_weak_quorum > self.reached)
-        {
+        let reached = self.quorums.reached(self.heights.values().map(|it| it.0)).map(Height);
+        if let Some(height) = reached.filter(|_| reached > self.reached) {
             self.certificates.on_height(height);
-            self.reached = reached_by_weak_quorum;
+            self.reached = reached;
         }
     }
 
     fn on_lane(&mut self, replica: usize, report: pb::InboundLane) -> Option<InboundLane> {
         let source = LedgerId(report.source.try_into().ok()?);
         let Reports { latest, confirmed } = self.lanes.get_mut(source.index())?;
-        let is_back = latest.insert(replica, report).is_none() && latest.len() == self.weak_quorum;
-        let reached_by_weak_quorum = |before: Option<u64>, field: fn(&pb::InboundLane) -> u64| {
-            let mut values: Vec<_> = latest.values().map(field).collect();
-            values.sort_unstable();
-            // A number decreases only if a quorum reports less, as after a governance recovery.
-            let stands = |before: &u64| values.get(self.quorum - 1).is_none_or(|v| v >= before);
-            values
-                .iter()
-                .copied()
-                .nth_back(self.weak_quorum - 1)
-                .map(|value| before.filter(stands).map_or(value, |before| before.max(value)))
+        let is_back =
+            latest.insert(replica, report).is_none() && self.quorums.newly_confirms(latest.len());
+        let reached = |previous: Option<u64>, field: fn(&pb::InboundLane) -> u64| {
+            self.quorums.reached_since(previous.unwrap_or(0), latest.values().map(field))
         };
         let lane = InboundLane {
             source,
-            cursor: Sequence(reached_by_weak_quorum(
-                confirmed.map(|lane| lane.cursor.0),
-                |lane| lane.cursor,
-            )?),
-            era: Era(reached_by_weak_quorum(confirmed.map(|lane| lane.era.0), |lane| lane.era)?),
-            epoch: Epoch(reached_by_weak_quorum(confirmed.map(|lane| lane.epoch.0), |lane| {
-                lane.epoch
-            })?),
-            acknowledged: reached_by_weak_quorum(
-                confirmed.map(|lane| lane.acknowledged),
-                |lane| lane.acknowledged,
-            )?,
-            frozen: reached_by_weak_quorum(None, |lane| lane.frozen.into())? == 1,
+            cursor: Sequence(reached(confirmed.map(|lane| lane.cursor.0), |lane| lane.cursor)?),
+            era: Era(reached(confirmed.map(|lane| lane.era.0), |lane| lane.era)?),
+            epoch: Epoch(reached(confirmed.map(|lane| lane.epoch.0), |lane| lane.epoch)?),
+            acknowledged: reached(confirmed.map(|lane| lane.acknowledged), |lane| {
+                lane.acknowledged
+            })?,
+            frozen: reached(None, |lane| lane.frozen.into())? == 1,
             paused: (1..).zip(Pause::ALL).find_map(|(code, pause)| {
                 let reports = latest.values().filter(|lane| lane.paused == code);
-                (reports.count() >= self.weak_quorum).then_some(pause)
+                self.quorums.confirms(reports.count()).then_some(pause)
             }),
         };
         (confirmed.replace(lane) != Some(lane) || is_back).then_some(lane)

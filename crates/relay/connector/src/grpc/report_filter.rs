@@ -7,7 +7,9 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use tidewater_protocol::{Digest, Height, faults};
+use tidewater_protocol::{Digest, Height};
+
+use crate::replicas::Quorums;
 
 /// How many unconfirmed reports of one replica are passed on.
 const UNCONFIRMED_BUDGET: usize = 64;
@@ -54,8 +56,8 @@ impl ReportFilter {
         }
         let earlier = self.reporters.iter().filter_map(|reporter| reporter.said.get(&report));
         let (others, is_known) = earlier.fold((0, false), |(n, any), told| (n + 1, any || *told));
-        let faults = faults(self.reporters.len());
-        if others == faults {
+        let quorums = Quorums::of(self.reporters.len());
+        if quorums.newly_confirms(others + 1) {
             for reporter in
                 self.reporters.iter_mut().filter(|it| it.said.get(&report) == Some(&true))
             {
@@ -63,10 +65,11 @@ impl ReportFilter {
             }
         }
         let reporter = &mut self.reporters[replica];
-        let is_charged = !is_known && others < faults && reporter.unconfirmed < UNCONFIRMED_BUDGET;
+        let is_charged =
+            !is_known && !quorums.confirms(others + 1) && reporter.unconfirmed < UNCONFIRMED_BUDGET;
         reporter.unconfirmed += usize::from(is_charged);
         reporter.remember(report, is_charged);
-        is_charged || !is_known && others == faults
+        is_charged || !is_known && quorums.newly_confirms(others + 1)
     }
 }
 

@@ -4,18 +4,16 @@
 //! replicas is useful only if the caller can verify it. BLS keys are slow to decode, so only a few
 //! small items of that kind are decoded.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bytes::Bytes;
 use tidewater_protocol::Decode;
 
-use crate::replicas::Replicas;
+use crate::replicas::{Quorums, Replicas};
 
 /// How many unconfirmed items are decoded from each replica.
 const MAX_UNCONFIRMED: usize = 4;
 
 pub struct ResponseFilter {
-    weak_quorum: usize,
+    quorums: Quorums,
     /// The most BLS keys in an unconfirmed item.
     keys: usize,
 }
@@ -23,31 +21,23 @@ pub struct ResponseFilter {
 impl ResponseFilter {
     /// Creates the filter for one ledger.
     pub fn of(replicas: &Replicas) -> Self {
-        Self { weak_quorum: replicas.weak_quorum(), keys: 2 * replicas.genesis.committee.len() }
+        Self { quorums: replicas.quorums, keys: 2 * replicas.genesis.committee.len() }
     }
 
     /// The items that f + 1 replicas list.
     pub fn confirmed<T: Decode>(&self, lists: &[Vec<Bytes>]) -> Vec<T> {
-        self.confirmed_bytes(lists).into_iter().cloned().flat_map(T::from_bytes).collect()
+        self.quorums.confirmed_items(lists).into_iter().cloned().flat_map(T::from_bytes).collect()
     }
 
     /// Returns the confirmed items, and a few unconfirmed ones from each replica. The caller must
     /// verify them.
     pub fn candidates<T: Decode>(&self, lists: &[Vec<Bytes>]) -> Vec<T> {
-        let confirmed = self.confirmed_bytes(lists);
+        let confirmed = self.quorums.confirmed_items(lists);
         let lone = lists
             .iter()
             .flat_map(|it| it.iter().filter(|it| !confirmed.contains(it)).take(MAX_UNCONFIRMED));
         let lone = lone.flat_map(|item| T::with_keys_up_to(self.keys, item.clone()));
         self.confirmed(lists).into_iter().chain(lone).collect()
-    }
-
-    fn confirmed_bytes<'a>(&self, lists: &'a [Vec<Bytes>]) -> BTreeSet<&'a Bytes> {
-        let mut counts = BTreeMap::<&Bytes, usize>::new();
-        for item in lists.iter().flat_map(BTreeSet::from_iter) {
-            *counts.entry(item).or_default() += 1;
-        }
-        counts.into_iter().filter(|(_, count)| *count >= self.weak_quorum).map(|it| it.0).collect()
     }
 }
 
@@ -59,7 +49,7 @@ mod tests {
     use super::*;
 
     fn filter_replies(lists: Vec<Vec<Bytes>>) -> Vec<Committee> {
-        ResponseFilter { weak_quorum: 2, keys: 8 }.confirmed(&lists)
+        ResponseFilter { quorums: Quorums::of(4), keys: 8 }.confirmed(&lists)
     }
 
     fn altered(to: usize) -> Bytes {
@@ -87,7 +77,7 @@ mod tests {
     #[test]
     fn a_byzantine_replica_gets_only_a_few_small_committees_decoded() {
         let filter_replies = |lists: Vec<_>| {
-            ResponseFilter { weak_quorum: 2, keys: 8 }.candidates::<Committee>(&lists)
+            ResponseFilter { quorums: Quorums::of(4), keys: 8 }.candidates::<Committee>(&lists)
         };
         assert_eq!(filter_replies(vec![(0..20).map(altered).collect()]).len(), MAX_UNCONFIRMED);
         assert_eq!(filter_replies(vec![vec![committee(0..9).to_bytes()]]), []);

@@ -13,7 +13,7 @@ use std::{
 
 use crate::{
     SubmitResult, pb,
-    replicas::{DEADLINE, Replicas, Stub},
+    replicas::{DEADLINE, Quorums, Replicas, Stub},
 };
 use bytes::Bytes;
 use futures::StreamExt;
@@ -36,8 +36,7 @@ struct PendingSubmission {
 
 struct PendingSubmissions {
     open: Mutex<HashMap<u64, PendingSubmission>>,
-    replicas: usize,
-    weak_quorum: usize,
+    quorums: Quorums,
 }
 
 impl PendingSubmissions {
@@ -53,17 +52,16 @@ impl PendingSubmissions {
     }
 
     fn decide(&self, results: &BTreeMap<usize, SubmitResult>) -> Option<SubmitResult> {
-        let witnessed = |kind: fn(&SubmitResult) -> bool| {
+        let confirmed = |kind: fn(&SubmitResult) -> bool| {
             let mut alike = results.values().filter(|result| kind(result));
-            alike.nth(self.weak_quorum - 1).cloned()
+            self.quorums.confirms(alike.clone().count()).then(|| alike.next_back().cloned())?
         };
-        witnessed(|v| matches!(v, SubmitResult::Redundant))
-            .or(witnessed(|v| matches!(v, SubmitResult::Accepted | SubmitResult::Redundant))
+        confirmed(|v| matches!(v, SubmitResult::Redundant))
+            .or(confirmed(|v| matches!(v, SubmitResult::Accepted | SubmitResult::Redundant))
                 .and(Some(SubmitResult::Accepted)))
-            .or(witnessed(|v| matches!(v, SubmitResult::NotYet)))
-            .or(witnessed(|v| matches!(v, SubmitResult::Invalid(_))))
-            .or((results.len() > self.replicas - self.weak_quorum)
-                .then_some(SubmitResult::TryLater))
+            .or(confirmed(|v| matches!(v, SubmitResult::NotYet)))
+            .or(confirmed(|v| matches!(v, SubmitResult::Invalid(_))))
+            .or(self.quorums.is_quorum(results.len()).then_some(SubmitResult::TryLater))
     }
 }
 
@@ -85,9 +83,8 @@ pub struct Uploads {
 
 impl Uploads {
     pub fn start(replicas: &Replicas, stub: fn(&Replicas, usize) -> Stub) -> Self {
-        let (count, weak_quorum) = (replicas.len(), replicas.weak_quorum());
-        let pending =
-            Arc::new(PendingSubmissions { open: Mutex::default(), replicas: count, weak_quorum });
+        let (count, quorums) = (replicas.len(), replicas.quorums);
+        let pending = Arc::new(PendingSubmissions { open: Mutex::default(), quorums });
         let queues: Vec<_> = (0..count).map(|_| SendQueue::new(QUEUE_BYTES)).collect();
         let cpu = CpuShare::of_cores(REPLY_CORES);
         let link = |r: usize| {

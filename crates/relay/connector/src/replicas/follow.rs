@@ -112,7 +112,7 @@ pub fn follow<F: Feed>(replicas: Arc<Replicas>, feed: F) -> BoxStream<'static, F
 impl<F: Feed> Follower<F> {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Option<F::Item>> {
         let mut index = 0;
-        while index < self.replicas.weak_quorum() {
+        while index < self.replicas.quorums.fewest_to_ask() {
             if index == self.active.len() {
                 self.open_next();
             }

@@ -132,11 +132,6 @@ impl Replicas {
         1024 + 2304 * self.genesis.ledgers.len() + 66 * self.len()
     }
 
-    /// f + 1: the fewest replicas among which one is honest.
-    pub fn weak_quorum(&self) -> usize {
-        self.quorums.weak_quorum
-    }
-
     /// The connection to a replica for small messages.
     pub fn stub(&self, replica: usize) -> Stub {
         self.small[replica].clone()
@@ -167,12 +162,16 @@ impl Replicas {
                 .into_inner();
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
-        let asked = FuturesUnordered::from_iter((0..self.len()).map(request_fn));
-        let tips = asked.filter_map(|tip| std::future::ready(tip.ok())).take(self.quorums.quorum);
-        let tips: Vec<_> = timeout(DEADLINE, tips.collect()).await.unwrap_or_default();
-        let newest = tips.iter().max_by_key(|tip| tip.header().position()).cloned();
-        newest
-            .filter(|_| tips.len() == self.quorums.quorum)
+        let mut asked = FuturesUnordered::from_iter((0..self.len()).map(request_fn));
+        let (deadline, mut tips) = (Instant::now() + DEADLINE, Vec::new());
+        while !self.quorums.is_quorum(tips.len()) {
+            let Ok(Some(tip)) = timeout_at(deadline, asked.next()).await else {
+                return Err(self.quorums.absence(&[]));
+            };
+            tips.extend(tip);
+        }
+        tips.into_iter()
+            .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
     }
 
@@ -183,7 +182,7 @@ impl Replicas {
             let reply = stub.relay().status(pb::StatusRequest {}).await?.into_inner();
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
-        let tips = self.gather(request_fn, |tips| tips.len() >= self.quorums.quorum).await?;
+        let tips = self.gather(request_fn, |tips| self.quorums.is_quorum(tips.len())).await?;
         tips.into_iter()
             .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
@@ -216,7 +215,7 @@ impl Replicas {
             // Once a quorum has replied, a silent replica gets only one more hedging delay.
             let said =
                 errors.iter().filter(|error| !matches!(error, ReplicaError::Failed(_))).count();
-            let last = order.len() == 0 && said >= self.quorums.quorum;
+            let last = order.len() == 0 && self.quorums.is_quorum(said);
             let until = if order.len() > 0 || last { Instant::now() + hedge } else { deadline };
             match timeout_at(until.min(deadline), asked.next()).await {
                 Ok(Some((replica, began, Ok(answer)))) => {
@@ -260,13 +259,13 @@ impl Replicas {
     where
         F: Future<Output = Result<T, ReplicaError>>,
     {
-        self.gather_at_least(self.weak_quorum(), request_fn, enough).await
+        self.gather_at_least(Quorums::confirms, request_fn, enough).await
     }
 
     /// Like [`Self::gather`], but waits until the deadline for the first `least` answers.
     pub async fn gather_at_least<T, F>(
         &self,
-        least: usize,
+        suffices: fn(Quorums, usize) -> bool,
         request_fn: impl Fn(Stub) -> F,
         enough: impl Fn(&[T]) -> bool,
     ) -> Result<Vec<T>, LedgerError>
@@ -284,7 +283,7 @@ impl Replicas {
             if enough(&answers) {
                 break;
             }
-            if answers.len() >= least {
+            if suffices(self.quorums, answers.len()) {
                 until = until.min(Instant::now() + began.elapsed() + MIN_HEDGE_DELAY);
             }
         }

@@ -5,6 +5,11 @@
 //! signed every final block and any two quorums share an honest replica. With fewer replies the
 //! answer is [`LedgerError::Unavailable`], which means "cannot tell" and must never be shown as
 //! "no".
+//!
+//! Every decision of the connector and the SDK that rests on a number of replies is made here. A
+//! ledger with fewer than four replicas has f = 0, so each of its replicas is believed.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::ReplicaError;
 use crate::LedgerError;
@@ -14,15 +19,45 @@ use tidewater_protocol::{faults, quorum};
 #[derive(Clone, Copy)]
 pub struct Quorums {
     /// f + 1: the fewest replicas among which one is honest.
-    pub weak_quorum: usize,
+    weak_quorum: usize,
     /// The fewest replicas among which one is honest and has signed any given final block.
-    pub quorum: usize,
+    quorum: usize,
 }
 
 impl Quorums {
     /// Returns the thresholds of a ledger with this many replicas.
     pub fn of(replicas: usize) -> Self {
         Self { weak_quorum: faults(replicas) + 1, quorum: quorum(replicas) }
+    }
+
+    /// How many replicas to ask so that one of them is honest.
+    pub fn fewest_to_ask(self) -> usize {
+        self.weak_quorum
+    }
+
+    /// Whether this many replicas include an honest one, which confirms what they all say.
+    pub fn confirms(self, count: usize) -> bool {
+        count >= self.weak_quorum
+    }
+
+    /// Whether the last of this many equal replies is the one that confirmed them.
+    pub fn newly_confirms(self, count: usize) -> bool {
+        count == self.weak_quorum
+    }
+
+    /// Whether this many replicas can say "no" or "this is the newest". The others are then too few
+    /// to confirm anything.
+    pub fn is_quorum(self, count: usize) -> bool {
+        count >= self.quorum
+    }
+
+    /// The items that f + 1 replicas list. An item counts once in each list.
+    pub fn confirmed_items<T: Ord>(self, lists: &[Vec<T>]) -> BTreeSet<&T> {
+        let mut counts = BTreeMap::<&T, usize>::new();
+        for item in lists.iter().flat_map(BTreeSet::from_iter) {
+            *counts.entry(item).or_default() += 1;
+        }
+        counts.into_iter().filter(|(_, count)| self.confirms(*count)).map(|it| it.0).collect()
     }
 
     /// The index of an answer that f + 1 replicas gave.
@@ -36,6 +71,18 @@ impl Quorums {
         let mut numbers = Vec::from_iter(numbers);
         numbers.sort_unstable();
         numbers.into_iter().nth_back(self.weak_quorum - 1)
+    }
+
+    /// Like [`reached`](Self::reached), but the result falls below `previous` only if a quorum
+    /// reports less, as after a governance recovery.
+    pub fn reached_since(
+        self,
+        previous: u64,
+        numbers: impl Iterator<Item = u64> + Clone,
+    ) -> Option<u64> {
+        let has_fallen = self.is_quorum(numbers.clone().filter(|it| *it < previous).count());
+        self.reached(numbers)
+            .map(|reached| if has_fallen { reached } else { reached.max(previous) })
     }
 
     /// Combines the errors when no replica had what was asked for. Even "pruned" needs replies from
@@ -64,6 +111,20 @@ impl Quorums {
 mod tests {
     use super::*;
     use ReplicaError::{NotYet, Pruned};
+
+    #[test]
+    fn a_single_replica_decides_alone_and_its_silence_decides_nothing() {
+        let one = Quorums::of(1);
+        assert!(one.confirms(1) && one.newly_confirms(1) && one.is_quorum(1));
+        assert!(!one.confirms(0) && !one.is_quorum(0));
+        assert_eq!(one.agreed(&["answer"]), Some(0));
+        assert_eq!(one.confirmed_items(&[vec![7]]), BTreeSet::from([&7]));
+        assert_eq!(one.reached_since(9, [4].into_iter()), Some(4));
+        assert_eq!(one.reached_since(9, [].into_iter()), None);
+        assert_eq!(one.absence(&[NotYet]), LedgerError::NotYet);
+        assert_eq!(one.absence(&[Pruned]), LedgerError::Pruned);
+        assert!(matches!(one.absence(&[]), LedgerError::Unavailable(_)));
+    }
 
     #[test]
     fn half_of_a_ledger_can_say_neither_no_nor_too_old() {

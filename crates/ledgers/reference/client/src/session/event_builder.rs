@@ -79,7 +79,7 @@ impl<'a> EventBuilder<'a> {
                 self.events.extend(pending.tags().map(event));
             } else if is_unknown
                 && let Some(pending) = self.dispatch.get(&id)
-                && pending.declined(reason) >= self.replicas.weak_quorum()
+                && self.replicas.quorums.confirms(pending.declined(reason))
             {
                 needs_lookup.extend(pending.transaction().cloned());
             }

@@ -18,10 +18,11 @@ use std::{
 
 use bytes::Bytes;
 use hashbrown::HashMap;
+use tidewater_connector::replicas::Quorums;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::Transaction;
 use tidewater_net::Credit;
-use tidewater_protocol::{Decode, Digest, faults, quorum};
+use tidewater_protocol::{Decode, Digest};
 
 use congestion_window::CongestionWindow;
 pub use congestion_window::INITIAL_WINDOW;
@@ -163,6 +164,7 @@ impl PendingTransaction {
 
 pub struct Dispatch {
     pub timing: Timing,
+    quorums: Quorums,
     started: Instant,
     /// The replicas that can be reached.
     targets: Vec<usize>,
@@ -199,6 +201,7 @@ impl Dispatch {
     pub fn new(replicas: usize, timing: Timing, now: Instant) -> Self {
         Self {
             timing,
+            quorums: Quorums::of(replicas),
             started: now,
             targets: Vec::new(),
             queued: VecDeque::new(),
@@ -300,7 +303,7 @@ impl Dispatch {
         if !is_up {
             return;
         }
-        if self.targets.len() <= 2 * faults(self.outbox.len()) {
+        if !self.quorums.is_quorum(self.targets.len()) {
             self.in_flight.values().for_each(|it| it.send(&[replica], &mut self.outbox));
             self.resent += self.in_flight.len() as u64;
         }
@@ -354,28 +357,28 @@ impl Dispatch {
         if decline.reason == Declined::UnknownAccount {
             decline.reason = Declined::TryLater;
         }
-        let (faults, timing) = (faults(self.outbox.len()), self.timing);
+        let (quorums, timing) = (self.quorums, self.timing);
         let pending = self.in_flight.get_mut(id)?;
         if pending.declines.iter().any(|it| it.replica == decline.replica) {
             return None;
         }
         pending.declines.push(decline);
         let refusals = pending.declined(Declined::TryLater);
-        let must_wait = refusals > faults;
+        let must_wait = quorums.confirms(refusals);
         // The least of f + 1 is no more than an honest replica advised.
         let waits = pending.declines.iter().filter(|it| it.reason == Declined::TryLater);
         let retry_after = waits.map(|it| it.retry_after).min().unwrap_or_default();
         let is_full = lacks_room && retry_after.is_zero();
-        if is_full && refusals == faults + 1 {
+        if is_full && quorums.newly_confirms(refusals) {
             self.congestion_window.on_refusal(pending.weight());
         }
-        if pending.declined_as_invalid() > faults {
+        if quorums.confirms(pending.declined_as_invalid()) {
             self.retries.on_answer(now);
             return self.remove(id);
         } else if must_wait && pending.gives_up {
             // Until a quorum has refused it, an honest replica may hold it and will propose it.
             let may_be_held =
-                is_full && refusals < quorum(self.outbox.len()).min(self.targets.len());
+                is_full && !quorums.is_quorum(refusals) && refusals < self.targets.len();
             return if may_be_held { None } else { self.remove(id) };
         }
         if must_wait && !retry_after.is_zero() {
@@ -410,7 +413,7 @@ impl Dispatch {
     }
 
     fn send_overdue(&mut self, now: Instant) {
-        let (faults, timing) = (faults(self.outbox.len()), self.timing);
+        let (quorums, timing) = (self.quorums, self.timing);
         let is_looking_up = !self.needs_lookup.is_empty();
         let (short, usual) =
             (timing.short_timeout.max(self.slowest), timing.timeout.max(2 * self.slowest));
@@ -429,7 +432,7 @@ impl Dispatch {
         }
         overdue.sort_unstable_by_key(|it| it.waits_since);
         for pending in overdue {
-            let were_busy = pending.declined(Declined::TryLater) > faults;
+            let were_busy = quorums.confirms(pending.declined(Declined::TryLater));
             // Asking the others to confirm a refusal is free. It happens once for each transaction.
             let confirms = pending.is_urgent && !were_busy;
             if !confirms && !self.retries.try_spend() {
