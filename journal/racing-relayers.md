@@ -37,7 +37,7 @@ even the bytes vary with how starved a run was. `outage-short.toml` has five hon
 
 The wrong guess was that a cursor which moves slowly means bad grants. It more often means a slow destination, and every
 relayer then buried it. In memory, eight couriers uploaded 3.8 million messages for a backlog of 100,000 within ten
-seconds; `a_slow_destination_is_not_buried_in_second_uploads` now holds them to the backlog and their probes. The probes
+seconds; `a_slow_destination_gets_few_duplicate_uploads` now holds them to the backlog and their probes. The probes
 were the second surprise: 25 of 350 KB each second, for a minute, are twice the backlog.
 
 **Where it stands.** Three ledgers, a backlog of 780,000 messages on two lanes, blocks of about 130 MB: one relayer uploaded

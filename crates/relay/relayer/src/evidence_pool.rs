@@ -1,7 +1,9 @@
-//! The evidence that a relayer holds. It takes a piece only if that proves something new, so that
-//! a validator who lies at every height fills neither this disk nor the ledgers' blocks.
-//! Assumes that each conviction is the verdict on the evidence that comes with it, and that the
-//! source has had the accused committee. Each source has budgets of its own.
+//! A relayer's in-memory pool of verified evidence, without duplicates.
+//!
+//! A piece is added only if it proves something new, so a validator that equivocates at every
+//! height fills neither the relayer's disk nor the ledgers' blocks. Each source has its own quotas.
+//! The caller must have verified each piece, and must know that the source has had the accused
+//! committee.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +11,9 @@ use tidewater_protocol::{
     Digest, Encode, Evidence, LedgerId, MAX_SUBMISSION_BYTES, Offence, VerifiedEvidence,
 };
 
-/// How many pieces one budget holds.
+/// The most pieces in one quota.
 const MAX_PIECES: usize = 256;
-/// How many bytes a budget holds for the first pieces of eras, and for the further ones.
+/// The most bytes in a quota for the first piece of each era, and in one for all further pieces.
 const MAX_FIRST_BYTES: usize = 8 * MAX_SUBMISSION_BYTES;
 const MAX_FURTHER_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 
@@ -20,33 +22,34 @@ const MAX_FURTHER_BYTES: usize = 2 * MAX_SUBMISSION_BYTES;
 pub struct EvidencePool {
     pieces: Vec<(Evidence, VerifiedEvidence)>,
     findings: BTreeSet<Digest>,
-    /// The pieces and bytes used, by source, offence, and whether each was the first of its era.
-    /// Only that one is needed to freeze a lane, so further pieces must not take its room.
-    budgets: BTreeMap<(LedgerId, Offence, bool), (usize, usize)>,
+    /// The pieces and bytes in use, by source, offence, and whether the piece was the first of its
+    /// era. Only the first piece is needed to freeze a lane, so further pieces must not take its
+    /// space.
+    quotas: BTreeMap<(LedgerId, Offence, bool), (usize, usize)>,
 }
 
 impl EvidencePool {
-    /// Takes `evidence` if it proves something new and fits. Says whether it did.
-    pub fn file(&mut self, evidence: &Evidence, conviction: &VerifiedEvidence) -> bool {
-        if conviction.findings().all(|finding| self.findings.contains(&finding)) {
+    /// Adds `evidence` if it proves something new and fits its quota. Returns whether it was added.
+    pub fn insert(&mut self, evidence: &Evidence, verified: &VerifiedEvidence) -> bool {
+        if !verified.adds_to(&self.findings) {
             return false;
         }
         let size = evidence.to_bytes().len();
         let kind = |it: &VerifiedEvidence| (it.source(), it.offence(), it.era());
-        let is_first = self.pieces.iter().all(|(_, it)| kind(it) != kind(conviction));
-        let budget = (conviction.source(), conviction.offence(), is_first);
-        let (pieces, bytes) = self.budgets.entry(budget).or_default();
+        let is_first = self.pieces.iter().all(|(_, it)| kind(it) != kind(verified));
+        let quota = (verified.source(), verified.offence(), is_first);
+        let (pieces, bytes) = self.quotas.entry(quota).or_default();
         let max_bytes = if is_first { MAX_FIRST_BYTES } else { MAX_FURTHER_BYTES };
         if *pieces >= MAX_PIECES || *bytes + size > max_bytes {
             return false;
         }
         (*pieces, *bytes) = (*pieces + 1, *bytes + size);
-        self.findings.extend(conviction.findings());
-        self.pieces.push((evidence.clone(), conviction.clone()));
+        self.findings.extend(verified.findings());
+        self.pieces.push((evidence.clone(), verified.clone()));
         true
     }
 
-    /// All that it has taken.
+    /// Every piece in the pool, oldest first.
     pub fn pieces(&self) -> &[(Evidence, VerifiedEvidence)] {
         &self.pieces
     }

@@ -1,20 +1,22 @@
-//! The courier, and the monitor of conflicts. A relayer has no keys and is trusted for nothing: anyone
-//! can start one from the network's description, and one honest one is enough.
+//! The relayer, which delivers messages between ledgers and monitors validators for misbehaviour.
 //!
-//! The core decides, and sees no socket, clock or thread:
-//! - [`DeliveryScheduler`] carries messages, acknowledgements and handovers.
-//! - [`Monitor`] compares what is certified with what is final, and makes evidence.
-//! - [`EvidencePool`] keeps the evidence that says something new.
+//! A relayer is trusted for nothing. Anyone can start one from the network file, and one honest
+//! relayer is enough. Its decisions are made by state machines that use no socket, clock or thread:
+//! - [`DeliveryScheduler`] schedules messages, acknowledgements and handovers.
+//! - [`Monitor`] compares certificates with a source's final headers, and makes evidence.
+//! - [`EvidencePool`] holds the evidence that proves something new.
 //!
-//! The shell acts: [`run`] is a relayer's process.
+//! [`run`] connects them to the network and the disk.
 
+mod config;
 mod evidence_pool;
 mod monitor;
 mod scheduler;
 mod tasks;
 mod timing;
 
+pub use config::{Config, Error};
 pub use evidence_pool::EvidencePool;
 pub use monitor::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 pub use scheduler::{Action, CHUNK_BYTES, ClaimResponse, DeliveryScheduler, ReadRequest, TICK};
-pub use tasks::{Config, Error, run};
+pub use tasks::run;

@@ -1,64 +1,69 @@
-//! The timers of a relayer. None of them affects safety.
+//! A relayer's timeouts and intervals. None of them affects safety.
 
 use std::time::Duration;
 
-/// Each timeout, pause and period.
+/// Every timeout, pause and polling interval of a relayer.
 pub struct Timers {
-    /// The pause after a claim that others were first to. A move of the cursor ends it.
+    /// The pause after a claim that got no messages. It ends early if the cursor moves.
     pub lost_claim_pause: Duration,
     /// The pause after a claim that got no answer.
     pub unanswered_claim_pause: Duration,
-    /// How long an upload without a verdict counts as a sign that the destination is busy.
+    /// How long an upload without a result counts as a sign that the destination is busy.
     pub result_timeout: Duration,
-    /// From when on it is a sign that others' uploads are held up too: half the time that a claim lasts.
+    /// The age at which an upload without a result suggests that other relayers' uploads are
+    /// delayed too. It is half the lifetime of a claim.
     pub late_result: Duration,
-    /// How long a live lane's cursor may stand before the relayer carries from it. This is above an upload, a
-    /// block and the report of it, on links of 110 ms each way.
+    /// The retransmission timeout of a lane without a backlog. It exceeds an upload, a block and
+    /// the report of that block, on links of 110 ms each way.
     pub live_retransmit_timeout: Duration,
-    /// The same for a backlog, where the destination's own hedge on claims should act first, for a destination
-    /// that says it holds the next message, and for one that the last rescue did not move.
+    /// The longer retransmission timeout. It applies to a backlog, where the destination should
+    /// first reassign overdue claims. It also applies if the destination says that it holds the
+    /// next message, or if the last retransmission did not move the cursor.
     pub backlog_retransmit_timeout: Duration,
-    /// A rescue says nothing about the next one after this long.
+    /// How long a retransmission that was needed makes the next one larger.
     pub retransmit_growth_window: Duration,
     /// The pause before a handover or a change of committee is sent to a ledger again.
     pub handover_retry: Duration,
     /// How long a certificate waits for its messages to arrive on the source's stream.
     pub message_stream_wait: Duration,
-    /// How long streamed messages are kept: longer than a certificate and an upload take between continents. It
-    /// is no longer, because when a backlog ends, every racing relayer uploads what it still holds.
+    /// How long streamed messages are cached. It exceeds a certificate and an upload between
+    /// continents. It is no longer than that, because at the end of a backlog every relayer uploads
+    /// what it has cached.
     pub message_cache_lifetime: Duration,
     /// How long an acknowledgement waits for a delivery whose certificate would carry it.
     pub acknowledgement_delay: Duration,
-    /// How long a certificate may be ahead of the source's own stream before the source is asked.
+    /// How long a certificate may be ahead of the source's stream before it becomes a suspect.
     pub suspect_grace: Duration,
     /// The pause after the first request about a suspect certificate. It doubles each time.
     pub first_suspect_pause: Duration,
-    /// The longest such pause.
+    /// The longest pause between requests about a suspect certificate.
     pub longest_suspect_pause: Duration,
-    /// The pause before evidence is offered again.
+    /// The pause before evidence is submitted again.
     pub evidence_retry: Duration,
-    /// When evidence that a ledger took is offered once more. The ledger may have crashed before a block held
-    /// it.
+    /// The pause before evidence that a ledger has accepted is submitted again. The ledger may have
+    /// crashed before a block held it.
     pub evidence_reminder: Duration,
-    /// How often a ledger is asked for evidence. This is seldom, since those who find evidence hand it round
-    /// themselves.
+    /// How often a ledger is asked for its evidence. This can be seldom, because whoever finds
+    /// evidence submits it to every ledger.
     pub ledger_evidence_poll: Duration,
     /// How often a source is asked for a handover that its headers have shown.
     pub handover_poll: Duration,
-    /// How often otherwise: a recovery need not change the epoch.
+    /// How often a source is asked for handovers when its headers show none. A recovery need not
+    /// change the epoch.
     pub idle_handover_poll: Duration,
     /// How often each monitor is polled.
     pub monitor_interval: Duration,
     /// How often each source is asked for its newest header.
     pub source_poll: Duration,
-    /// How often each destination is asked what it relies on.
+    /// How often each destination is asked for the certificates that it relies on.
     pub destination_poll: Duration,
-    /// The least pause after that, for each key of a committee that only the destination vouched for. A captured
-    /// one can invent any number, and each takes over a millisecond to check.
+    /// The least pause between those polls, for each key of a committee that only the destination
+    /// vouched for. A captured destination can invent any number of keys, and each takes over a
+    /// millisecond to check.
     pub new_key_pause: Duration,
 }
 
-/// Their values.
+/// The values that every relayer uses.
 pub const TIMERS: Timers = Timers {
     lost_claim_pause: Duration::from_millis(25),
     unanswered_claim_pause: Duration::from_millis(100),

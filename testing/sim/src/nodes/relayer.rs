@@ -264,7 +264,7 @@ impl Relayer {
             self.call(async |caller| Some(fetch(caller, request).await));
         }
         for found in self.ledgers[source.index()].monitor.take_evidence() {
-            self.file((found.evidence, found.conviction));
+            self.file((found.evidence, found.verified));
         }
     }
 
@@ -306,7 +306,7 @@ impl Relayer {
 
     fn file(&mut self, (evidence, conviction): (Evidence, VerifiedEvidence)) {
         let Caller { world, me } = &self.caller;
-        if self.evidence_pool.file(&evidence, &conviction) {
+        if self.evidence_pool.insert(&evidence, &conviction) {
             world.note(
                 "pieces of evidence",
                 (me, conviction.conflict(), conviction.offenders().len()),

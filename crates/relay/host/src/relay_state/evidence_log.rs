@@ -35,7 +35,7 @@ impl EvidenceLog {
     ) -> bool {
         let source = verified.source().index();
         let bytes = self.bytes.get(source).unwrap_or(&0) + evidence.to_bytes().len() as u64;
-        let is_new = verified.findings().any(|finding| !self.findings.contains(&finding));
+        let is_new = verified.adds_to(&self.findings);
         let is_wanted = is_essential || (is_new && bytes <= MAX_BYTES_PER_SOURCE);
         if !is_wanted || self.evidence.contains(evidence) {
             return false;

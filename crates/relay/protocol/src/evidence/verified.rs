@@ -1,5 +1,6 @@
 //! Verified evidence: the offence, and the keys that committed it (protocol.md, section 8).
 
+use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::vec::Vec;
 use core::fmt;
@@ -174,5 +175,10 @@ impl VerifiedEvidence {
         let validators = self.offenders.iter().map(move |it| (summary, it.key).to_bytes());
         let replicas = self.replicas.iter().map(move |(_, key)| (summary, key).to_bytes());
         validators.chain(replicas).map(|bytes| Digest::of(&bytes)).chain([summary])
+    }
+
+    /// Whether it proves anything beyond the `known` findings. This is every store's rule for duplicates.
+    pub fn adds_to(&self, known: &BTreeSet<Digest>) -> bool {
+        self.findings().any(|finding| !known.contains(&finding))
     }
 }

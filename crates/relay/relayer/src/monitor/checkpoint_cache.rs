@@ -1,14 +1,15 @@
-//! A source's newest final checkpoints in its newest era, each with the certificate that agrees with it, if one came.
+//! A bounded cache of a source's latest final checkpoints, all of one era, with their certificates
+//! where those are known.
 
 use std::collections::BTreeMap;
 
 use tidewater_connector::CheckpointUpdate;
-use tidewater_protocol::{Checkpoint, Height, VerifiedCertificate, VerifiedHeader};
+use tidewater_protocol::{
+    Checkpoint, Digest, Epoch, Era, Height, VerifiedCertificate, VerifiedHeader,
+};
 
-use super::term;
-
-/// Some tens of seconds of a busy source.
-const HEIGHTS: usize = 1024;
+/// The number of heights that are kept, which covers some tens of seconds of a busy source.
+const MAX_HEIGHTS: usize = 1024;
 
 #[derive(Debug)]
 struct Entry {
@@ -21,7 +22,7 @@ struct Entry {
 pub(super) struct CheckpointCache(BTreeMap<Height, Entry>);
 
 impl CheckpointCache {
-    pub fn keep(&mut self, finality: &VerifiedHeader) {
+    pub fn insert(&mut self, finality: &VerifiedHeader) {
         let (finality, checkpoint) = (finality.clone(), finality.header().checkpoint());
         // A recovery may go back to lower heights, and nothing conflicts across eras.
         match self.tip().map(|tip| tip.header().era) {
@@ -30,17 +31,17 @@ impl CheckpointCache {
             _ => {}
         }
         self.0.entry(checkpoint.height).or_insert(Entry { finality, checkpoint, certified: None });
-        if self.0.len() > HEIGHTS {
+        if self.0.len() > MAX_HEIGHTS {
             self.0.pop_first();
         }
     }
 
-    /// Whether `checkpoint` is the final one, or `None` if its height is not held.
+    /// Whether `checkpoint` is the final one at its height, or `None` if that height is not cached.
     pub fn confirms(&self, checkpoint: &Checkpoint) -> Option<bool> {
         self.0.get(&checkpoint.height).map(|entry| entry.checkpoint == *checkpoint)
     }
 
-    /// Keeps a certificate, if it is true.
+    /// Stores a certificate beside its checkpoint, if that checkpoint is cached.
     pub fn attach(&mut self, certified: VerifiedCertificate) {
         let entry = self.0.get_mut(&certified.checkpoint().height);
         if let Some(entry) = entry.filter(|entry| entry.checkpoint == *certified.checkpoint()) {
@@ -60,24 +61,36 @@ impl CheckpointCache {
         self.0.values().next_back().map(|entry| &entry.finality)
     }
 
-    /// True certificates by the committee of `suspect`: the one at its height, then the newest.
-    pub fn rivals(&self, suspect: &Checkpoint) -> impl Iterator<Item = &VerifiedCertificate> {
-        let of_its_term = |rival: &&VerifiedCertificate| term(rival.checkpoint()) == term(suspect);
+    /// True certificates by the committee that signed `suspect`: first the one at its height, then
+    /// the newest.
+    pub fn true_certificates(
+        &self,
+        suspect: &Checkpoint,
+    ) -> impl Iterator<Item = &VerifiedCertificate> {
+        let has_same_committee = |true_certificate: &&VerifiedCertificate| {
+            signing_committee(true_certificate.checkpoint()) == signing_committee(suspect)
+        };
         let same_height = self.0.get(&suspect.height).and_then(|entry| entry.certified.as_ref());
         let mut certificates = self.0.values().rev().filter_map(|entry| entry.certified.as_ref());
-        same_height.into_iter().chain(certificates.find(of_its_term))
+        same_height.into_iter().chain(certificates.find(has_same_committee))
     }
 
-    /// The tip, if the messages that come with `next` do not continue its lanes. Costs a few hashes for each lane.
+    /// The newest cached header, if the messages in `next` do not continue its lanes. This costs a
+    /// few hashes for each lane.
     pub fn rewritten_by(&self, next: &CheckpointUpdate) -> Option<&VerifiedHeader> {
         let tip = self.0.values().next_back()?;
-        let rewrites = next.batches.iter().any(|excerpt| {
-            let first = excerpt.messages.first().0;
-            let head = tip.checkpoint.lane(excerpt.messages.lane().destination);
-            head.filter(|head| head.size == first).is_some_and(|head| {
-                excerpt.proof.frontier(first).is_none_or(|it| it.head() != *head)
-            })
+        let rewrites = next.batches.iter().any(|batch| {
+            let first = batch.messages.first().0;
+            let head = tip.checkpoint.lane(batch.messages.lane().destination);
+            head.filter(|head| head.size == first)
+                .is_some_and(|head| batch.proof.frontier(first).is_none_or(|it| it.head() != *head))
         });
         rewrites.then_some(&tip.finality)
     }
+}
+
+/// The era, epoch and committee of `checkpoint`. Two certificates name their signers only if they
+/// share all three (protocol.md, section 8).
+pub(super) fn signing_committee(checkpoint: &Checkpoint) -> (Era, Epoch, Digest) {
+    (checkpoint.era, checkpoint.epoch, checkpoint.committee)
 }

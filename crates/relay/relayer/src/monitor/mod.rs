@@ -1,13 +1,15 @@
-//! Misbehaviour detection for one source: compares its certificates, wherever they turn up, with
-//! the headers that it finalized (protocol.md, sections 8 and 9).
+//! Misbehaviour detection for one source: it compares the source's certificates with the headers
+//! that the source finalized (protocol.md, sections 8 and 9).
 //!
-//! A certificate that the source's stream does not confirm becomes a suspect. The monitor then looks
-//! for a certificate that conflicts with it, which names the guilty. Failing that it makes a
-//! dispute from a finality proof, and goes on looking. True certificates cost no cryptography.
+//! A certificate that the source's stream does not confirm becomes a *suspect*. The monitor looks
+//! for a second certificate that conflicts with it, because that names the guilty validators.
+//! Failing that, it makes a dispute from a signed header and keeps looking. True certificates cost
+//! no cryptography.
 //!
-//! Nothing here needs to survive a restart, and every collection is bounded. That is safe because
-//! the caller shows it again, periodically, whatever each destination relies on, together with the
-//! committee that the destination has followed. So it needs no chain, and no handover can hide a forgery.
+//! Every collection is bounded, and nothing needs to survive a restart. That is safe because the
+//! caller periodically reports the certificates that each destination relies on, with the committee
+//! that the destination has followed. So the monitor needs no chain of handovers, and no handover
+//! can hide a forgery.
 
 mod checkpoint_cache;
 mod request;
@@ -20,7 +22,7 @@ use std::{
 };
 
 use crate::timing::TIMERS;
-use checkpoint_cache::CheckpointCache;
+use checkpoint_cache::{CheckpointCache, signing_committee};
 pub use request::{EvidenceInputs, EvidenceRequest};
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_connector::CheckpointUpdate;
@@ -30,27 +32,30 @@ use tidewater_protocol::{
 };
 
 const MAX_UNMATCHED: usize = 1024;
-/// In each queue. Requesting is slow, and one forgery is enough to freeze a lane.
+/// The most suspects in one queue. Each needs requests to the source, and one forgery is enough to
+/// freeze a lane.
 const MAX_SUSPECTS: usize = 16;
-/// Invalid certificates checked in one poll. Any ledger can send any number of them.
+/// The most invalid certificates that one poll checks. Any ledger can send any number of them.
 const FAILURES_PER_POLL: usize = 4;
 const MAX_CLEARED: usize = 4096;
 
-/// A certificate's rank, and a digest. The rank is its checkpoint's time, or the source's time when it
-/// was shown if that is later. When there is no room the greatest gives way. So neither certificates
-/// from the far future, which cannot be refuted yet, nor a stream of backdated ones can keep out one
-/// that a ledger has accepted.
-type ByTime = (u64, Digest);
+/// The key that orders certificates for eviction: a rank and a digest. The greatest key is evicted
+/// first.
+///
+/// The rank is the checkpoint's time, or the source's time when the certificate was reported if
+/// that is later. So an accepted certificate cannot be evicted by certificates from the far future,
+/// which cannot be refuted yet, or by a stream of backdated ones.
+type EvictionKey = (u64, Digest);
 
-/// Verified evidence that the monitor has made.
+/// Evidence that the monitor has made and verified.
 #[derive(Clone, Debug)]
 pub struct Detection {
     /// The evidence.
     pub evidence: Evidence,
-    /// What it proves.
-    pub conviction: VerifiedEvidence,
-    /// The destination that relies on the false certificate, if one does. It has followed the accused
-    /// committee, by its own word. Other ledgers may never have.
+    /// The result of verifying the evidence.
+    pub verified: VerifiedEvidence,
+    /// The destination that relies on the false certificate, if one does. That destination says
+    /// that it has followed the accused committee. Other ledgers may not have.
     pub destination: Option<LedgerId>,
 }
 
@@ -58,7 +63,7 @@ pub struct Detection {
 struct Suspect {
     certified: VerifiedCertificate,
     committee: Committee,
-    /// `None` while a request is open.
+    /// The time of the next request, or `None` while a request is open.
     due: Option<Duration>,
     pause: Duration,
     is_disputed: bool,
@@ -66,39 +71,42 @@ struct Suspect {
 
 #[derive(Debug, Default)]
 struct Queue {
-    suspects: BTreeMap<ByTime, Suspect>,
-    /// The committees that two certificates have convicted.
+    suspects: BTreeMap<EvictionKey, Suspect>,
+    /// The committees that a pair of conflicting certificates has already convicted.
     convicted: BTreeSet<(Era, Epoch, Digest)>,
 }
 
-/// The monitor of one source. Tell it what happens, then [`poll`](Self::poll) it.
+/// The misbehaviour detector for one source. Pass it events, then [`poll`](Self::poll) it.
 #[derive(Debug)]
 pub struct Monitor {
     genesis: Arc<Genesis>,
     history: CommitteeHistory,
     /// The newest era that the source's governors are known to have ordered.
     era: Era,
-    /// The certificate of each true handover in the roster, or else its finality proof.
+    /// For each epoch in `history` that has ended, the certificate of its true handover, or else
+    /// the signed header.
     endings: Vec<Attestation>,
     checkpoint_cache: CheckpointCache,
-    /// The source's newest header, checkpoint or not.
+    /// The source's newest header, whether or not it is a checkpoint.
     newest: Option<VerifiedHeader>,
-    /// Unverified certificates that the record does not confirm, and when to take them up.
-    unmatched: BTreeMap<ByTime, (Certificate, Duration)>,
-    /// The committee's certificates that came before their checkpoints did.
+    /// Unverified certificates that the cache does not confirm, each with the time at which it
+    /// becomes a suspect.
+    unmatched: BTreeMap<EvictionKey, (Certificate, Duration)>,
+    /// Verified certificates that arrived before their checkpoints.
     early: Vec<VerifiedCertificate>,
-    /// One for what each destination relies on, since a captured one can invent any number of
-    /// suspects, and one for all other certificates.
+    /// The suspects, in one queue for each destination and one for all other certificates. A
+    /// captured destination can invent any number of suspects, and must not displace those of
+    /// another.
     queues: BTreeMap<Option<LedgerId>, Queue>,
-    /// The digests of former suspects that are true, or that nothing known can refute.
+    /// The digests of former suspects that are true, or that no known header can refute.
     cleared: BTreeSet<Digest>,
-    /// The last era in which the source's replicas were convicted.
+    /// The last era in which a fork of the source was proved.
     forked: Option<Era>,
     found: Vec<Detection>,
 }
 
 impl Monitor {
-    /// A monitor that has seen nothing.
+    /// Creates a monitor that has seen nothing.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         Self {
             history: CommitteeHistory::new(genesis.clone(), source),
@@ -116,7 +124,7 @@ impl Monitor {
         }
     }
 
-    /// The source's recovery and true handovers, as far as the caller has read them.
+    /// Takes the source's recovery and true handovers, as far as the caller has read them.
     pub fn on_history(&mut self, history: CommitteeHistory) {
         let awaited = history.awaited().map(|it| Attestation::from(&it.finality));
         let endings =
@@ -129,22 +137,22 @@ impl Monitor {
         (self.history, self.endings) = (history, endings);
     }
 
-    /// The caller has verified the recovery that began `era`. A roster can take long to show that,
-    /// since a guilty quorum chooses how many handovers come first.
+    /// Records that the caller has verified the recovery that began `era`. The committee history
+    /// can take long to show it, because a guilty quorum chooses how many handovers come first.
     pub fn on_recovery(&mut self, era: Era) {
         self.era = self.era.max(era);
     }
 
-    /// The source finalized a checkpoint.
+    /// Handles a checkpoint that the source has finalized.
     pub fn on_finalized(&mut self, finalized: &CheckpointUpdate) {
         let CheckpointUpdate { finality, batches, .. } = finalized;
         if !self.on_newest(finality) {
             return;
         }
         if let Some(tip) = self.checkpoint_cache.rewritten_by(finalized).cloned() {
-            self.accuse_replicas(&tip, finality, batches);
+            self.check_for_fork(&tip, finality, batches);
         }
-        self.checkpoint_cache.keep(finality);
+        self.checkpoint_cache.insert(finality);
         let arrived =
             |it: &mut VerifiedCertificate| it.checkpoint().height <= finality.header().height;
         self.early
@@ -152,15 +160,16 @@ impl Monitor {
             .for_each(|certified| self.checkpoint_cache.attach(certified));
     }
 
-    /// The source finalized a header. Call this at a fixed rate, since an idle source cuts no checkpoint.
-    /// Says whether the header's era is known.
+    /// Handles the source's newest header, and returns whether its era is known. Call this at a
+    /// fixed rate, because an idle source makes no checkpoints.
     pub fn on_newest(&mut self, finality: &VerifiedHeader) -> bool {
-        // Replicas alone can name any era, and the monitor would then ignore the true one.
+        // Section 6: only governors begin an era. Replicas alone could name any era, and the
+        // monitor would then ignore the true one.
         if finality.header().era > self.era {
             return false;
         }
         if let Some(known) = self.newest.replace(finality.clone()) {
-            self.accuse_replicas(&known, finality, &[]);
+            self.check_for_fork(&known, finality, &[]);
             if known.header().position() > finality.header().position() {
                 self.newest = Some(known);
             }
@@ -168,7 +177,7 @@ impl Monitor {
         true
     }
 
-    /// The committee certified a checkpoint.
+    /// Handles a certificate that was aggregated from the validators' votes.
     pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
         self.on_accepted(now, certified.certificate().clone());
         match self.checkpoint_cache.confirms(certified.checkpoint()) {
@@ -177,8 +186,8 @@ impl Monitor {
         }
     }
 
-    /// Somebody says that a destination has just accepted `certificate`. It is judged only if its
-    /// committee is in the roster.
+    /// Handles an unverified report that a destination has just accepted `certificate`. The
+    /// certificate is checked only if its committee is in the history.
     pub fn on_accepted(&mut self, now: Duration, certificate: Certificate) {
         let due = match self.checkpoint_cache.confirms(&certificate.checkpoint) {
             Some(true) => return,
@@ -194,42 +203,46 @@ impl Monitor {
         }
     }
 
-    /// Whether a certificate of `checkpoint`, on which `destination` relies, is worth verifying and
-    /// passing to [`on_trusted`](Self::on_trusted). No cryptography.
+    /// Whether a certificate of `checkpoint` that `destination` relies on should be verified and
+    /// passed to [`on_trusted`](Self::on_trusted). This uses no cryptography.
     pub fn wants(&self, destination: Option<LedgerId>, checkpoint: &Checkpoint) -> bool {
         let digest = checkpoint.digest();
         let is_handled = |queue: &Queue| {
-            key_of(&queue.suspects, digest).is_some() || queue.convicted.contains(&term(checkpoint))
+            key_of(&queue.suspects, digest).is_some()
+                || queue.convicted.contains(&signing_committee(checkpoint))
         };
         (checkpoint.network, checkpoint.source) == (self.genesis.network, self.history.source())
             && checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok()
             && (self.checkpoint_cache.confirms(checkpoint) != Some(true)
-                || self.could_name(checkpoint))
+                || self.could_name_signers(checkpoint))
             && !self.cleared.contains(&digest)
             && !self.queues.get(&destination).is_some_and(is_handled)
             && self.ending(checkpoint).is_none_or(|it| it.checkpoint() != *checkpoint)
     }
 
-    /// The committee that `checkpoint` names, if it is in dispute and nobody has been named yet.
+    /// The committee that `checkpoint` names, if it is in a dispute that has not yet named any
+    /// validator.
     pub fn disputed_committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
-        self.suspects_like(checkpoint).find(|it| it.is_disputed).map(|it| &it.committee)
+        self.suspects_signed_with(checkpoint).find(|it| it.is_disputed).map(|it| &it.committee)
     }
 
-    /// Whether a certificate of this true checkpoint is still missing, and might settle a dispute.
-    fn could_name(&self, checkpoint: &Checkpoint) -> bool {
+    /// Whether a certificate of this true checkpoint is still missing, and could name the signers
+    /// of a disputed one.
+    fn could_name_signers(&self, checkpoint: &Checkpoint) -> bool {
         !self.checkpoint_cache.has_certificate(checkpoint.height)
             && self.disputed_committee(checkpoint).is_some()
     }
 
     /// The suspects, in all queues, that the committee of `checkpoint` signed in its era and epoch.
-    fn suspects_like(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = &Suspect> {
-        let (wanted, queues) = (term(checkpoint), self.queues.values());
+    fn suspects_signed_with(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = &Suspect> {
+        let (wanted, queues) = (signing_committee(checkpoint), self.queues.values());
         let suspects = queues.flat_map(|queue| queue.suspects.values());
-        suspects.filter(move |it| term(it.certified.checkpoint()) == wanted)
+        suspects.filter(move |it| signing_committee(it.certified.checkpoint()) == wanted)
     }
 
-    /// `destination` relies on a certificate of `committee`, which it says that it has followed.
-    /// With no destination, the committee is the roster's.
+    /// Makes a suspect of a certificate that `destination` relies on. `committee` is the one that
+    /// the destination says it has followed. If there is no destination, the committee is from the
+    /// history.
     pub fn on_trusted(
         &mut self,
         destination: Option<LedgerId>,
@@ -247,25 +260,30 @@ impl Monitor {
         }
     }
 
-    /// What is to be asked now. Answer each with [`on_inputs`](Self::on_inputs), even if empty.
+    /// Returns the requests that are due. Answer each with [`on_inputs`](Self::on_inputs), even if
+    /// the source did not reply.
     pub fn poll(&mut self, now: Duration) -> Vec<EvidenceRequest> {
-        // The reads are planned from the source's tip.
+        // The reads are planned from the source's newest header.
         let Some(tip) = self.newest.clone() else { return Vec::new() };
-        self.take_up_unmatched(now);
+        self.promote_unmatched(now);
         let (mut requests, first_open) = (Vec::new(), self.history.epoch());
         for (&destination, queue) in &mut self.queues {
             for suspect in queue.suspects.values_mut() {
                 if suspect.due.take_if(|due| *due <= now).is_some() {
                     let Checkpoint { era, epoch, .. } = *suspect.certified.checkpoint();
-                    // A dispute needs no second finality proof.
+                    // A suspect that is already disputed needs no second signed header.
                     let knows_ending =
                         suspect.is_disputed || (era == self.history.era() && epoch < first_open);
                     let (suspect, tip) = (suspect.certified.clone(), tip.clone());
-                    let rival = self.checkpoint_cache.rivals(suspect.checkpoint()).last().cloned();
+                    let true_certificate = self
+                        .checkpoint_cache
+                        .true_certificates(suspect.checkpoint())
+                        .last()
+                        .cloned();
                     requests.push(EvidenceRequest::new(
                         destination,
                         suspect,
-                        rival,
+                        true_certificate,
                         tip,
                         knows_ending,
                     ));
@@ -275,7 +293,8 @@ impl Monitor {
         requests
     }
 
-    /// What the source answered to `request`.
+    /// Handles the source's answers to `request`: clears the suspect, makes evidence, or schedules
+    /// another request.
     pub fn on_inputs(&mut self, now: Duration, request: &EvidenceRequest, inputs: EvidenceInputs) {
         let (claimed, destination) = (request.suspect.checkpoint(), request.destination);
         let suspects = &mut self.queues.entry(destination).or_default().suspects;
@@ -285,33 +304,35 @@ impl Monitor {
         };
         let streamed = self.checkpoint_cache.header_at(claimed.height).cloned();
         if let Some((streamed, fetched)) = streamed.as_ref().zip(inputs.finality.as_ref()) {
-            self.accuse_replicas(streamed, fetched, &[]);
+            self.check_for_fork(streamed, fetched, &[]);
         }
         let truth = streamed.or(inputs.finality.clone());
         if let Some(truth) = truth.filter(|truth| truth.header().checkpoint() == *claimed) {
             if truth.header().era <= self.era {
-                self.checkpoint_cache.keep(&truth);
+                self.checkpoint_cache.insert(&truth);
             }
             self.checkpoint_cache.attach(suspect.certified);
             return self.clear(key.1);
         }
-        if let Some((evidence, conviction)) = self.refute(&suspect, request, &inputs) {
-            let is_named = conviction.offence() != Offence::Dispute;
-            self.found.push(Detection { evidence, conviction, destination });
+        if let Some((evidence, verified)) = self.refute(&suspect, request, &inputs) {
+            let is_named = verified.offence() != Offence::Dispute;
+            self.found.push(Detection { evidence, verified, destination });
             if is_named {
                 let queue = self.queues.entry(destination).or_default();
-                queue.convicted.insert(term(claimed));
-                return queue
-                    .suspects
-                    .retain(|_, it| term(it.certified.checkpoint()) != term(claimed));
+                queue.convicted.insert(signing_committee(claimed));
+                return queue.suspects.retain(|_, it| {
+                    signing_committee(it.certified.checkpoint()) != signing_committee(claimed)
+                });
             }
-            // It has done what is urgent, so it gives way to any other.
+            // The dispute freezes the lane, so this suspect is now the first to be evicted.
             (suspect.is_disputed, key.0) = (true, u64::MAX);
         }
-        // The reads cover all its lanes only if they were planned from a later header of its era.
+        // The reads cover all of the suspect's lanes only if they were planned from a later header
+        // of its era.
         let planned_from = request.tip.header();
         let was_compared = planned_from.era == claimed.era && planned_from.height > claimed.height;
-        // A dispute stays open for its whole era, since a true certificate may yet name the signers.
+        // Section 8: nothing conflicts across eras. Within its era a dispute stays open, because a
+        // true certificate may yet name the signers.
         match planned_from.era.cmp(&claimed.era) {
             Ordering::Less => return,
             Ordering::Greater => return self.clear(key.1),
@@ -323,21 +344,24 @@ impl Monitor {
         self.queues.entry(destination).or_default().suspects.insert(key, suspect);
     }
 
-    /// The evidence that it has made since the last call.
+    /// Returns the evidence that was made since the last call.
     pub fn take_evidence(&mut self) -> Vec<Detection> {
         std::mem::take(&mut self.found)
     }
 
-    /// Whether the source itself is known to have had the committee that `evidence` accuses.
-    /// Any other is known only by one destination's word.
+    /// Whether the source itself is known to have had the committee that `evidence` accuses. Any
+    /// other committee may have been invented by a destination.
     pub fn vouches_for(&self, evidence: &Evidence) -> bool {
         let subject = evidence.subject();
-        let newest = self.newest.as_ref().map(|it| term(&it.header().checkpoint()));
-        evidence.is_fork() || self.committee(&subject).is_some() || newest == Some(term(&subject))
+        let newest = self.newest.as_ref().map(|it| signing_committee(&it.header().checkpoint()));
+        evidence.is_fork()
+            || self.committee(&subject).is_some()
+            || newest == Some(signing_committee(&subject))
     }
 
-    /// Makes suspects of the certificates that the source's stream has not confirmed in time.
-    fn take_up_unmatched(&mut self, now: Duration) {
+    /// Verifies the certificates that the source's stream has not confirmed in time, and makes them
+    /// suspects.
+    fn promote_unmatched(&mut self, now: Duration) {
         let mut failures = 0;
         for (key, (certificate, due)) in std::mem::take(&mut self.unmatched) {
             let checkpoint = &certificate.checkpoint;
@@ -356,14 +380,15 @@ impl Monitor {
         }
     }
 
-    /// The committee that `checkpoint` names, if the roster has it for that epoch.
+    /// The committee that `checkpoint` names, if the history has it for that epoch.
     pub fn committee(&self, checkpoint: &Checkpoint) -> Option<&Committee> {
         let committee = self.history.committee(checkpoint.epoch)?;
-        (term(checkpoint) == (self.history.era(), checkpoint.epoch, committee.digest()))
+        (signing_committee(checkpoint)
+            == (self.history.era(), checkpoint.epoch, committee.digest()))
             .then_some(committee)
     }
 
-    /// The true end of the epoch of `checkpoint`, if it is known.
+    /// The true handover that ended the epoch of `checkpoint`, if it is known.
     fn ending(&self, checkpoint: &Checkpoint) -> Option<&Attestation> {
         let first = self.history.recovery().map_or(0, |it| it.recovery.epoch.0);
         self.endings.get(usize::try_from(checkpoint.epoch.0.checked_sub(first)?).ok()?)
@@ -373,7 +398,8 @@ impl Monitor {
         checkpoint.time_ms.max(self.newest.as_ref().map_or(0, |it| it.header().time_ms))
     }
 
-    /// The gravest new evidence against `suspect`: true certificates first, then finality proofs.
+    /// The strongest new evidence against `suspect` (protocol.md, section 8). Certificates are
+    /// tried before signed headers, because only they name validators.
     fn refute(
         &self,
         suspect: &Suspect,
@@ -382,17 +408,22 @@ impl Monitor {
     ) -> Option<(Evidence, VerifiedEvidence)> {
         let claimed = suspect.certified.checkpoint();
         // A quorum that never signs the truth may still contradict itself.
-        let others = self.suspects_like(claimed).map(|it| &it.certified);
-        let rivals = self.checkpoint_cache.rivals(claimed).chain(&request.rival).chain(others);
-        let rivals = rivals.map(Attestation::from);
+        let others = self.suspects_signed_with(claimed).map(|it| &it.certified);
+        let true_certificates = self
+            .checkpoint_cache
+            .true_certificates(claimed)
+            .chain(&request.true_certificate)
+            .chain(others);
+        let true_certificates = true_certificates.map(Attestation::from);
         let finals = [
             self.checkpoint_cache.header_at(claimed.height),
             inputs.finality.as_ref(),
             inputs.ending.as_ref(),
         ];
         let finals = finals.into_iter().flatten().chain(&self.newest).chain([&request.tip]);
-        let truths =
-            rivals.chain(self.ending(claimed).cloned()).chain(finals.map(Attestation::from));
+        let truths = true_certificates
+            .chain(self.ending(claimed).cloned())
+            .chain(finals.map(Attestation::from));
         truths.filter(|it| !(it.is_header() && suspect.is_disputed)).find_map(|truth| {
             let committee = Some(&suspect.committee);
             Evidence::find(&self.genesis, &suspect.certified, truth, committee, &inputs.read)
@@ -406,26 +437,21 @@ impl Monitor {
         self.cleared.insert(checkpoint);
     }
 
-    fn accuse_replicas(
+    fn check_for_fork(
         &mut self,
         a: &VerifiedHeader,
         b: &VerifiedHeader,
         batches: &[BatchWithProof],
     ) {
         if self.forked != Some(a.header().era)
-            && let Some((evidence, conviction)) = Evidence::find(&self.genesis, a, b, None, batches)
+            && let Some((evidence, verified)) = Evidence::find(&self.genesis, a, b, None, batches)
         {
-            self.forked = Some(conviction.era());
-            self.found.push(Detection { evidence, conviction, destination: None });
+            self.forked = Some(verified.era());
+            self.found.push(Detection { evidence, verified, destination: None });
         }
     }
 }
 
-fn key_of<T>(ranked: &BTreeMap<ByTime, T>, digest: Digest) -> Option<ByTime> {
+fn key_of<T>(ranked: &BTreeMap<EvictionKey, T>, digest: Digest) -> Option<EvictionKey> {
     ranked.keys().find(|key| key.1 == digest).copied()
-}
-
-/// What two certificates must share to name their signers.
-fn term(checkpoint: &Checkpoint) -> (Era, Epoch, Digest) {
-    (checkpoint.era, checkpoint.epoch, checkpoint.committee)
 }

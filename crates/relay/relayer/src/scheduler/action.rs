@@ -1,5 +1,7 @@
-//! What the courier asks of the ledgers. Any errand may be lost, but a read or a claim must be
-//! answered, if only with a failure, since the courier counts those that are open.
+//! The scheduler's outputs, which are calls to ledgers, and the responses to them.
+//!
+//! Any action may be lost. But a read or a claim must be answered, if only with a failure, because
+//! the scheduler counts the open ones.
 
 use std::ops::Range;
 
@@ -7,52 +9,57 @@ use tidewater_protocol::{
     Delivery, Lane, LedgerId, Sequence, Submission, TreeHead, VerifiedCertificate,
 };
 
-/// About how many bytes of messages one read should fetch.
+/// The approximate number of message bytes that one read fetches.
 pub const CHUNK_BYTES: usize = 1536 * 1024;
+/// The limit on one lane's bytes in flight. It exceeds what a replica assigns before its buffer is
+/// full, plus the chunks then in transit. With a lower limit, assigned chunks would wait, and
+/// nothing could be claimed while uploads wait behind a gap.
+pub(super) const MAX_BYTES_IN_FLIGHT: usize = 72 * 1024 * 1024;
 
 /// One call to a ledger.
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// Upload a bundle, which gets no verdict.
+    /// Upload several deliveries at once. The destination sends no result.
     Bundle {
-        /// The ledger that it is for.
+        /// The ledger that receives the bundle.
         destination: LedgerId,
-        /// The newest messages of its inbound lanes.
+        /// The newest messages of that ledger's inbound lanes.
         deliveries: Vec<Delivery>,
     },
-    /// Upload this to all of the ledger's replicas.
+    /// Upload the submission to all of the ledger's replicas.
     Submit(LedgerId, Box<Submission>),
     /// Read from the lane's source, and answer with [`DeliveryScheduler::on_read`](super::DeliveryScheduler::on_read).
     Read(ReadRequest),
-    /// Ask the lane's destination what to carry, and answer with
+    /// Ask the lane's destination which messages to deliver, and answer with
     /// [`DeliveryScheduler::on_claim`](super::DeliveryScheduler::on_claim).
     Claim {
         /// The lane with a backlog.
         lane: Lane,
-        /// Its certified size.
+        /// The lane's certified size.
         size: u64,
     },
 }
 
-/// Messages to fetch, and the certificate that they will travel under.
+/// A range of messages to read from a source, and the certificate that they will be delivered
+/// under.
 #[derive(Clone, Debug)]
 pub struct ReadRequest {
-    /// Their lane.
+    /// The messages' lane.
     pub lane: Lane,
-    /// Their numbers. The answer may end early.
+    /// The messages' sequence numbers. The response may end early.
     pub sequences: Range<Sequence>,
     /// The lane's head under the certificate.
     pub head: TreeHead,
     pub(super) certified: VerifiedCertificate,
 }
 
-/// A destination's answer to a claim.
+/// A destination's response to a claim.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ClaimResponse {
-    /// Carry these.
+    /// The destination has assigned these messages to this relayer.
     Chunk(Range<Sequence>),
-    /// Others are carrying all that it can hold.
+    /// Other relayers are already delivering all that the destination can buffer.
     Nothing,
-    /// It is down, or out of reach.
+    /// The destination is down or unreachable.
     Unanswered,
 }

@@ -1,6 +1,8 @@
-//! Brings a source's handovers to one destination, in order, however many it has missed.
-//! Assumes that they were verified. Never brings a recovery, which only the destination's own
-//! governors can adopt.
+//! Submits a source's handovers to one destination, in order, however many the destination has
+//! missed.
+//!
+//! The handovers must have been verified. A recovery is never submitted here, because only the
+//! destination's own governors can adopt one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,12 +12,12 @@ use tidewater_protocol::{Epoch, Era, Handover};
 
 #[derive(Debug, Default)]
 pub(super) struct HandoverSender {
-    /// The epoch whose end was announced last, and when.
-    announced: Option<(Epoch, Duration)>,
+    /// The epoch whose handover was submitted last, and the time of that submission.
+    submitted: Option<(Epoch, Duration)>,
 }
 
 impl HandoverSender {
-    /// The handover that the destination needs next, unless it has just been sent.
+    /// Returns the handover that the destination needs next, unless it was sent a moment ago.
     pub fn next<'a>(
         &mut self,
         now: Duration,
@@ -24,10 +26,10 @@ impl HandoverSender {
     ) -> Option<&'a Handover> {
         let handover = handovers.get(&(inbound.era, inbound.epoch))?;
         let pending = |(epoch, at)| epoch == inbound.epoch && now < at + TIMERS.handover_retry;
-        if inbound.frozen || self.announced.is_some_and(pending) {
+        if inbound.frozen || self.submitted.is_some_and(pending) {
             return None;
         }
-        self.announced = Some((inbound.epoch, now));
+        self.submitted = Some((inbound.epoch, now));
         Some(handover)
     }
 }

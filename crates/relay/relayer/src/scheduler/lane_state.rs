@@ -1,9 +1,12 @@
-//! Carries one lane.
+//! The delivery state machine of one lane.
 //!
-//! Promises to upload what a certificate covers as soon as it has both, going on from what it sent
-//! last without waiting for the cursor, and to start again from the cursor if that does not follow.
-//! Assumes that the destination holds a delivery that comes a little early. Small live deliveries travel in
-//! bundles. Large ones, those that were read and the hedge's travel alone, and get a verdict.
+//! Messages are uploaded as soon as they and their certificate are both available. Uploads are
+//! pipelined: they continue from the last one without waiting for the cursor, and restart from the
+//! cursor if it does not follow. The destination must buffer a delivery that arrives a little
+//! early.
+//!
+//! Small deliveries of new messages travel in bundles. Large deliveries, those that were read from
+//! the source, and retransmissions travel alone and get a result.
 
 use std::{ops::Range, time::Duration};
 
@@ -13,24 +16,28 @@ use tidewater_protocol::{
 };
 
 use super::{
-    Action, ClaimResponse, ReadRequest, backlog::Backlog, message_cache::MessageCache,
+    action::{Action, ClaimResponse, ReadRequest},
+    backlog::Backlog,
+    message_cache::MessageCache,
     retransmit::RetransmitTimer,
 };
 use crate::timing::TIMERS;
 
-/// So few missing messages are read at once: a claim's round trip would cost more than duplicates do.
-const SMALL_HOLE: u64 = 2048;
+/// A gap of up to this many messages is read without a claim, because the claim's round trip would
+/// cost more than duplicates do.
+const SMALL_GAP: u64 = 2048;
 
 #[derive(Debug)]
 pub(super) struct LaneState {
     lane: Lane,
     certified: Option<(VerifiedCertificate, TreeHead)>,
     inbound: Option<InboundLane>,
-    /// All before it is applied, uploaded, or about to be read.
+    /// Every message before this one is applied, uploaded, or about to be read.
     sent: Sequence,
-    /// The destination has said that it holds all before it.
+    /// The destination has confirmed that it holds every message before this one.
     held: Sequence,
-    /// Whether the messages after `sent` are shared out by claims.
+    /// Whether the messages after `sent` are a backlog, which relayers divide among themselves by
+    /// claims.
     draining: bool,
     acknowledge_at: Option<Duration>,
     message_cache: MessageCache,
@@ -59,18 +66,18 @@ impl LaneState {
     }
 
     /// The messages that are certified and not yet applied.
-    pub fn awaited(&self) -> Range<Sequence> {
+    pub fn pending_messages(&self) -> Range<Sequence> {
         let size = self.certified.as_ref().map_or(0, |(_, head)| head.size);
         self.inbound.map_or(Sequence(size), |inbound| inbound.cursor)..Sequence(size)
     }
 
-    pub fn on_batch(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
-        self.message_cache.keep(now, excerpt, head);
+    pub fn on_batch(&mut self, now: Duration, batch: BatchWithProof, head: TreeHead) {
+        self.message_cache.insert(now, batch, head);
     }
 
     pub fn on_certified(&mut self, certified: &VerifiedCertificate) {
         let head = certified.checkpoint().lane(self.lane.destination);
-        // In a new era, the same numbers may be those of other messages.
+        // In a new era, the same sequence numbers may belong to other messages.
         if self
             .certified
             .as_ref()
@@ -84,9 +91,10 @@ impl LaneState {
     pub fn on_inbound(&mut self, inbound: InboundLane) {
         let before = self.inbound.replace(inbound).unwrap_or(inbound);
         let back_from_outage = before == inbound && self.retransmit.is_stuck_at(inbound.cursor);
-        // Uploads that crossed a handover, a freeze or a pause were refused, and an outage lost them.
-        let gates = |lane: InboundLane| (lane.era, lane.epoch, lane.frozen, lane.paused.is_some());
-        if back_from_outage || gates(before) != gates(inbound) {
+        // Uploads that were in flight during a handover, a freeze, a pause or an outage are lost.
+        let admission_state =
+            |lane: InboundLane| (lane.era, lane.epoch, lane.frozen, lane.paused.is_some());
+        if back_from_outage || admission_state(before) != admission_state(inbound) {
             self.restart_from(inbound.cursor);
             self.backlog.count_as_lost();
             self.retransmit = RetransmitTimer::default();
@@ -98,16 +106,16 @@ impl LaneState {
     }
 
     pub fn on_claim(&mut self, now: Duration, response: ClaimResponse) {
-        self.backlog.on_claim(now, response, self.sent..self.awaited().end);
+        self.backlog.on_claim(now, response, self.sent..self.pending_messages().end);
     }
 
     pub fn on_submit_result(&mut self, sequences: &Range<Sequence>, result: &SubmitResult) {
         self.backlog.on_submit_result(sequences.end, *result == SubmitResult::TryLater);
-        let adjoins = sequences.start <= self.held.max(self.awaited().start);
+        let adjoins = sequences.start <= self.held.max(self.pending_messages().start);
         if adjoins && matches!(result, SubmitResult::Accepted | SubmitResult::Redundant) {
             self.held = self.held.max(sequences.end);
         }
-        if *result == SubmitResult::Accepted && self.retransmit.on_taken(sequences) {
+        if *result == SubmitResult::Accepted && self.retransmit.on_accepted(sequences) {
             self.backlog.count_as_lost();
         }
     }
@@ -115,20 +123,19 @@ impl LaneState {
     pub fn on_read(
         &mut self,
         now: Duration,
-        read_request: ReadRequest,
-        excerpt: Option<BatchWithProof>,
+        request: ReadRequest,
+        batch: Option<BatchWithProof>,
     ) -> Option<Action> {
-        let excerpt =
-            excerpt.filter(|_| self.is_acceptable(&read_request.certified) && !self.is_paused());
-        self.backlog.on_read(now, read_request.sequences, excerpt.as_ref().map(|it| &it.messages));
-        let needed = excerpt.filter(|excerpt| excerpt.messages.end() > self.awaited().start)?;
-        Some(self.delivery(&read_request.certified, needed))
+        let batch = batch.filter(|_| self.is_acceptable(&request.certified) && !self.is_paused());
+        self.backlog.on_read(now, request.sequences, batch.as_ref().map(|it| &it.messages));
+        let needed = batch.filter(|batch| batch.messages.end() > self.pending_messages().start)?;
+        Some(self.delivery(&request.certified, needed))
     }
 
-    /// Does whatever is due, and returns the lane's part of the destination's bundle.
+    /// Appends the actions that are due, and returns this lane's part of the destination's bundle.
     pub fn advance(&mut self, now: Duration, actions: &mut Vec<Action>) -> Option<Delivery> {
         let cursor = self.inbound.map_or(Sequence(0), |inbound| inbound.cursor);
-        self.message_cache.forget(now, cursor);
+        self.message_cache.evict(now, cursor);
         let admitted =
             self.certified.clone().filter(|(certified, _)| self.is_acceptable(certified));
         let (certified, head) = admitted?;
@@ -138,23 +145,28 @@ impl LaneState {
             return None;
         }
 
-        let patient = self.draining || cursor < self.held;
-        let slack = if self.draining { self.backlog.slack() } else { Duration::ZERO };
-        let retransmission = self.retransmit.retransmission(now, self.awaited(), patient, slack);
+        let use_long_timeout = self.draining || cursor < self.held;
+        let extra_timeout =
+            if self.draining { self.backlog.extra_timeout() } else { Duration::ZERO };
+        let retransmission = self.retransmit.retransmission(
+            now,
+            self.pending_messages(),
+            use_long_timeout,
+            extra_timeout,
+        );
         if retransmission.is_some() {
             self.restart_from(cursor);
         }
         self.sent = self.sent.max(cursor);
-        // What follows a rescue that moved nothing would be lost as well.
+        // If a retransmission did not move the cursor, later uploads would be lost as well.
         let mut bundled = None;
         if (retransmission.is_some() || !self.retransmit.is_stuck_at(cursor))
-            && let Some(excerpt) = self.next_batch(&head)
+            && let Some(batch) = self.next_batch(&head)
         {
-            if retransmission.is_some() || excerpt.messages.packed().len() >= LARGE_DELIVERY {
-                actions.push(self.delivery(&certified, excerpt));
+            if retransmission.is_some() || batch.messages.packed().len() >= LARGE_DELIVERY {
+                actions.push(self.delivery(&certified, batch));
             } else {
-                bundled =
-                    Some(Delivery { certificate: certified.certificate().clone(), batch: excerpt });
+                bundled = Some(Delivery { certificate: certified.certificate().clone(), batch });
             }
         }
         if let Some(retransmission) = retransmission.filter(|_| self.draining) {
@@ -178,20 +190,22 @@ impl LaneState {
         self.backlog.abandon();
     }
 
-    /// Moves `sent` up to `head` and returns what is at hand of that, unless a backlog lies between.
+    /// Advances `sent` to `head`, and returns the cached part of that range. Does nothing if there
+    /// is a backlog.
     fn next_batch(&mut self, head: &TreeHead) -> Option<BatchWithProof> {
-        let hole = self.sent..self.message_cache.reach(head);
-        let missing = hole.end.0.saturating_sub(hole.start.0);
-        self.draining = missing > if self.draining { 0 } else { SMALL_HOLE };
+        let gap = self.sent..self.message_cache.contiguous_start(head);
+        let missing = gap.end.0.saturating_sub(gap.start.0);
+        self.draining = missing > if self.draining { 0 } else { SMALL_GAP };
         if self.draining || self.sent.0 >= head.size {
             return None;
         }
-        self.backlog.want(hole);
+        self.backlog.want(gap);
         let from = std::mem::replace(&mut self.sent, Sequence(head.size));
         self.message_cache.join(from, head)
     }
 
-    /// The certificate alone, if its count of the reverse lane has had no delivery to travel with.
+    /// Submits the certificate by itself, if it acknowledges new messages of the reverse lane and
+    /// no delivery has carried it in time.
     fn acknowledgement(
         &mut self,
         now: Duration,
@@ -210,12 +224,14 @@ impl LaneState {
         Some(Action::Submit(self.lane.destination, Box::new(alone)))
     }
 
-    /// A paused lane takes acknowledgements and handovers, but no messages.
+    /// Whether the lane is paused. A paused lane accepts acknowledgements and handovers, but no
+    /// messages.
     fn is_paused(&self) -> bool {
         self.inbound.is_some_and(|inbound| inbound.paused.is_some())
     }
 
-    /// Whether the destination, as last seen, takes this certificate.
+    /// Whether the destination, in its last reported state, accepts this certificate (protocol.md,
+    /// section 7).
     fn is_acceptable(&self, certified: &VerifiedCertificate) -> bool {
         let checkpoint = certified.checkpoint();
         self.inbound.is_some_and(|inbound| {
@@ -226,8 +242,8 @@ impl LaneState {
         })
     }
 
-    fn delivery(&self, certified: &VerifiedCertificate, excerpt: BatchWithProof) -> Action {
-        let delivery = Delivery { certificate: certified.certificate().clone(), batch: excerpt };
+    fn delivery(&self, certified: &VerifiedCertificate, batch: BatchWithProof) -> Action {
+        let delivery = Delivery { certificate: certified.certificate().clone(), batch };
         Action::Submit(self.lane.destination, Box::new(Submission::Delivery(delivery)))
     }
 }

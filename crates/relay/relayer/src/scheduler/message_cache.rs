@@ -1,6 +1,7 @@
-//! A lane's newest messages, as they came with their checkpoints.
-//! Assumes that each excerpt was verified under the head that it came with.
-//! Forgets by age and by size: what is forgotten has to be read again.
+//! A cache of one lane's newest messages, as they arrived with their checkpoints.
+//!
+//! Each batch must have been verified under the head that came with it. Batches are evicted by age
+//! and by size, and must then be read from the source again.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -11,56 +12,58 @@ const MAX_BYTES: usize = 2 * 1024 * 1024;
 
 #[derive(Debug)]
 struct CachedBatch {
-    excerpt: BatchWithProof,
+    batch: BatchWithProof,
     head: TreeHead,
     arrived: Duration,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct MessageCache {
-    pieces: VecDeque<CachedBatch>,
+    batches: VecDeque<CachedBatch>,
     bytes: usize,
 }
 
 impl MessageCache {
-    /// Keeps an excerpt that ends where its lane does.
-    pub fn keep(&mut self, now: Duration, excerpt: BatchWithProof, head: TreeHead) {
-        if excerpt.messages.end().0 == head.size {
-            self.bytes += excerpt.messages.packed().len();
-            self.pieces.push_back(CachedBatch { excerpt, head, arrived: now });
+    /// Caches a batch, if it ends at the lane's head.
+    pub fn insert(&mut self, now: Duration, batch: BatchWithProof, head: TreeHead) {
+        if batch.messages.end().0 == head.size {
+            self.bytes += batch.messages.packed().len();
+            self.batches.push_back(CachedBatch { batch, head, arrived: now });
         }
     }
 
-    pub fn forget(&mut self, now: Duration, cursor: Sequence) {
-        while let Some(oldest) = self.pieces.front() {
+    pub fn evict(&mut self, now: Duration, cursor: Sequence) {
+        while let Some(oldest) = self.batches.front() {
             let stale = oldest.arrived + TIMERS.message_cache_lifetime <= now
-                || oldest.excerpt.messages.end() <= cursor;
+                || oldest.batch.messages.end() <= cursor;
             if !stale && self.bytes <= MAX_BYTES {
                 break;
             }
-            self.bytes -= oldest.excerpt.messages.packed().len();
-            self.pieces.pop_front();
+            self.bytes -= oldest.batch.messages.packed().len();
+            self.batches.pop_front();
         }
     }
 
-    /// Where the unbroken stretch of held messages that ends at `head` begins.
-    pub fn reach(&self, head: &TreeHead) -> Sequence {
-        self.back_from(head).last().map_or(Sequence(head.size), |excerpt| excerpt.messages.first())
+    /// The start of the contiguous range of cached messages that ends at `head`.
+    pub fn contiguous_start(&self, head: &TreeHead) -> Sequence {
+        self.back_from(head).last().map_or(Sequence(head.size), |batch| batch.messages.first())
     }
 
-    /// That stretch as one excerpt, without the pieces that lie wholly before `from`.
+    /// The contiguous cached messages that end at `head`, as one batch. Batches that lie wholly
+    /// before `from` are left out.
     ///
-    /// A range that ends where its tree does is proven by the frontier at its start alone, so the
-    /// first piece's proof holds under every later head, and joining costs no hashing.
+    /// A range that ends where its tree does is proven by the frontier at its start alone. So the
+    /// first batch's proof holds under every later head, and joining needs no hashing.
     pub fn join(&self, from: Sequence, head: &TreeHead) -> Option<BatchWithProof> {
-        let wanted = self.back_from(head).take_while(|excerpt| excerpt.messages.end() > from);
-        let mut pieces: Vec<_> = wanted.collect();
-        pieces.reverse();
-        let first = *pieces.first()?;
-        if pieces.len() == 1 {
+        let wanted = self.back_from(head).take_while(|batch| batch.messages.end() > from);
+        let mut batches: Vec<_> = wanted.collect();
+        batches.reverse();
+        let first = *batches.first()?;
+        if batches.len() == 1 {
             return Some(first.clone());
         }
-        let packed: Vec<&[u8]> = pieces.iter().map(|piece| &piece.messages.packed()[..]).collect();
+        let packed: Vec<&[u8]> =
+            batches.iter().map(|cached| &cached.messages.packed()[..]).collect();
         let run = MessageBatch::from_packed(
             first.messages.lane(),
             first.messages.first(),
@@ -70,11 +73,11 @@ impl MessageCache {
     }
 
     fn back_from(&self, head: &TreeHead) -> impl Iterator<Item = &BatchWithProof> {
-        let pieces = self.pieces.iter().rev().skip_while(move |piece| piece.head != *head);
-        pieces.scan(Sequence(head.size), |end, CachedBatch { excerpt, .. }| {
-            let adjoins = excerpt.messages.end() == *end;
-            *end = excerpt.messages.first();
-            adjoins.then_some(excerpt)
+        let batches = self.batches.iter().rev().skip_while(move |cached| cached.head != *head);
+        batches.scan(Sequence(head.size), |end, CachedBatch { batch, .. }| {
+            let adjoins = batch.messages.end() == *end;
+            *end = batch.messages.first();
+            adjoins.then_some(batch)
         })
     }
 }

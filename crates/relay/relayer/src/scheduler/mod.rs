@@ -1,8 +1,9 @@
-//! Decides what to upload to whom, and when.
+//! The delivery scheduler: a state machine that decides what to upload to which ledger, and when.
 //!
-//! Promises that every certified message reaches its destination once both ledgers can be reached,
-//! whatever other relayers do and whatever is lost on the way, in bounded memory.
-//! Assumes that its inputs were verified, grants aside. Keeps nothing: it resumes from the cursors.
+//! Every certified message reaches its destination once both ledgers are reachable, whatever other
+//! relayers do and whatever is lost in transit. Memory is bounded. All inputs but the responses to
+//! claims must have been verified. Nothing is stored, because a restarted scheduler resumes from
+//! the destinations' cursors.
 
 mod action;
 mod backlog;
@@ -25,19 +26,20 @@ use tidewater_protocol::{
     VerifiedCertificate,
 };
 
-/// The longest that [`DeliveryScheduler::poll`] should go uncalled. Only retries depend on it.
+/// The longest interval between calls of [`DeliveryScheduler::poll`]. Only retries depend on it.
 pub const TICK: Duration = Duration::from_millis(25);
 
-/// One source, and the lanes that leave it.
+/// The state of one source and its outbound lanes.
 #[derive(Debug)]
 struct SourceState {
     pending: PendingCertificates,
-    /// By the era and epoch that each ends.
+    /// The source's handovers, by the era and epoch that each ends.
     handovers: BTreeMap<(Era, Epoch), Handover>,
     lanes: BTreeMap<LedgerId, (LaneState, HandoverSender)>,
 }
 
-/// Carries every lane of a network. Tell it what happens, then [`poll`](Self::poll) it.
+/// Schedules the deliveries of every lane in a network. Pass it events, then [`poll`](Self::poll)
+/// it.
 #[derive(Debug)]
 pub struct DeliveryScheduler {
     sources: BTreeMap<LedgerId, SourceState>,
@@ -45,7 +47,7 @@ pub struct DeliveryScheduler {
 }
 
 impl DeliveryScheduler {
-    /// A courier that knows nothing yet.
+    /// Creates a scheduler that knows no cursor and no certificate.
     pub fn new(genesis: &Genesis) -> Self {
         let source_state = |source| {
             let lane_state = |destination| LaneState::new(Lane { source, destination });
@@ -64,58 +66,59 @@ impl DeliveryScheduler {
         Self { sources: genesis.ledger_ids().map(source_state).collect(), actions: Vec::new() }
     }
 
-    /// A source finalized a checkpoint.
+    /// Handles a checkpoint that a source has finalized.
     pub fn on_finalized(&mut self, now: Duration, finalized: CheckpointUpdate) {
         let header = finalized.finality.header();
         let Some(source_state) = self.sources.get_mut(&header.ledger) else { return };
         source_state.pending.on_checkpoint(header.height);
-        for excerpt in finalized.batches {
-            let destination = excerpt.messages.lane().destination;
+        for batch in finalized.batches {
+            let destination = batch.messages.lane().destination;
             let head = header.outbound.get(destination.index());
             if let Some(((lane_state, _), head)) =
                 source_state.lanes.get_mut(&destination).zip(head)
             {
-                lane_state.on_batch(now, excerpt, *head);
+                lane_state.on_batch(now, batch, *head);
             }
         }
     }
 
-    /// The committee certified a checkpoint.
+    /// Handles a certificate that was aggregated from the validators' votes.
     pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
         if let Some(source_state) = self.sources.get_mut(&certified.checkpoint().source) {
             source_state.pending.on_certified(now, certified);
         }
     }
 
-    /// A source handed over to its next committee.
+    /// Handles a source's handover to its next committee.
     pub fn on_handover(&mut self, handover: Handover) {
         if let Some(SourceState { handovers, .. }) = self.sources.get_mut(&handover.source()) {
             handovers.insert((handover.era(), handover.epoch()), handover);
         }
     }
 
-    /// A source began a new era, so its earlier handovers are of no more use.
+    /// Drops the handovers of the eras before `era`, which `source` has begun.
     pub fn on_recovery(&mut self, source: LedgerId, era: Era) {
         if let Some(SourceState { handovers, .. }) = self.sources.get_mut(&source) {
             handovers.retain(|(of, _), _| *of >= era);
         }
     }
 
-    /// `destination` told where one of its inbound lanes stands.
+    /// Handles a report from `destination` on the state of one inbound lane.
     pub fn on_inbound(&mut self, destination: LedgerId, inbound: InboundLane) {
         if let Some(lane_state) = self.lane_state(Lane { source: inbound.source, destination }) {
             lane_state.on_inbound(inbound);
         }
     }
 
-    /// The answer to an [`Action::Claim`].
+    /// Handles the response to an [`Action::Claim`].
     pub fn on_claim(&mut self, now: Duration, lane: Lane, response: ClaimResponse) {
         if let Some(lane_state) = self.lane_state(lane) {
             lane_state.on_claim(now, response);
         }
     }
 
-    /// What the destination said to a delivery. Without verdicts a backlog moves, but more slowly.
+    /// Handles the destination's result for a delivery. Without results a backlog still drains, but
+    /// more slowly.
     pub fn on_submit_result(
         &mut self,
         lane: Lane,
@@ -127,20 +130,15 @@ impl DeliveryScheduler {
         }
     }
 
-    /// The answer to an [`Action::Read`], or `None` if it failed.
-    pub fn on_read(
-        &mut self,
-        now: Duration,
-        read_request: ReadRequest,
-        excerpt: Option<BatchWithProof>,
-    ) {
-        let lane_state = self.lane_state(read_request.lane);
-        let delivery =
-            lane_state.and_then(|lane_state| lane_state.on_read(now, read_request, excerpt));
+    /// Handles the response to an [`Action::Read`], which is `None` if the read failed.
+    pub fn on_read(&mut self, now: Duration, request: ReadRequest, batch: Option<BatchWithProof>) {
+        let lane_state = self.lane_state(request.lane);
+        let delivery = lane_state.and_then(|lane_state| lane_state.on_read(now, request, batch));
         self.actions.extend(delivery);
     }
 
-    /// What is to be done now, in order. Whatever is ready for one destination is in one bundle.
+    /// Returns the actions that are due, in order. All small deliveries for one destination share a
+    /// bundle.
     pub fn poll(&mut self, now: Duration) -> Vec<Action> {
         let mut actions = std::mem::take(&mut self.actions);
         let mut bundles = BTreeMap::new();
@@ -166,13 +164,13 @@ impl DeliveryScheduler {
         bundles.chain(actions).collect()
     }
 
-    /// How many messages are certified and not yet applied, on all lanes together.
-    pub fn awaited(&self) -> u64 {
-        let lanes = self.lanes().map(LaneState::awaited);
+    /// The number of messages that are certified and not yet applied, over all lanes.
+    pub fn pending_messages(&self) -> u64 {
+        let lanes = self.lanes().map(LaneState::pending_messages);
         lanes.fold(0, |sum, it| sum.saturating_add(it.end.0.saturating_sub(it.start.0)))
     }
 
-    /// Whether every destination has said where its lanes stand.
+    /// Whether every destination has reported the state of its inbound lanes.
     pub fn knows_every_cursor(&self) -> bool {
         self.lanes().all(|lane_state| lane_state.inbound().is_some())
     }

@@ -1,6 +1,7 @@
-//! Joins a source's certificates with its stream of messages, when the votes were the quicker.
-//! The messages are already on their way, so a short wait costs less than a read. The wait is bounded,
-//! since the stream may be withheld. It never waits for another source.
+//! A queue of certificates that arrived before the messages that they cover.
+//!
+//! The messages are already in transit on the source's stream, so a short wait costs less than a
+//! read. The wait is bounded, because the stream may be withheld. No source waits for another.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -22,15 +23,16 @@ impl PendingCertificates {
     }
 
     pub fn on_certified(&mut self, now: Duration, certified: VerifiedCertificate) {
-        let place = Some(certified.checkpoint().position());
-        if place > self.newest {
-            self.newest = place;
+        let position = Some(certified.checkpoint().position());
+        if position > self.newest {
+            self.newest = position;
             self.waiting.truncate(MAX_WAITING - 1);
             self.waiting.push_back((certified, now + TIMERS.message_stream_wait));
         }
     }
 
-    /// The newest certificate that need wait no longer. Those before it are dropped.
+    /// Returns the newest certificate whose messages have arrived or whose wait is over, and drops
+    /// the older ones.
     pub fn release(&mut self, now: Duration) -> Option<VerifiedCertificate> {
         let last = self.waiting.iter().rposition(|(certified, until)| {
             certified.checkpoint().height <= self.streamed || *until <= now

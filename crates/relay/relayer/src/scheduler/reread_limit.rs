@@ -1,23 +1,24 @@
-//! A token bucket for reading one lane's messages a second time.
+//! A token bucket that limits repeated reads of one lane's messages.
 //!
-//! A destination decides when uploads count as lost, so a captured one could have its sources read
-//! without end. First reads are free and earn as much again, and time earns [`BYTES_PER_S`].
+//! A destination decides when uploads count as lost, so a captured one could make the relayer read
+//! from its sources without end. A first read is free and adds its size to the bucket. Time adds
+//! [`BYTES_PER_S`].
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use tidewater_protocol::Sequence;
 
-use super::backlog::MAX_BYTES_IN_FLIGHT;
+use super::action::MAX_BYTES_IN_FLIGHT;
 
 const BYTES_PER_S: i64 = 2 << 20;
-/// Enough to lose everything that is in flight four times in a row.
-const MOST_CREDIT: i64 = 4 * MAX_BYTES_IN_FLIGHT as i64;
-/// Beyond so many ranges, the gap between the lowest two counts as read.
+/// The bucket's capacity, which allows everything in flight to be lost four times in a row.
+const MAX_CREDIT: i64 = 4 * MAX_BYTES_IN_FLIGHT as i64;
+/// The most ranges that are tracked. Beyond this, the lowest two are merged.
 const MAX_RANGES: usize = 1024;
 
 #[derive(Debug)]
 pub(super) struct RereadLimit {
-    /// Disjoint ranges that have been read: each one's end, by its start.
+    /// The disjoint ranges that have been read, as a map from start to end.
     read: BTreeMap<Sequence, Sequence>,
     credit: i64,
     credited_at: Duration,
@@ -36,7 +37,7 @@ impl RereadLimit {
         self.credit_at(now) >= 0 || !self.was_read(sequences)
     }
 
-    /// Records that `sequences` have been read, and had so many `bytes`.
+    /// Records a read of `sequences` that returned this many `bytes`.
     pub fn record(&mut self, now: Duration, sequences: Range<Sequence>, bytes: usize) {
         let earned = if self.was_read(&sequences) { -(bytes as i64) } else { bytes as i64 };
         (self.credit, self.credited_at) = (self.credit_at(now) + earned, now);
@@ -61,7 +62,7 @@ impl RereadLimit {
 
     fn credit_at(&self, now: Duration) -> i64 {
         let elapsed_ms = now.saturating_sub(self.credited_at).as_millis() as i64;
-        MOST_CREDIT.min(self.credit + elapsed_ms * BYTES_PER_S / 1000)
+        MAX_CREDIT.min(self.credit + elapsed_ms * BYTES_PER_S / 1000)
     }
 }
 

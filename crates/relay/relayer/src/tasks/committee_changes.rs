@@ -1,6 +1,6 @@
-//! Carries the validators' decided changes of committee to every ledger.
+//! Fetches the validators' decided committee changes, and submits them to every ledger.
 //!
-//! Each ledger has a task of its own and gets one change at a time, so one that is dead or hostile
+//! Each ledger has its own task and gets one change at a time, so a ledger that is down or captured
 //! delays no other.
 
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tidewater_net::Dialer;
 use tidewater_protocol::{LedgerId, Submission};
 use tokio::time::sleep;
 
-use super::Context;
+use super::context::Context;
 use crate::timing::TIMERS;
 
 /// Fetches each decided change from the validators, once some ledger has carried out the one before.
@@ -18,7 +18,7 @@ use crate::timing::TIMERS;
 pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
     loop {
         let newest = context.chain.get().epoch();
-        if context.progress.iter().any(|it| it.history.borrow().epoch() >= newest) {
+        if context.views.iter().any(|it| it.history.borrow().epoch() >= newest) {
             context.chain.await_change(&dialer).await;
         } else {
             sleep(TIMERS.handover_poll).await;
@@ -28,7 +28,7 @@ pub(super) async fn fetch(context: Arc<Context>, dialer: Dialer) {
 
 /// Submits the change that `ledger` must carry out next, until its handovers show that it has.
 pub(super) async fn submit_to(context: Arc<Context>, ledger: LedgerId) {
-    let history = &context.progress[ledger.index()].history;
+    let history = &context.views[ledger.index()].history;
     loop {
         let mut history = history.borrow().clone();
         history.on_chain(&context.chain.get());

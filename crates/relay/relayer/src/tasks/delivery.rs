@@ -1,5 +1,7 @@
-//! Runs the [`DeliveryScheduler`]: tells it the news, and does its errands.
-//! Takes in all that is ready before it polls, and never waits for an errand.
+//! The task that drives the [`DeliveryScheduler`]: it passes events in, and performs the actions.
+//!
+//! It takes all ready events before it polls, and never waits for an action. Each read and upload
+//! runs in a debug-level `delivery` span with its lane and sequence numbers.
 
 use std::{ops::Range, sync::Arc};
 
@@ -11,19 +13,21 @@ use tokio::{
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval},
 };
+use tracing::{Instrument, Span, debug, debug_span};
 
-use super::{Context, Event};
-use crate::{Action, CHUNK_BYTES, ClaimResponse, DeliveryScheduler, ReadRequest, TICK};
+use super::context::{Context, Event};
+use crate::scheduler::{Action, CHUNK_BYTES, ClaimResponse, DeliveryScheduler, ReadRequest, TICK};
 
 enum Response {
     Read(ReadRequest, Option<BatchWithProof>),
     Claim(Lane, ClaimResponse),
 }
 
-pub(super) async fn carry(context: Arc<Context>, mut event: mpsc::Receiver<Event>) {
+pub(super) async fn run(context: Arc<Context>, mut events: mpsc::Receiver<Event>) {
     let Context { genesis, metrics, .. } = &*context;
     let mut scheduler = DeliveryScheduler::new(genesis);
-    // Uploads are polled here, so they leave in order. Reads are hashed, so they get tasks.
+    // Uploads are polled here, so that they leave in order. Reads need hashing, so they get their
+    // own tasks.
     let (mut uploads, mut calls) = (FuturesUnordered::new(), JoinSet::new());
     let (started, mut ticks, mut batch) = (Instant::now(), interval(TICK), Vec::new());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -35,14 +39,14 @@ pub(super) async fn carry(context: Arc<Context>, mut event: mpsc::Receiver<Event
                 scheduler.on_submit_result(lane, &sequences, &result);
             }
             Some(Ok(answer)) = calls.join_next() => match answer {
-                Response::Read(read_request, excerpt) => scheduler.on_read(started.elapsed(), read_request, excerpt),
+                Response::Read(request, batch) => scheduler.on_read(started.elapsed(), request, batch),
                 Response::Claim(lane, response) => scheduler.on_claim(started.elapsed(), lane, response),
             },
             _ = ticks.tick() => {
-                metrics.awaited.set(scheduler.awaited().try_into().unwrap_or(i64::MAX));
+                metrics.pending_messages.set(scheduler.pending_messages().try_into().unwrap_or(i64::MAX));
                 metrics.all.set_ready(scheduler.knows_every_cursor());
             }
-            1.. = event.recv_many(&mut batch, 256) => {}
+            1.. = events.recv_many(&mut batch, 256) => {}
         }
         let now = started.elapsed();
         for event in batch.drain(..) {
@@ -50,7 +54,11 @@ pub(super) async fn carry(context: Arc<Context>, mut event: mpsc::Receiver<Event
                 Event::Finalized(finalized) => scheduler.on_finalized(now, finalized),
                 Event::Certified(certified) => scheduler.on_certified(now, certified),
                 Event::Handover(handover) => scheduler.on_handover(*handover),
-                Event::Lane(destination, inbound) => scheduler.on_inbound(destination, inbound),
+                Event::Lane(destination, inbound) => {
+                    let lane = Lane { source: inbound.source, destination };
+                    debug!(%lane, cursor = inbound.cursor.0, "the destination reported its cursor");
+                    scheduler.on_inbound(destination, inbound);
+                }
                 Event::Recovery(it) => scheduler.on_recovery(it.recovery.source, it.recovery.era),
                 Event::Accepted { .. } => {}
             }
@@ -59,6 +67,9 @@ pub(super) async fn carry(context: Arc<Context>, mut event: mpsc::Receiver<Event
             match action {
                 Action::Bundle { destination, deliveries } => {
                     metrics.count_bundle(&deliveries);
+                    for delivery in &deliveries {
+                        debug!(parent: &span(delivery.lane(), &delivery.range()), "sent in a bundle");
+                    }
                     context.destination(destination).send_bundle(deliveries);
                 }
                 Action::Submit(ledger, submission) => {
@@ -67,8 +78,9 @@ pub(super) async fn carry(context: Arc<Context>, mut event: mpsc::Receiver<Event
                     }
                     uploads.push(upload(&context, ledger, *submission));
                 }
-                Action::Read(read_request) => {
-                    drop(calls.spawn(read(context.clone(), read_request)))
+                Action::Read(request) => {
+                    let span = span(request.lane, &request.sequences);
+                    calls.spawn(read(context.clone(), request).instrument(span));
                 }
                 Action::Claim { lane, size } => {
                     calls.spawn(claim(context.destination(lane.destination).clone(), lane, size));
@@ -78,7 +90,12 @@ pub(super) async fn carry(context: Arc<Context>, mut event: mpsc::Receiver<Event
     }
 }
 
-/// The verdict, and the messages that it is about, if any.
+/// The span of the work on one range of a lane's messages.
+fn span(lane: Lane, sequences: &Range<Sequence>) -> Span {
+    debug_span!("delivery", %lane, start = sequences.start.0, end = sequences.end.0)
+}
+
+/// Uploads a submission. Returns its lane and range if it is a delivery, and the ledger's result.
 async fn upload(
     context: &Context,
     ledger: LedgerId,
@@ -88,21 +105,22 @@ async fn upload(
         Submission::Delivery(delivery) => Some((delivery.lane(), delivery.range())),
         _ => None,
     };
-    let result = context.destination(ledger).submit(submission).await;
-    if let SubmitResult::Invalid(reason) = &result {
-        context.metrics.refused.inc();
-        tracing::debug!(%ledger, reason, "an upload was refused");
+    let span = messages.as_ref().map_or(Span::none(), |(lane, sequences)| span(*lane, sequences));
+    let result = context.destination(ledger).submit(submission).instrument(span.clone()).await;
+    debug!(parent: &span, %ledger, ?result, "uploaded");
+    if let SubmitResult::Invalid(_) = result {
+        context.metrics.invalid.inc();
     }
     (messages, result)
 }
 
-async fn read(context: Arc<Context>, read_request: ReadRequest) -> Response {
-    let ReadRequest { lane, sequences, head, .. } = &read_request;
+async fn read(context: Arc<Context>, request: ReadRequest) -> Response {
+    let ReadRequest { lane, sequences, head, .. } = &request;
     context.metrics.reads.inc();
     let source = context.source(lane.source);
-    let excerpt = source.read(lane.destination, sequences.clone(), *head, CHUNK_BYTES).await;
-    let excerpt = excerpt.inspect_err(|error| tracing::debug!(%lane, %error, "a read failed"));
-    Response::Read(read_request, excerpt.ok())
+    let batch = source.read(lane.destination, sequences.clone(), *head, CHUNK_BYTES).await;
+    debug!(result = ?batch.as_ref().map(|it| it.messages.len()), "read from the source");
+    Response::Read(request, batch.ok())
 }
 
 async fn claim(destination: Arc<dyn Destination>, lane: Lane, size: u64) -> Response {

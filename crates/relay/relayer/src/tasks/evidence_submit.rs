@@ -1,5 +1,6 @@
-//! Keeps evidence on disk, hands it to every ledger, and fetches what ledgers hold.
-//! Each piece goes to each ledger on its own, so a ledger that is down holds up no other.
+//! Stores evidence on disk, submits it to every ledger, and fetches the evidence that ledgers hold.
+//!
+//! Each piece goes to each ledger in its own task, so a ledger that is down delays no other.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -12,25 +13,28 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Context, Error, monitor};
-use crate::EvidencePool;
+use super::context::Context;
+use crate::config::Error;
+use crate::evidence_pool::EvidencePool;
 use crate::timing::TIMERS;
 
-/// How many ids of pieces already judged are remembered.
-const REMEMBERED: usize = 16_384;
-/// One ledger's evidence may take this fraction of the time. A captured one can list any amount.
-const TIME_SHARE: u32 = 8;
+/// The most ids of checked pieces that are remembered, to avoid verifying a piece twice.
+const MAX_CHECKED_IDS: usize = 16_384;
+/// After reading a ledger's evidence, the relayer pauses this many times as long. A captured ledger
+/// can list any amount.
+const PAUSE_FACTOR: u32 = 8;
 
-pub(super) async fn file(
+/// Verifies each stored or arriving piece. If it proves something new, it is stored and submitted to every ledger.
+pub(super) async fn run(
     context: Arc<Context>,
     mut arrivals: mpsc::Receiver<Evidence>,
 ) -> Result<(), Error> {
-    let (mut evidence_pool, mut judged) = (EvidencePool::default(), BTreeSet::new());
-    // A piece that freezes must not wait for the syncs of those before it.
-    let (mut offers, mut writes) = (JoinSet::new(), FuturesUnordered::new());
-    let mut kept = context.storage.evidence()?;
+    let (mut evidence_pool, mut checked) = (EvidencePool::default(), BTreeSet::new());
+    // A piece that freezes a lane must not wait for earlier pieces to be synced.
+    let (mut submissions, mut writes) = (JoinSet::new(), FuturesUnordered::new());
+    let mut on_disk = context.storage.evidence()?;
     loop {
-        let next = async { if kept.is_empty() { arrivals.recv().await } else { kept.pop() } };
+        let next = async { if on_disk.is_empty() { arrivals.recv().await } else { on_disk.pop() } };
         let evidence = tokio::select! {
             Some(written) = writes.next() => {
                 let () = written?;
@@ -38,50 +42,54 @@ pub(super) async fn file(
             }
             evidence = next => evidence.ok_or(Error::Ended)?,
         };
-        if judged.len() >= REMEMBERED {
-            judged.clear();
+        if checked.len() >= MAX_CHECKED_IDS {
+            checked.clear();
         }
-        if judged.insert(evidence.id())
-            && let Some(conviction) = judge(&context, evidence.clone()).await
-            && evidence_pool.file(&evidence, &conviction)
+        if checked.insert(evidence.id())
+            && let Some(verified) = verify(&context, evidence.clone()).await?
+            && evidence_pool.insert(&evidence, &verified)
         {
             for ledger in context.genesis.ledger_ids() {
-                offers.spawn(offer(&context, ledger, &evidence, &conviction));
+                submissions.spawn(submit_until_recorded(&context, ledger, &evidence, &verified));
             }
-            writes.push(keep(&context, evidence, conviction));
+            writes.push(store(&context, evidence, verified));
         }
     }
 }
 
-async fn judge(context: &Context, evidence: Evidence) -> Option<VerifiedEvidence> {
-    let genesis = context.genesis.clone();
-    spawn_blocking(move || evidence.verify(&genesis)).await.ok()?.ok()
+/// The result of verifying `evidence`, or `None` if it is invalid (protocol.md, section 8).
+async fn verify(context: &Context, evidence: Evidence) -> Result<Option<VerifiedEvidence>, Error> {
+    let (genesis, id) = (context.genesis.clone(), evidence.id());
+    let verified = spawn_blocking(move || evidence.verify(&genesis)).await;
+    let verified = verified.map_err(|_| Error::Ended)?;
+    Ok(verified.inspect_err(|error| tracing::debug!(%id, %error, "ignored invalid evidence")).ok())
 }
 
-async fn keep(
+async fn store(
     context: &Context,
     evidence: Evidence,
-    conviction: VerifiedEvidence,
+    verified: VerifiedEvidence,
 ) -> Result<(), Error> {
-    context.storage.keep(&evidence).await?;
+    context.storage.insert(&evidence).await?;
     context.metrics.evidence.inc();
-    let (source, guilty) = (conviction.source(), conviction.offenders().len());
-    tracing::warn!(%source, offence = %conviction.offence(), guilty, id = %evidence.id(), "evidence: {}", conviction.conflict());
+    let (source, guilty) = (verified.source(), verified.offenders().len());
+    tracing::warn!(%source, offence = %verified.offence(), guilty, id = %evidence.id(), "evidence: {}", verified.conflict());
     Ok(())
 }
 
-/// Offers a piece until the ledger has it. A ledger refuses it until it has followed the accused
-/// committee. One that freezes is offered again now and then. Both end with the source's era.
-pub(super) fn offer(
+/// Submits a piece until the ledger has recorded it, or the source's era has ended. A ledger finds
+/// it invalid until it has followed the accused committee. A piece that freezes a lane is
+/// resubmitted periodically.
+pub(super) fn submit_until_recorded(
     context: &Context,
     ledger: LedgerId,
     evidence: &Evidence,
-    conviction: &VerifiedEvidence,
+    verified: &VerifiedEvidence,
 ) -> impl Future<Output = ()> + use<> {
     let (destination, submission) =
         (context.destination(ledger).clone(), Submission::Evidence(evidence.clone()));
-    let history = context.progress[conviction.source().index()].history.subscribe();
-    let (era, freezes, mut pause) = (conviction.era(), conviction.freezes(), TIMERS.evidence_retry);
+    let history = context.views[verified.source().index()].history.subscribe();
+    let (era, freezes, mut pause) = (verified.era(), verified.freezes(), TIMERS.evidence_retry);
     async move {
         loop {
             let result = destination.submit(submission.clone()).await;
@@ -103,15 +111,15 @@ pub(super) fn offer(
     }
 }
 
-/// Fetches a ledger's evidence now and then, and at once when it has frozen a lane.
-pub(super) async fn visit_ledger(context: &Context, ledger: LedgerId, froze: &Notify) {
+/// Fetches a ledger's evidence periodically, and at once when that ledger has frozen a lane.
+pub(super) async fn poll_ledger_evidence(context: &Context, ledger: LedgerId, froze: &Notify) {
     loop {
         let began = Instant::now();
         if let Ok(pieces) = context.destination(ledger).evidence().await {
             for evidence in pieces {
-                monitor::file(context, evidence).await;
+                context.store_evidence(evidence).await;
             }
-            sleep(began.elapsed() * TIME_SHARE).await;
+            sleep(began.elapsed() * PAUSE_FACTOR).await;
         }
         timeout(TIMERS.ledger_evidence_poll, froze.notified()).await.ok();
     }

@@ -1,8 +1,10 @@
-//! Notices when a source's own checkpoints do not continue each other, and proves the fork.
+//! Detects that a source's checkpoints do not continue each other, and proves the fork
+//! (protocol.md, section 8).
 //!
-//! Promises evidence against the replicas whenever a reader is led from one branch to another, if a
-//! replica of the second answers within some seconds. Checkpoints that came with their proofs cost nothing.
-//! Remembers only the last checkpoint, and nothing across a restart.
+//! If the stream switches from one branch to another, this makes evidence against the replicas,
+//! provided that a replica of the second branch answers within some seconds. Checkpoints that come
+//! with consistency proofs cost nothing. Only the last checkpoint is remembered, and nothing
+//! survives a restart.
 
 use std::sync::Arc;
 
@@ -11,37 +13,37 @@ use tidewater_connector::{CheckpointUpdate, LedgerError, Source};
 use tidewater_protocol::{Evidence, Genesis, Sequence, VerifiedHeader};
 use tokio::{sync::mpsc, task::JoinSet, time::sleep};
 
-const AT_ONCE: usize = 16;
+const MAX_CONCURRENT_CHECKS: usize = 16;
 const ATTEMPTS: usize = 20;
 
-/// Compares each item of one stream of a source's checkpoints with the item before.
+/// Compares each checkpoint on a source's stream with the one before.
 pub(super) struct ForkDetector {
     genesis: Arc<Genesis>,
     source: Arc<dyn Source>,
     found: mpsc::Sender<Evidence>,
     last: Option<VerifiedHeader>,
-    inquiries: JoinSet<()>,
+    checks: JoinSet<()>,
 }
 
 impl ForkDetector {
-    /// A detector that sends its evidence to `found`.
+    /// Creates a detector that sends its evidence to `found`.
     pub fn new(
         genesis: Arc<Genesis>,
         source: Arc<dyn Source>,
         found: mpsc::Sender<Evidence>,
     ) -> Self {
-        Self { genesis, source, found, last: None, inquiries: JoinSet::new() }
+        Self { genesis, source, found, last: None, checks: JoinSet::new() }
     }
 
-    /// Takes the stream's next item. Never waits.
-    pub fn see(&mut self, item: &CheckpointUpdate) {
+    /// Handles the stream's next checkpoint, without waiting.
+    pub fn on_checkpoint(&mut self, item: &CheckpointUpdate) {
         let last = self.last.replace(item.finality.clone());
         let (Some(old), None) = (last, &item.consistency_proofs) else { return };
-        while self.inquiries.try_join_next().is_some() {}
-        if self.inquiries.len() < AT_ONCE {
+        while self.checks.try_join_next().is_some() {}
+        if self.checks.len() < MAX_CONCURRENT_CHECKS {
             let fork = fork(self.genesis.clone(), self.source.clone(), old, item.finality.clone());
             let found = self.found.clone();
-            self.inquiries.spawn(async move {
+            self.checks.spawn(async move {
                 if let Some(evidence) = fork.await {
                     found.send(evidence).await.ok();
                 }
@@ -50,7 +52,8 @@ impl ForkDetector {
     }
 }
 
-/// Compares the older trail with as much of the newer one, which only the newer's branch can show.
+/// Looks for evidence that `new` does not descend from `old`. It compares the older trail with the
+/// same length of the newer one, which only a replica on the newer branch can prove.
 async fn fork(
     genesis: Arc<Genesis>,
     source: Arc<dyn Source>,
@@ -67,7 +70,7 @@ async fn fork(
     let last = Sequence(size.checked_sub(1)?)..Sequence(size);
     for _ in 0..ATTEMPTS {
         match source.read(ledger, last.clone(), head, 0).await {
-            Ok(excerpt) => return find(&[excerpt]),
+            Ok(batch) => return find(&[batch]),
             Err(LedgerError::Pruned) => break,
             Err(_) => sleep(TIMERS.longest_suspect_pause).await,
         }

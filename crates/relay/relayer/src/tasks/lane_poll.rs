@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::Context;
+use super::context::Context;
 use crate::timing::TIMERS;
 
 /// Why a certificate that a destination reported did not reach the monitor.
@@ -90,7 +90,7 @@ async fn poll_recent(context: &Context, lane: Lane, reconnected: &Notify) {
 /// Returns the number of keys for which only the destination vouched, since those are slow to check.
 async fn check(context: &Context, lane: Lane, certificate: Certificate) -> u32 {
     let (monitor, checkpoint) =
-        (&context.progress[lane.source.index()].monitor, &certificate.checkpoint);
+        (&context.views[lane.source.index()].monitor, &certificate.checkpoint);
     let known = {
         let monitor = monitor.lock();
         if !monitor.wants(Some(lane.destination), checkpoint) {
@@ -147,7 +147,7 @@ async fn followed_committee(
 async fn complete_handover(context: &Context, source: LedgerId, certificate: &Certificate) {
     let checkpoint = &certificate.checkpoint;
     let committees = {
-        let history = context.progress[source.index()].history.borrow();
+        let history = context.views[source.index()].history.borrow();
         let awaited = history.awaited().find(|it| it.finality.header().checkpoint() == *checkpoint);
         awaited.and_then(|it| Some((history.committee(checkpoint.epoch)?.clone(), it.next.clone())))
     };

@@ -1,4 +1,4 @@
-//! What a relayer counts. An upload is counted once, however many replicas it goes to.
+//! A relayer's Prometheus metrics. An upload is counted once, however many replicas receive it.
 
 use tidewater_net::{Counter, Gauge, Metrics};
 use tidewater_protocol::Delivery;
@@ -10,9 +10,9 @@ pub(super) struct RelayerMetrics {
     deliveries: Counter,
     messages: Counter,
     bytes: Counter,
-    pub refused: Counter,
+    pub invalid: Counter,
     pub reads: Counter,
-    pub awaited: Gauge,
+    pub pending_messages: Gauge,
     pub evidence: Gauge,
 }
 
@@ -24,9 +24,10 @@ impl RelayerMetrics {
             deliveries: all.counter("relayer_deliveries", "Deliveries uploaded"),
             messages: all.counter("relayer_uploaded_messages", "Messages in those deliveries"),
             bytes: all.counter("relayer_uploaded_bytes", "Bytes of those messages"),
-            refused: all.counter("relayer_refused", "Uploads that a ledger refused"),
-            reads: all.counter("relayer_reads", "Reads of messages that were not at hand"),
-            awaited: all.gauge("relayer_awaited_messages", "Messages certified and not applied"),
+            invalid: all.counter("relayer_invalid", "Uploads that a ledger found invalid"),
+            reads: all.counter("relayer_reads", "Reads of messages that were not cached"),
+            pending_messages: all
+                .gauge("relayer_pending_messages", "Messages certified and not applied"),
             evidence: all.gauge("relayer_evidence", "Pieces of evidence held"),
             all,
         }

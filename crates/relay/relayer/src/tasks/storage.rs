@@ -1,4 +1,5 @@
-//! A relayer's files: one for each piece of evidence. Each is synced, and appears whole.
+//! A relayer's data directory, which holds one file for each piece of evidence. Each file is synced
+//! and written atomically.
 
 use std::{
     fs,
@@ -9,7 +10,7 @@ use tidewater_net::{durable_file, stored};
 use tidewater_protocol::Evidence;
 use tokio::task::spawn_blocking;
 
-use super::Error;
+use crate::config::Error;
 
 const VERSION: u16 = 2;
 const EXTENSION: &str = "evidence";
@@ -22,7 +23,8 @@ impl Storage {
         Ok(Self(path.into()))
     }
 
-    /// A damaged piece is passed over: the ledgers have it, or the monitor finds it again.
+    /// Reads all stored evidence. A damaged file is skipped, because the ledgers have the piece or
+    /// the monitor finds it again.
     pub fn evidence(&self) -> Result<Vec<Evidence>, Error> {
         let mut pieces = Vec::new();
         for entry in fs::read_dir(&self.0).map_err(Error::file(&self.0))? {
@@ -35,7 +37,7 @@ impl Storage {
         Ok(pieces)
     }
 
-    pub async fn keep(&self, evidence: &Evidence) -> Result<(), Error> {
+    pub async fn insert(&self, evidence: &Evidence) -> Result<(), Error> {
         let bytes = stored::encode(VERSION, evidence);
         let path = self.0.join(format!("{}.{EXTENSION}", evidence.id()));
         let write = move || durable_file::create(&path, &bytes);
@@ -61,7 +63,7 @@ mod tests {
         let (evidence, _) =
             Evidence::find(&net.genesis, a, b, Some(&net.genesis.committee), &[]).unwrap();
         let storage = Storage::open(dir.path()).unwrap();
-        storage.keep(&evidence).await.unwrap();
+        storage.insert(&evidence).await.unwrap();
         fs::write(dir.path().join("torn.evidence"), b"torn").unwrap();
 
         let storage = Storage::open(dir.path()).unwrap();

@@ -1,4 +1,5 @@
-//! Follows the committee and each ledger, and passes on what they say.
+//! Subscribes to the validators' votes and to each ledger's streams, and forwards their events to
+//! the scheduler and the monitors.
 
 use std::sync::Arc;
 
@@ -12,7 +13,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Context, Event, evidence_submit, fork_detector::ForkDetector};
+use super::context::{Context, Event};
+use super::{evidence_submit, fork_detector::ForkDetector};
 use crate::timing::TIMERS;
 
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
@@ -41,14 +43,14 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
 
 pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     let (shown, epochs) = watch::channel(Epoch(0));
-    let progress = &context.progress[ledger.index()];
+    let view = &context.views[ledger.index()];
     let checkpoints = async {
         let source = context.source(ledger);
         let mut forks =
             ForkDetector::new(context.genesis.clone(), source.clone(), context.evidence.clone());
         let mut checkpoints = source.checkpoints(true);
         while let Some(finalized) = checkpoints.next().await {
-            forks.see(&finalized);
+            forks.on_checkpoint(&finalized);
             let header = finalized.finality.header();
             let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);
@@ -57,11 +59,12 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     };
     tokio::select! {
         () = checkpoints, if context.served.contains(&ledger) => {}
-        () = follow_handovers(&context, &progress.history, epochs) => {}
+        () = follow_handovers(&context, &view.history, epochs) => {}
     }
 }
 
-/// Fetches the source's handovers along the relayer's own chain of committees, and any recovery.
+/// Fetches the source's recovery, and those of its handovers that are on the relayer's own chain of
+/// committees.
 async fn follow_handovers(
     context: &Context,
     history: &watch::Sender<CommitteeHistory>,
@@ -75,13 +78,13 @@ async fn follow_handovers(
         .await
         .ok();
         let known = history.borrow().clone();
-        let (source, told) = (context.source(known.source()), known.handovers());
+        let (source, forwarded) = (context.source(known.source()), known.handovers());
         let era = known.era();
         if let Ok(newer) = context.chain.read_committees(known, &**source).await {
             if let Some(proof) = newer.recovery().filter(|_| newer.era() > era) {
                 context.notify_scheduler(Event::Recovery(Box::new(proof.clone()))).await;
             }
-            for handover in newer.handovers().into_iter().filter(|it| !told.contains(it)) {
+            for handover in newer.handovers().into_iter().filter(|it| !forwarded.contains(it)) {
                 context.notify_scheduler(Event::Handover(Box::new(handover))).await;
             }
             history.send_replace(newer);
@@ -90,7 +93,8 @@ async fn follow_handovers(
     }
 }
 
-/// A source whose committee is not on the chain is read at the idle pace, whatever its headers show.
+/// Whether the source's headers show a handover that `history` lacks. A source whose committee is
+/// not on the chain never counts as ahead.
 fn is_behind(history: &CommitteeHistory, shown: Epoch) -> bool {
     history.is_on_chain() && shown > history.oldest_active_epoch()
 }
@@ -115,6 +119,6 @@ pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId)
     };
     tokio::select! {
         () = inbound => {}
-        () = evidence_submit::visit_ledger(&context, destination, &froze) => {}
+        () = evidence_submit::poll_ledger_evidence(&context, destination, &froze) => {}
     }
 }

@@ -1,4 +1,4 @@
-//! The relayer's core, against ledgers that are played in memory on a clock of their own.
+//! Tests of the relayer's state machines, against in-memory ledgers and a simulated clock.
 #![allow(clippy::unwrap_used)]
 
 mod monitor;

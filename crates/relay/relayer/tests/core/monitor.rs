@@ -12,8 +12,8 @@ use tidewater_relayer::{Detection, EvidenceInputs, EvidencePool, Monitor};
 
 const TO: LedgerId = LedgerId(1);
 
-/// A monitor on a source with seven validators, of whom five make a quorum.
-struct Post {
+/// A monitor of a source with seven validators, of whom five make a quorum.
+struct Fixture {
     net: Testnet,
     source: TestSource,
     headers: Vec<Header>,
@@ -22,18 +22,18 @@ struct Post {
     /// The source has pruned the headers below this height.
     pruned: Height,
     requests: usize,
-    /// What happens in each round, after the requests are made and before they are answered.
-    meanwhile: fn(&mut Self),
+    /// A hook that runs in each round, after the requests are made and before they are answered.
+    between_rounds: fn(&mut Self),
 }
 
-impl Post {
+impl Fixture {
     fn new() -> Self {
         let net = Testnet::new(7, 2);
         let (source, monitor) =
             (net.source(LedgerId(0)), Monitor::new(Arc::new(net.genesis.clone()), LedgerId(0)));
         let (headers, pruned) = (Vec::new(), Height(0));
-        let (now, meanwhile) = (Duration::ZERO, |_: &mut Self| {});
-        Self { net, source, headers, monitor, now, pruned, requests: 0, meanwhile }
+        let (now, between_rounds) = (Duration::ZERO, |_: &mut Self| {});
+        Self { net, source, headers, monitor, now, pruned, requests: 0, between_rounds }
     }
 
     fn cut(&mut self, messages: u8) -> Header {
@@ -61,7 +61,7 @@ impl Post {
         certificate
     }
 
-    /// Seats 2 to 6 certify a lane with false messages, `leap` heights ahead, and `TO` accepts it.
+    /// A certificate by validators 2 to 6 for a lane with false messages, `leap` heights ahead.
     fn forge(&mut self, messages: u64, leap: u64) -> Certificate {
         let mut fork = self.source.clone();
         (0..messages).for_each(|_| _ = fork.send(TO, b"forged"));
@@ -74,7 +74,7 @@ impl Post {
         self.monitor.on_accepted(self.now, certificate);
     }
 
-    /// `destination` says that it relies on `certificate`, and has followed `committee`.
+    /// Reports that `destination` relies on `certificate`, and has followed `committee`.
     fn rely(&mut self, destination: LedgerId, certificate: &Certificate, committee: &Committee) {
         let certified = certificate.verify(committee).unwrap();
         self.monitor.on_trusted(Some(destination), certified, committee.clone());
@@ -84,7 +84,7 @@ impl Post {
         finalize(header).verify(&self.net.genesis).unwrap()
     }
 
-    /// What two seconds of answering its requests bring, each piece verified.
+    /// Answers the monitor's requests for two seconds, and returns its evidence, verified.
     fn evidence(&mut self) -> Vec<VerifiedEvidence> {
         let found = self.detections();
         found.iter().map(|it| it.evidence.verify(&self.net.genesis).unwrap()).collect()
@@ -97,7 +97,7 @@ impl Post {
                 self.monitor.on_newest(&self.proven(newest));
             }
             let requests = self.monitor.poll(self.now);
-            (self.meanwhile)(self);
+            (self.between_rounds)(self);
             for request in requests {
                 self.requests += 1;
                 let height = request.suspect.checkpoint().height;
@@ -118,120 +118,120 @@ impl Post {
         self.monitor.take_evidence()
     }
 
-    /// The seats that the one new piece of evidence names.
+    /// The indices of the validators that the one new piece of evidence names.
     fn guilty(&mut self) -> Vec<u16> {
-        let [conviction] = &self.evidence()[..] else { panic!("not exactly one piece") };
-        assert!(conviction.freezes());
-        conviction.offenders().iter().map(|culprit| culprit.signer.0).collect()
+        let [verified] = &self.evidence()[..] else { panic!("not exactly one piece") };
+        assert!(verified.freezes());
+        verified.offenders().iter().map(|offender| offender.signer.0).collect()
     }
 }
 
 #[test]
 fn true_certificates_raise_no_request() {
-    let mut post = Post::new();
-    let certificate = post.certify(3);
-    post.show(certify_by(&certificate.checkpoint, post.source.committee(), 2..7));
-    assert_eq!((post.evidence().len(), post.requests), (0, 0));
+    let mut fixture = Fixture::new();
+    let certificate = fixture.certify(3);
+    fixture.show(certify_by(&certificate.checkpoint, fixture.source.committee(), 2..7));
+    assert_eq!((fixture.evidence().len(), fixture.requests), (0, 0));
 }
 
 #[test]
 fn a_true_certificate_that_was_missed_is_cleared_by_one_request() {
-    let mut post = Post::new();
-    let checkpoint = post.cut(3).checkpoint();
-    post.certify(3);
+    let mut fixture = Fixture::new();
+    let checkpoint = fixture.cut(3).checkpoint();
+    fixture.certify(3);
     for _ in 0..2 {
-        post.show(post.source.certify(&checkpoint));
-        assert_eq!((post.evidence().len(), post.requests), (0, 1));
+        fixture.show(fixture.source.certify(&checkpoint));
+        assert_eq!((fixture.evidence().len(), fixture.requests), (0, 1));
     }
 }
 
 #[test]
 fn a_certificate_short_of_a_quorum_accuses_nobody() {
-    let mut post = Post::new();
-    let forged = post.forge(1, 0);
-    post.certify(3);
-    post.show(certify_by(&forged.checkpoint, post.source.committee(), 5..7));
-    assert_eq!((post.evidence().len(), post.requests), (0, 0));
+    let mut fixture = Fixture::new();
+    let forged = fixture.forge(1, 0);
+    fixture.certify(3);
+    fixture.show(certify_by(&forged.checkpoint, fixture.source.committee(), 5..7));
+    assert_eq!((fixture.evidence().len(), fixture.requests), (0, 0));
 }
 
 #[test]
 fn two_certificates_are_preferred_and_name_only_those_who_signed_both() {
-    let mut post = Post::new();
-    let forged = post.forge(1, 0);
-    post.certify(3);
-    post.show(forged);
-    assert_eq!(post.guilty(), [2, 3, 4]);
+    let mut fixture = Fixture::new();
+    let forged = fixture.forge(1, 0);
+    fixture.certify(3);
+    fixture.show(forged);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }
 
 #[test]
 fn a_forgery_is_disputed_by_finality_alone_and_convicted_when_a_true_certificate_comes() {
-    let mut post = Post::new();
-    let forged = post.forge(2, 0);
-    post.finalize(1);
-    post.show(forged);
-    assert!(post.guilty().is_empty());
-    post.certify(5);
-    assert_eq!(post.guilty(), [2, 3, 4]);
-    let requests = post.requests;
-    assert_eq!((post.evidence().len(), post.requests), (0, requests));
+    let mut fixture = Fixture::new();
+    let forged = fixture.forge(2, 0);
+    fixture.finalize(1);
+    fixture.show(forged);
+    assert!(fixture.guilty().is_empty());
+    fixture.certify(5);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
+    let requests = fixture.requests;
+    assert_eq!((fixture.evidence().len(), fixture.requests), (0, requests));
 }
 
 #[test]
 fn a_true_certificate_that_only_another_destination_holds_names_the_guilty() {
-    let mut post = Post::new();
-    let (forged, committee) = (post.forge(2, 0), post.source.committee().clone());
-    let truth = post.finalize(1).checkpoint();
-    assert!(!post.monitor.wants(Some(LedgerId(2)), &truth));
-    post.rely(TO, &forged, &committee);
-    assert!(post.guilty().is_empty());
-    post.rely(LedgerId(2), &post.source.certify(&truth), &committee);
-    assert_eq!(post.guilty(), [2, 3, 4]);
+    let mut fixture = Fixture::new();
+    let (forged, committee) = (fixture.forge(2, 0), fixture.source.committee().clone());
+    let truth = fixture.finalize(1).checkpoint();
+    assert!(!fixture.monitor.wants(Some(LedgerId(2)), &truth));
+    fixture.rely(TO, &forged, &committee);
+    assert!(fixture.guilty().is_empty());
+    fixture.rely(LedgerId(2), &fixture.source.certify(&truth), &committee);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }
 
 #[test]
 fn a_forgery_far_in_the_future_is_convicted_by_the_next_true_certificate() {
-    let mut post = Post::new();
-    post.certify(3);
-    let forged = post.forge(1000, 1 << 40);
-    post.show(forged);
-    assert!(post.evidence().is_empty());
-    post.certify(2);
-    assert_eq!(post.guilty(), [2, 3, 4]);
+    let mut fixture = Fixture::new();
+    fixture.certify(3);
+    let forged = fixture.forge(1000, 1 << 40);
+    fixture.show(forged);
+    assert!(fixture.evidence().is_empty());
+    fixture.certify(2);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }
 
 #[test]
 fn a_forgery_from_before_the_monitor_began_is_convicted() {
-    let mut post = Post::new();
-    let forged = post.forge(1, 0);
-    post.cut(3);
-    post.certify(3);
-    post.show(forged);
-    assert_eq!(post.guilty(), [2, 3, 4]);
+    let mut fixture = Fixture::new();
+    let forged = fixture.forge(1, 0);
+    fixture.cut(3);
+    fixture.certify(3);
+    fixture.show(forged);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }
 
 #[test]
 fn a_forgery_at_a_pruned_height_is_convicted_and_a_true_certificate_there_is_asked_about_once() {
-    let mut post = Post::new();
-    let truth = post.cut(1).checkpoint();
-    let forged = post.forge(1, 0);
-    post.cut(3);
-    post.pruned = post.certify(3).checkpoint.height;
+    let mut fixture = Fixture::new();
+    let truth = fixture.cut(1).checkpoint();
+    let forged = fixture.forge(1, 0);
+    fixture.cut(3);
+    fixture.pruned = fixture.certify(3).checkpoint.height;
     for _ in 0..2 {
-        post.show(post.source.certify(&truth));
-        assert_eq!((post.evidence().len(), post.requests), (0, 1));
+        fixture.show(fixture.source.certify(&truth));
+        assert_eq!((fixture.evidence().len(), fixture.requests), (0, 1));
     }
-    post.show(forged);
-    assert_eq!(post.guilty(), [2, 3, 4]);
+    fixture.show(forged);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }
 
 #[test]
 fn a_far_forgery_against_an_idle_source_is_disputed_by_a_header_that_is_no_checkpoint() {
-    let mut post = Post::new();
-    post.certify(3);
-    let forged = post.forge(1, 1 << 60);
-    post.cut(0);
-    post.show(forged);
-    let [dispute] = &post.evidence()[..] else { panic!("not exactly one piece") };
+    let mut fixture = Fixture::new();
+    fixture.certify(3);
+    let forged = fixture.forge(1, 1 << 60);
+    fixture.cut(0);
+    fixture.show(forged);
+    let [dispute] = &fixture.evidence()[..] else { panic!("not exactly one piece") };
     assert_eq!(
         (dispute.offence(), dispute.conflict()),
         (Offence::Dispute, &ConflictKind::TimeFell)
@@ -240,154 +240,162 @@ fn a_far_forgery_against_an_idle_source_is_disputed_by_a_header_that_is_no_check
 
 #[test]
 fn certificates_from_the_far_future_do_not_crowd_out_one_that_was_accepted() {
-    let mut post = Post::new();
-    post.certify(3);
-    let forged = post.forge(1000, 1 << 60);
+    let mut fixture = Fixture::new();
+    fixture.certify(3);
+    let forged = fixture.forge(1000, 1 << 60);
     // The decoys do not contradict each other, which would convict their signers.
     for number in 0..40 {
         let (height, time_ms) = (Height(u64::MAX - number), u64::MAX - number);
         let decoy = Checkpoint { height, time_ms, ..forged.checkpoint.clone() };
-        post.show(certify_by(&decoy, post.source.committee(), 2..7));
+        fixture.show(certify_by(&decoy, fixture.source.committee(), 2..7));
     }
-    assert!(post.evidence().is_empty());
-    post.show(forged);
-    post.cut(0);
-    assert!(post.guilty().is_empty());
+    assert!(fixture.evidence().is_empty());
+    fixture.show(forged);
+    fixture.cut(0);
+    assert!(fixture.guilty().is_empty());
 }
 
 #[test]
 fn certificates_of_an_invented_epoch_do_not_crowd_out_the_handover_that_invented_it() {
-    let mut post = Post::new();
-    post.certify(3);
-    let (mut fork, members) = (post.source.clone(), post.source.committee().clone());
+    let mut fixture = Fixture::new();
+    fixture.certify(3);
+    let (mut fork, members) = (fixture.source.clone(), fixture.source.committee().clone());
     let handover = fork.hand_over(&members);
     let mut client =
-        LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
+        LightClient::new(&fixture.net.genesis, Lane { source: LedgerId(0), destination: TO });
     client.apply_handover(&handover).unwrap();
-    post.show(handover.certificate);
+    fixture.show(handover.certificate);
     fork.header.time_ms = 0;
     for _ in 0..16 {
         fork.send(TO, b"forged");
         let decoy = fork.cut().checkpoint();
         assert!(client.committee_for(&decoy).is_ok(), "a destination accepts it");
-        post.show(fork.certify(&decoy));
+        fixture.show(fork.certify(&decoy));
     }
-    post.meanwhile = |post| _ = post.cut(0);
-    (0..20).for_each(|_| _ = post.finalize(0));
-    assert!(post.evidence().iter().any(VerifiedEvidence::freezes));
+    fixture.between_rounds = |fixture| _ = fixture.cut(0);
+    (0..20).for_each(|_| _ = fixture.finalize(0));
+    assert!(fixture.evidence().iter().any(VerifiedEvidence::freezes));
 }
 
 #[test]
 fn a_forgery_at_height_zero_is_convicted_though_the_source_moves_during_each_request() {
-    let mut post = Post::new();
-    let forged = Checkpoint { height: Height(0), ..post.forge(1, 0).checkpoint };
-    post.pruned = post.certify(3).checkpoint.height;
-    post.show(certify_by(&forged, post.source.committee(), 2..7));
-    post.meanwhile = |post| _ = post.certify(1);
-    assert_eq!(post.guilty(), [2, 3, 4]);
+    let mut fixture = Fixture::new();
+    let forged = Checkpoint { height: Height(0), ..fixture.forge(1, 0).checkpoint };
+    fixture.pruned = fixture.certify(3).checkpoint.height;
+    fixture.show(certify_by(&forged, fixture.source.committee(), 2..7));
+    fixture.between_rounds = |fixture| _ = fixture.certify(1);
+    assert_eq!(fixture.guilty(), [2, 3, 4]);
 }
 
 #[test]
 fn a_stream_of_harmless_certificates_with_early_times_does_not_starve_a_forgery() {
-    let mut post = Post::new();
-    post.source.header.height = Height(1 << 20);
-    post.pruned = post.certify(3).checkpoint.height;
-    post.meanwhile = |post| {
-        let truth = post.cut(0).checkpoint();
+    let mut fixture = Fixture::new();
+    fixture.source.header.height = Height(1 << 20);
+    fixture.pruned = fixture.certify(3).checkpoint.height;
+    fixture.between_rounds = |fixture| {
+        let truth = fixture.cut(0).checkpoint();
         // Each has a pruned height of its own, since two at one height would convict their signers.
-        let first = 16 * (truth.height.0 - post.pruned.0);
+        let first = 16 * (truth.height.0 - fixture.pruned.0);
         for height in (first..first + 16).map(Height) {
             let decoy = Checkpoint { height, time_ms: 0, ..truth.clone() };
-            post.show(certify_by(&decoy, post.source.committee(), 2..7));
+            fixture.show(certify_by(&decoy, fixture.source.committee(), 2..7));
         }
     };
-    assert!(post.evidence().is_empty());
-    let forged = post.forge(1, 0);
-    post.show(forged);
-    assert!(post.evidence().iter().any(VerifiedEvidence::freezes));
+    assert!(fixture.evidence().is_empty());
+    let forged = fixture.forge(1, 0);
+    fixture.show(forged);
+    assert!(fixture.evidence().iter().any(VerifiedEvidence::freezes));
 }
 
 #[test]
 fn a_forgery_by_a_committee_that_only_its_destination_knows_freezes_that_lane() {
-    let (mut post, puppets) = (Post::new(), committee(100..104));
-    post.certify(3);
-    let mut fork = post.source.clone();
+    let (mut fixture, invented_committee) = (Fixture::new(), committee(100..104));
+    fixture.certify(3);
+    let mut fork = fixture.source.clone();
     let mut client =
-        LightClient::new(&post.net.genesis, Lane { source: LedgerId(0), destination: TO });
-    (0..3).for_each(|_| client.apply_handover(&fork.hand_over(&puppets)).unwrap());
+        LightClient::new(&fixture.net.genesis, Lane { source: LedgerId(0), destination: TO });
+    (0..3).for_each(|_| client.apply_handover(&fork.hand_over(&invented_committee)).unwrap());
     fork.send(TO, b"forged");
     let forged = fork.cut().checkpoint();
-    post.rely(TO, &fork.certify(&forged), &puppets);
-    post.cut(0);
-    let [found] = &post.detections()[..] else { panic!("not exactly one piece") };
-    assert!(found.destination == Some(TO) && client.freeze(&found.conviction));
-    assert!(!post.monitor.vouches_for(&found.evidence), "it would take room in the store");
+    fixture.rely(TO, &fork.certify(&forged), &invented_committee);
+    fixture.cut(0);
+    let [found] = &fixture.detections()[..] else { panic!("not exactly one piece") };
+    assert!(found.destination == Some(TO) && client.freeze(&found.verified));
+    assert!(!fixture.monitor.vouches_for(&found.evidence), "it would use space in the pool");
 }
 
 #[test]
 fn a_captured_destination_that_invents_suspects_cannot_crowd_out_anothers_forgery() {
-    let (mut post, puppets) = (Post::new(), committee(100..104));
-    post.certify(3);
-    let forged = post.forge(1, 1 << 60);
+    let (mut fixture, invented_committee) = (Fixture::new(), committee(100..104));
+    fixture.certify(3);
+    let forged = fixture.forge(1, 1 << 60);
     for time_ms in 0..40 {
-        let decoy =
-            Checkpoint { time_ms, committee: puppets.digest(), ..forged.checkpoint.clone() };
-        post.rely(LedgerId(2), &testing::certify(&decoy, &puppets), &puppets);
+        let decoy = Checkpoint {
+            time_ms,
+            committee: invented_committee.digest(),
+            ..forged.checkpoint.clone()
+        };
+        fixture.rely(
+            LedgerId(2),
+            &testing::certify(&decoy, &invented_committee),
+            &invented_committee,
+        );
     }
-    post.rely(TO, &forged, &post.source.committee().clone());
-    post.cut(0);
-    assert!(post.detections().iter().any(|it| it.destination == Some(TO)));
+    fixture.rely(TO, &forged, &fixture.source.committee().clone());
+    fixture.cut(0);
+    assert!(fixture.detections().iter().any(|it| it.destination == Some(TO)));
 }
 
 #[test]
 fn a_forged_handover_at_a_pruned_height_is_disputed_by_the_true_one_that_has_no_certificate() {
-    let (mut post, next) = (Post::new(), committee(1..8));
-    let founders = post.source.committee().clone();
-    let forged = post.source.clone().hand_over(&committee(100..104));
-    post.cut(0);
-    post.source.hand_over(&next);
-    let finality = post.proven(&post.source.header);
-    post.pruned = post.cut(0).height;
-    post.rely(TO, &forged.certificate, &founders);
-    assert!(post.evidence().is_empty(), "no header of the next epoch conflicts with it");
+    let (mut fixture, next) = (Fixture::new(), committee(1..8));
+    let founders = fixture.source.committee().clone();
+    let forged = fixture.source.clone().hand_over(&committee(100..104));
+    fixture.cut(0);
+    fixture.source.hand_over(&next);
+    let finality = fixture.proven(&fixture.source.header);
+    fixture.pruned = fixture.cut(0).height;
+    fixture.rely(TO, &forged.certificate, &founders);
+    assert!(fixture.evidence().is_empty(), "no header of the next epoch conflicts with it");
 
-    let mut roster = CommitteeHistory::new(Arc::new(post.net.genesis.clone()), LedgerId(0));
-    let changes = vec![post.net.change(Epoch(0), &founders, &next)];
+    let mut history = CommitteeHistory::new(Arc::new(fixture.net.genesis.clone()), LedgerId(0));
+    let changes = vec![fixture.net.change(Epoch(0), &founders, &next)];
     let awaited = vec![AwaitedHandover { finality, next }];
-    roster.update(Handovers { changes, awaited, ..Handovers::default() });
-    post.monitor.on_history(roster);
-    post.rely(TO, &forged.certificate, &founders);
-    assert!(post.guilty().is_empty());
+    history.update(Handovers { changes, awaited, ..Handovers::default() });
+    fixture.monitor.on_history(history);
+    fixture.rely(TO, &forged.certificate, &founders);
+    assert!(fixture.guilty().is_empty());
 }
 
 #[test]
 fn a_forked_source_convicts_its_replicas_and_no_validator() {
-    let mut post = Post::new();
-    let mut fork = post.source.clone();
-    post.finalize(2);
+    let mut fixture = Fixture::new();
+    let mut fork = fixture.source.clone();
+    fixture.finalize(2);
     (0..3).for_each(|_| _ = fork.send(TO, b"other"));
     fork.cut();
-    let finality = finalize_by(&fork.cut(), 1..4).verify(&post.net.genesis).unwrap();
+    let finality = finalize_by(&fork.cut(), 1..4).verify(&fixture.net.genesis).unwrap();
     let batches = vec![fork.batch(TO, 2..3, 3)];
-    post.monitor.on_finalized(&CheckpointUpdate { finality, consistency_proofs: None, batches });
-    let [conviction] = &post.evidence()[..] else { panic!("not exactly one piece") };
-    assert_eq!((conviction.replicas().len(), conviction.offenders().len()), (2, 0));
+    fixture.monitor.on_finalized(&CheckpointUpdate { finality, consistency_proofs: None, batches });
+    let [verified] = &fixture.evidence()[..] else { panic!("not exactly one piece") };
+    assert_eq!((verified.replicas().len(), verified.offenders().len()), (2, 0));
 }
 
 #[test]
-fn a_dossier_takes_one_piece_for_a_validator_who_lies_at_every_height() {
-    let (mut post, mut evidence_pool) = (Post::new(), EvidencePool::default());
+fn the_pool_takes_one_piece_for_a_validator_that_equivocates_at_every_height() {
+    let (mut fixture, mut evidence_pool) = (Fixture::new(), EvidencePool::default());
     for seat in [6, 6, 5, 6] {
-        let (forged, truth) = (post.forge(1, 0).checkpoint, post.cut(1).checkpoint());
-        let [a, b] = [forged, truth].map(|it| vote(&it, post.source.committee(), seat));
-        let (evidence, conviction) =
-            Evidence::find(&post.net.genesis, a, b, Some(post.source.committee()), &[]).unwrap();
-        evidence_pool.file(&evidence, &conviction);
+        let (forged, truth) = (fixture.forge(1, 0).checkpoint, fixture.cut(1).checkpoint());
+        let [a, b] = [forged, truth].map(|it| vote(&it, fixture.source.committee(), seat));
+        let (evidence, verified) =
+            Evidence::find(&fixture.net.genesis, a, b, Some(fixture.source.committee()), &[])
+                .unwrap();
+        evidence_pool.insert(&evidence, &verified);
     }
     assert_eq!(evidence_pool.pieces().len(), 2);
 }
 
-/// Two attestations for the next height of `source`.
+/// Evidence of `offence` from two conflicting attestations for the next height of `source`.
 fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, VerifiedEvidence) {
     let header = source.clone().cut();
     let lie = source.certify(&Checkpoint { block: Digest::default(), ..header.checkpoint() });
@@ -398,9 +406,9 @@ fn conflict(net: &Testnet, source: &TestSource, offence: Offence) -> (Evidence, 
     let committee = Some(source.committee().clone());
     let evidence =
         Evidence { first, second: lie.into(), conflict: ConflictKind::SameHeight, committee };
-    let conviction = evidence.verify(&net.genesis).unwrap();
-    assert_eq!(conviction.offence(), offence);
-    (evidence, conviction)
+    let verified = evidence.verify(&net.genesis).unwrap();
+    assert_eq!(verified.offence(), offence);
+    (evidence, verified)
 }
 
 #[test]
@@ -415,13 +423,13 @@ fn a_replaced_committee_cannot_use_up_the_room_for_evidence_of_the_next_era() {
         let next = Committee::new([&changed, &members[1..]].concat()).unwrap();
         let mut invented = source.clone();
         invented.hand_over(&next);
-        let (evidence, conviction) = conflict(&net, &invented, Offence::GuiltyCommittee);
-        evidence_pool.file(&evidence, &conviction);
+        let (evidence, verified) = conflict(&net, &invented, Offence::GuiltyCommittee);
+        evidence_pool.insert(&evidence, &verified);
     }
     assert!(evidence_pool.pieces().len() < 260);
     source.recover(&committee(4..8));
-    let (evidence, conviction) = conflict(&net, &source, Offence::GuiltyCommittee);
-    assert!(evidence_pool.file(&evidence, &conviction));
+    let (evidence, verified) = conflict(&net, &source, Offence::GuiltyCommittee);
+    assert!(evidence_pool.insert(&evidence, &verified));
 }
 
 #[test]
@@ -446,15 +454,16 @@ fn the_largest_evidence_fits_in_a_submission() {
 }
 
 #[test]
-fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_a_dossier() {
+fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_the_pool() {
     let (net, mut evidence_pool) = (Testnet::new(4, 2), EvidencePool::default());
     let mut source = net.source(LedgerId(0));
     let (founders, large) = (committee(0..4), committee(0..MAX_MEMBERS as u16));
     for _ in 0..400 {
         source.recover(&founders);
-        // Only the conviction is verified here, since a large committee is slow to sign.
-        let (evidence, conviction) = conflict(&net, &source, Offence::Dispute);
-        evidence_pool.file(&Evidence { committee: Some(large.clone()), ..evidence }, &conviction);
+        // The piece is verified before its committee is replaced, because a large committee is slow
+        // to sign.
+        let (evidence, verified) = conflict(&net, &source, Offence::Dispute);
+        evidence_pool.insert(&Evidence { committee: Some(large.clone()), ..evidence }, &verified);
     }
     let bytes: usize = evidence_pool.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
     assert!((1..=16 << 20).contains(&bytes), "{bytes}");

@@ -1,4 +1,4 @@
-//! A courier delivers everything, and seldom twice. All times here are on the stage's own clock.
+//! The scheduler delivers every message, and seldom twice. All times are simulated.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -9,7 +9,7 @@ use tidewater_protocol::{
 };
 use tidewater_relayer::{Action, ClaimResponse, DeliveryScheduler};
 
-use crate::simulated_lane::{LANE, Mood, STEP, SimulatedLane};
+use crate::simulated_lane::{DestinationBehaviour, LANE, STEP, SimulatedLane};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BACKLOG: u64 = 300_000;
@@ -25,7 +25,7 @@ fn a_delivery_leaves_with_its_certificate_and_waits_for_no_cursor() {
 }
 
 #[test]
-fn racing_couriers_make_identical_deliveries() {
+fn competing_relayers_make_identical_deliveries() {
     let mut sim = SimulatedLane::new(3);
     for _ in 0..10 {
         sim.publish(7);
@@ -40,7 +40,7 @@ fn checkpoints_without_a_certificate_are_bridged_without_a_read() {
     sim.publish(3);
     for messages in [5, 0, 9] {
         let (finalized, _) = sim.cut(messages);
-        sim.couriers[0].on_finalized(sim.now, finalized);
+        sim.schedulers[0].on_finalized(sim.now, finalized);
     }
     sim.publish(2);
     sim.drain();
@@ -60,15 +60,15 @@ fn a_checkpoint_that_the_stream_skipped_is_read() {
 fn an_early_certificate_waits_for_its_messages_but_not_for_long() {
     let mut sim = SimulatedLane::new(1);
     let (finalized, certified) = sim.cut(5);
-    sim.couriers[0].on_certified(sim.now, certified);
+    sim.schedulers[0].on_certified(sim.now, certified);
     sim.run(2 * STEP);
-    sim.couriers[0].on_finalized(sim.now, finalized);
+    sim.schedulers[0].on_finalized(sim.now, finalized);
     sim.drain();
     assert_eq!(sim.reads, 0);
 
     for _ in 0..20 {
         let (_, certified) = sim.cut(5);
-        sim.couriers[0].on_certified(sim.now, certified);
+        sim.schedulers[0].on_certified(sim.now, certified);
         sim.run(4 * STEP);
     }
     assert!(sim.client.cursor().0 >= 80, "a withheld stream must not hold the lane");
@@ -105,23 +105,24 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
 fn a_lost_upload_is_sent_again() {
     let mut sim = SimulatedLane::new(1);
     sim.publish(3);
-    sim.mood = Mood::Down;
+    sim.behaviour = DestinationBehaviour::Down;
     sim.run(STEP);
-    sim.mood = Mood::Honest;
+    sim.behaviour = DestinationBehaviour::Honest;
     assert!(sim.drain() < SECOND / 2);
 }
 
 #[test]
-fn a_rival_who_nibbles_does_not_put_off_the_hedge() {
+fn a_relayer_that_delivers_single_messages_does_not_delay_retransmission() {
     let mut sim = SimulatedLane::new(1);
     sim.publish(500);
-    sim.mood = Mood::Down;
+    sim.behaviour = DestinationBehaviour::Down;
     sim.run(STEP);
-    sim.mood = Mood::Honest;
+    sim.behaviour = DestinationBehaviour::Honest;
     let checkpoint = sim.source.header.checkpoint();
     for sequence in 0..25 {
-        let nibble = sim.source.delivery(&checkpoint, LANE.destination, sequence..sequence + 1);
-        sim.take(Submission::Delivery(nibble));
+        let one_message =
+            sim.source.delivery(&checkpoint, LANE.destination, sequence..sequence + 1);
+        sim.take(Submission::Delivery(one_message));
         sim.run(4 * STEP);
     }
     assert!(sim.is_drained());
@@ -140,9 +141,9 @@ fn links_between_continents_cause_no_second_upload() {
 }
 
 #[test]
-fn eight_couriers_share_a_backlog() {
-    let race = |couriers| {
-        let mut sim = SimulatedLane::new(couriers);
+fn eight_relayers_share_a_backlog() {
+    let race = |schedulers| {
+        let mut sim = SimulatedLane::new(schedulers);
         sim.publish(BACKLOG);
         (sim.drain(), sim.uploaded_messages())
     };
@@ -152,9 +153,9 @@ fn eight_couriers_share_a_backlog() {
 }
 
 #[test]
-fn a_slow_destination_is_not_buried_in_second_uploads() {
+fn a_slow_destination_gets_few_duplicate_uploads() {
     let mut sim = SimulatedLane::new(8);
-    sim.mood = Mood::Slow;
+    sim.behaviour = DestinationBehaviour::Slow;
     sim.publish(100_000);
     sim.run(10 * SECOND);
     let probes = 8 * 10 * 32;
@@ -162,7 +163,7 @@ fn a_slow_destination_is_not_buried_in_second_uploads() {
 }
 
 #[test]
-fn a_distant_courier_overtakes_the_traffic_and_goes_live_again() {
+fn a_distant_relayer_catches_up_with_the_traffic_and_stops_reading() {
     let mut sim = SimulatedLane::new(1);
     sim.latency = Duration::from_millis(110);
     sim.publish(100_000);
@@ -180,39 +181,39 @@ fn a_distant_courier_overtakes_the_traffic_and_goes_live_again() {
 #[test]
 fn a_destination_that_is_down_gets_only_probes() {
     let mut sim = SimulatedLane::new(1);
-    sim.mood = Mood::Down;
+    sim.behaviour = DestinationBehaviour::Down;
     sim.publish(BACKLOG);
     sim.run(20 * SECOND);
     assert!(sim.uploaded_messages() <= 20 * 32);
-    sim.mood = Mood::Honest;
+    sim.behaviour = DestinationBehaviour::Honest;
     assert!(sim.drain() < SECOND);
 }
 
 #[test]
-fn live_traffic_is_not_poured_into_a_destination_that_is_down() {
+fn few_new_messages_are_uploaded_to_a_destination_that_is_down() {
     let mut sim = SimulatedLane::new(1);
-    sim.mood = Mood::Down;
+    sim.behaviour = DestinationBehaviour::Down;
     for _ in 0..100 {
         sim.publish(100);
         sim.run(10 * STEP);
     }
     assert!(sim.uploads.len() < 20);
-    sim.mood = Mood::Honest;
+    sim.behaviour = DestinationBehaviour::Honest;
     assert!(sim.drain() < SECOND / 4);
 }
 
 #[test]
-fn hoarded_claims_cost_a_hedge() {
+fn unused_claims_cost_one_retransmission_timeout() {
     let mut sim = SimulatedLane::new(1);
     sim.publish(100_000);
-    while sim.grant(100_000) != ClaimResponse::Nothing {}
+    while sim.claim(100_000) != ClaimResponse::Nothing {}
     assert!(sim.drain() < 2 * SECOND);
 }
 
 #[test]
 fn a_replica_that_grants_nothing_cannot_hold_a_backlog() {
     let mut sim = SimulatedLane::new(1);
-    sim.mood = Mood::Stingy;
+    sim.behaviour = DestinationBehaviour::NeverAssigns;
     sim.publish(BACKLOG);
     assert!(sim.drain() < 8 * SECOND);
 }
@@ -229,41 +230,41 @@ fn an_acknowledgement_travels_alone_once_when_the_lane_is_idle() {
 #[test]
 fn a_destination_that_was_away_follows_every_handover_in_order() {
     let mut sim = SimulatedLane::new(1);
-    sim.mood = Mood::Down;
+    sim.behaviour = DestinationBehaviour::Down;
     for first in 1..=3 {
         sim.publish(10);
         let handover = sim.source.hand_over(&committee(first..first + 4));
-        sim.couriers[0].on_handover(handover);
+        sim.schedulers[0].on_handover(handover);
         sim.run(SECOND);
     }
     sim.publish(10);
-    sim.mood = Mood::Honest;
+    sim.behaviour = DestinationBehaviour::Honest;
     assert!(sim.drain() < SECOND);
     assert_eq!(sim.client.epoch().0, 3);
 }
 
 #[test]
-fn a_recovery_makes_a_courier_forget_the_handovers_and_heights_of_the_losing_branch() {
+fn a_recovery_makes_the_scheduler_forget_the_handovers_and_heights_of_the_losing_branch() {
     let mut sim = SimulatedLane::new(1);
-    sim.mood = Mood::Down;
+    sim.behaviour = DestinationBehaviour::Down;
     let net = Testnet::new(4, 2);
     let mut losing = net.source(LANE.source);
     for first in 1..=2 {
-        sim.couriers[0].on_handover(losing.hand_over(&committee(first..first + 4)));
+        sim.schedulers[0].on_handover(losing.hand_over(&committee(first..first + 4)));
     }
     let checkpoint = losing.cut().checkpoint();
     let certified = losing.certify(&checkpoint).verify(losing.committee()).unwrap();
-    sim.couriers[0].on_certified(sim.now, certified);
+    sim.schedulers[0].on_certified(sim.now, certified);
 
     let recovery = sim.source.recover(&committee(4..8));
-    sim.couriers[0].on_recovery(LANE.source, recovery.recovery.era);
+    sim.schedulers[0].on_recovery(LANE.source, recovery.recovery.era);
     let sent = sim.source.tree(LANE.destination);
     let cursor = sim.client.cursor().0;
     let applied = (0..cursor).filter_map(|index| sent.node(0, index)).collect();
     let resumption = sim.source.resumption(LANE.destination, cursor, &applied);
     let adoption = adoption(LANE.destination, &recovery, resumption);
     sim.client.adopt(&adoption, &net.genesis).unwrap();
-    sim.mood = Mood::Honest;
+    sim.behaviour = DestinationBehaviour::Honest;
     sim.publish(10);
     sim.run(SECOND);
     assert!(sim.is_drained());

@@ -1,5 +1,6 @@
-//! One lane between two ledgers, and couriers that race on it. Every call takes `latency` each way.
-//! The destination is a real light client behind a replica's window and claims.
+//! A simulation of one lane between two ledgers, with relayers that compete on it. Every call takes
+//! `latency` each way. The destination is a real light client, behind a model of a replica's buffer
+//! and claims.
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -20,18 +21,18 @@ const SLOW_BLOCK: Duration = Duration::from_millis(1200);
 enum Event {
     Arrives(usize, Action),
     Read(usize, ReadRequest, BatchWithProof),
-    Grant(usize, ClaimResponse),
-    Verdict(usize, Range<Sequence>, SubmitResult),
-    Standing(InboundLane),
+    ClaimResponse(usize, ClaimResponse),
+    SubmitResult(usize, Range<Sequence>, SubmitResult),
+    Inbound(InboundLane),
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Mood {
+pub enum DestinationBehaviour {
     Honest,
     Down,
-    /// Takes uploads, and tells every claimer that there is nothing to carry.
-    Stingy,
-    /// Applies only one held delivery in each `SLOW_BLOCK`.
+    /// Accepts uploads, and answers every claim with nothing to deliver.
+    NeverAssigns,
+    /// Applies only one buffered delivery in each `SLOW_BLOCK`.
     Slow,
 }
 
@@ -39,8 +40,8 @@ pub struct SimulatedLane {
     net: Testnet,
     pub source: TestSource,
     pub client: LightClient,
-    pub couriers: Vec<DeliveryScheduler>,
-    pub mood: Mood,
+    pub schedulers: Vec<DeliveryScheduler>,
+    pub behaviour: DestinationBehaviour,
     pub paused: Option<tidewater_protocol::Pause>,
     pub latency: Duration,
     pub now: Duration,
@@ -55,13 +56,13 @@ pub struct SimulatedLane {
 }
 
 impl SimulatedLane {
-    pub fn new(couriers: usize) -> Self {
+    pub fn new(schedulers: usize) -> Self {
         let net = Testnet::new(4, 2);
         let mut sim = Self {
             source: net.source(LANE.source),
             client: LightClient::new(&net.genesis, LANE),
-            couriers: (0..couriers).map(|_| DeliveryScheduler::new(&net.genesis)).collect(),
-            mood: Mood::Honest,
+            schedulers: (0..schedulers).map(|_| DeliveryScheduler::new(&net.genesis)).collect(),
+            behaviour: DestinationBehaviour::Honest,
             paused: None,
             latency: STEP,
             now: Duration::ZERO,
@@ -78,7 +79,7 @@ impl SimulatedLane {
         sim
     }
 
-    /// Sends messages and makes a checkpoint, of which nobody has heard yet.
+    /// Sends messages and makes a checkpoint, without telling any scheduler.
     pub fn cut(&mut self, messages: u64) -> (CheckpointUpdate, VerifiedCertificate) {
         for number in 0..messages {
             self.source.send(LANE.destination, &number.to_be_bytes());
@@ -101,10 +102,10 @@ impl SimulatedLane {
         )
     }
 
-    /// Sends messages, and tells every courier of their checkpoint and its certificate.
+    /// Sends messages, and passes their checkpoint and its certificate to every scheduler.
     pub fn publish(&mut self, messages: u64) {
         let (finalized, certified) = self.cut(messages);
-        for scheduler in &mut self.couriers {
+        for scheduler in &mut self.schedulers {
             scheduler.on_finalized(self.now, finalized.clone());
             scheduler.on_certified(self.now, certified.clone());
         }
@@ -148,7 +149,7 @@ impl SimulatedLane {
         }
     }
 
-    /// How long it takes until every message is applied.
+    /// Runs until every message is applied, and returns the time that this took.
     pub fn drain(&mut self) -> Duration {
         let began = self.now;
         while !self.is_drained() {
@@ -163,7 +164,7 @@ impl SimulatedLane {
     }
 
     fn poll(&mut self) {
-        for (index, scheduler) in self.couriers.iter_mut().enumerate() {
+        for (index, scheduler) in self.schedulers.iter_mut().enumerate() {
             for action in scheduler.poll(self.now) {
                 if let Action::Bundle { deliveries, .. } = &action {
                     self.uploads.extend(deliveries.iter().cloned().map(Submission::Delivery));
@@ -176,7 +177,7 @@ impl SimulatedLane {
         }
     }
 
-    /// What the destination's replicas do with an upload. An honest one is never invalid.
+    /// Processes an upload as the destination's replicas would. An honest upload is never invalid.
     pub fn take(&mut self, submission: Submission) {
         let certify = |client: &LightClient, certificate: &Certificate| {
             certificate.verify(client.committee_for(&certificate.checkpoint)?)
@@ -188,7 +189,7 @@ impl SimulatedLane {
                 let proven = delivery.prove().unwrap();
                 self.held.extend(certified.map(|certified| (proven, certified)));
                 self.held.sort_by_key(|(proven, _)| proven.messages().first());
-                if self.mood != Mood::Slow {
+                if self.behaviour != DestinationBehaviour::Slow {
                     self.apply(usize::MAX);
                 }
             }
@@ -197,7 +198,7 @@ impl SimulatedLane {
                 self.client.acknowledge(&certified, Era(0), u64::MAX).unwrap();
             }
             Submission::Handover(handover) => self.client.apply_handover(&handover).unwrap(),
-            other => panic!("a courier carries no {other:?}"),
+            other => panic!("a scheduler never submits {other:?}"),
         }
     }
 
@@ -210,23 +211,24 @@ impl SimulatedLane {
         });
     }
 
-    fn verdict(&self, range: &Range<Sequence>) -> SubmitResult {
+    fn result(&self, range: &Range<Sequence>) -> SubmitResult {
         let first = range.start.max(self.client.cursor());
         let mut runs = self.held.iter().map(|(proven, _)| proven.messages());
         let is_held = runs.any(|run| run.first() <= first && range.end <= run.end());
         if is_held || range.end <= first { SubmitResult::Redundant } else { SubmitResult::Accepted }
     }
 
-    pub fn grant(&mut self, size: u64) -> ClaimResponse {
+    pub fn claim(&mut self, size: u64) -> ClaimResponse {
         let cursor = self.client.cursor().0;
         let starts = (cursor / CHUNK * CHUNK..size.min(cursor + WINDOW)).step_by(CHUNK as usize);
         let is_held =
             |start| self.held.iter().any(|(proven, _)| proven.messages().first().0 == start);
         let is_free = |start| self.claimed.get(&start).is_none_or(|at| *at + OVERDUE <= self.now);
-        match (self.mood, starts.into_iter().find(|start| is_free(*start) && !is_held(*start))) {
-            (Mood::Down, _) => ClaimResponse::Unanswered,
-            (Mood::Stingy, _) | (_, None) => ClaimResponse::Nothing,
-            (Mood::Honest | Mood::Slow, Some(start)) => {
+        match (self.behaviour, starts.into_iter().find(|start| is_free(*start) && !is_held(*start)))
+        {
+            (DestinationBehaviour::Down, _) => ClaimResponse::Unanswered,
+            (DestinationBehaviour::NeverAssigns, _) | (_, None) => ClaimResponse::Nothing,
+            (DestinationBehaviour::Honest | DestinationBehaviour::Slow, Some(start)) => {
                 self.claimed.entry(start).or_insert(self.now);
                 ClaimResponse::Chunk(Sequence(start.max(cursor))..Sequence(size.min(start + CHUNK)))
             }
@@ -236,47 +238,53 @@ impl SimulatedLane {
     fn play(&mut self, event: Event) {
         let answer = match event {
             Event::Arrives(_, Action::Bundle { deliveries, .. }) => {
-                if self.mood != Mood::Down {
+                if self.behaviour != DestinationBehaviour::Down {
                     deliveries.into_iter().for_each(|it| self.take(Submission::Delivery(it)));
                 }
                 return;
             }
-            Event::Arrives(_, Action::Submit(..)) if self.mood == Mood::Down => return,
+            Event::Arrives(_, Action::Submit(..))
+                if self.behaviour == DestinationBehaviour::Down =>
+            {
+                return;
+            }
             Event::Arrives(from, Action::Submit(_, submission)) => {
                 let Submission::Delivery(delivery) = &*submission else {
                     return self.take(*submission);
                 };
-                let verdict =
-                    Event::Verdict(from, delivery.range(), self.verdict(&delivery.range()));
+                let result =
+                    Event::SubmitResult(from, delivery.range(), self.result(&delivery.range()));
                 self.take(*submission);
-                verdict
+                result
             }
-            Event::Verdict(to, range, verdict) => {
-                return self.couriers[to].on_submit_result(LANE, &range, &verdict);
+            Event::SubmitResult(to, range, result) => {
+                return self.schedulers[to].on_submit_result(LANE, &range, &result);
             }
             Event::Arrives(from, Action::Claim { size, .. }) => {
-                Event::Grant(from, self.grant(size))
+                Event::ClaimResponse(from, self.claim(size))
             }
-            Event::Arrives(from, Action::Read(read_request)) => {
+            Event::Arrives(from, Action::Read(request)) => {
                 self.reads += 1;
-                let range = read_request.sequences.start.0..read_request.sequences.end.0;
-                let excerpt = self.source.batch(LANE.destination, range, read_request.head.size);
-                Event::Read(from, read_request, excerpt)
+                let range = request.sequences.start.0..request.sequences.end.0;
+                let batch = self.source.batch(LANE.destination, range, request.head.size);
+                Event::Read(from, request, batch)
             }
-            Event::Read(to, read_request, excerpt) => {
-                return self.couriers[to].on_read(self.now, read_request, Some(excerpt));
+            Event::Read(to, request, batch) => {
+                return self.schedulers[to].on_read(self.now, request, Some(batch));
             }
-            Event::Grant(to, grant) => return self.couriers[to].on_claim(self.now, LANE, grant),
-            Event::Standing(standing) => {
-                let couriers = self.couriers.iter_mut();
-                return couriers.for_each(|it| it.on_inbound(LANE.destination, standing));
+            Event::ClaimResponse(to, claim) => {
+                return self.schedulers[to].on_claim(self.now, LANE, claim);
+            }
+            Event::Inbound(inbound) => {
+                let schedulers = self.schedulers.iter_mut();
+                return schedulers.for_each(|it| it.on_inbound(LANE.destination, inbound));
             }
         };
         self.events.push((self.now + self.latency, answer));
     }
 
     fn report(&mut self) {
-        let standing = (self.mood != Mood::Down).then(|| InboundLane {
+        let inbound = (self.behaviour != DestinationBehaviour::Down).then(|| InboundLane {
             source: LANE.source,
             cursor: self.client.cursor(),
             era: self.client.era(),
@@ -285,8 +293,8 @@ impl SimulatedLane {
             frozen: self.client.is_frozen(),
             paused: self.paused,
         });
-        if std::mem::replace(&mut self.reported, standing) != standing {
-            self.events.extend(standing.map(|it| (self.now + self.latency, Event::Standing(it))));
+        if std::mem::replace(&mut self.reported, inbound) != inbound {
+            self.events.extend(inbound.map(|it| (self.now + self.latency, Event::Inbound(it))));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A relayer's TOML file, and what can stop a relayer.
+//! A relayer's configuration file, and the errors that stop a relayer.
 
 use std::{
     collections::BTreeSet,
@@ -11,27 +11,30 @@ use serde::{Deserialize, Serialize};
 use tidewater_net::{Dialer, NetworkError, Proxy, keyfile, versioned_toml};
 use tidewater_protocol::{Genesis, LedgerId};
 
-/// How to run one relayer. Only the network's description is needed.
+/// The configuration of one relayer. Only the network file is required.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The network's public description.
+    /// The path of the network file.
     pub network: PathBuf,
-    /// The folder for the evidence that it finds. The ledgers hold that evidence too.
+    /// The directory for the evidence that the relayer finds. The ledgers hold that evidence too.
     #[serde(default = "Config::default_data")]
     pub data: PathBuf,
-    /// A key by which nodes that list it can tell this relayer from the public. It signs nothing else.
+    /// The path of a key that authenticates this relayer to the nodes that list it. The key signs
+    /// nothing else.
     pub identity_key: Option<PathBuf>,
-    /// Where it serves metrics and health checks, if anywhere.
+    /// The address for metrics and health checks, if they are served.
     pub metrics: Option<SocketAddr>,
-    /// A proxy for its connections.
+    /// A proxy for the relayer's outgoing connections.
     pub proxy: Option<Proxy>,
-    /// The ledgers whose messages it carries and whose certificates it watches. By default, all.
+    /// The ledgers whose messages the relayer delivers and whose certificates it monitors. The
+    /// default is all of them.
     pub sources: Option<BTreeSet<u16>>,
 }
 
 impl Config {
-    /// A relayer for the network that is described at `network`, with its folder in the current one.
+    /// The default configuration for the network file at `network`. Its data directory is inside
+    /// the current one.
     pub fn new(network: PathBuf) -> Self {
         Self {
             network,
@@ -43,7 +46,7 @@ impl Config {
         }
     }
 
-    /// Reads the file at `path`, in which paths are relative to the file.
+    /// Reads the file at `path`. Paths in the file are relative to it.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
         versioned_toml::load_config(path, |it: &mut Self| {
@@ -52,14 +55,14 @@ impl Config {
         .map_err(Error::file(path))
     }
 
-    /// Dials under the identity key if there is one, and otherwise anonymously.
+    /// A dialer that authenticates with the identity key, or an anonymous one if there is no key.
     pub fn dialer(&self) -> Result<Dialer, Error> {
         let key = self.identity_key.as_deref().map(keyfile::read_signing_key).transpose()?;
         Ok(key.as_ref().map(Dialer::new).unwrap_or_default().through(self.proxy.clone()))
     }
 
-    /// The sources that it serves, in order.
-    pub(super) fn served(&self, genesis: &Genesis) -> Result<Vec<LedgerId>, Error> {
+    /// The sources that the relayer serves, in order.
+    pub(crate) fn served(&self, genesis: &Genesis) -> Result<Vec<LedgerId>, Error> {
         let Some(named) = &self.sources else { return Ok(genesis.ledger_ids().collect()) };
         let ledgers = genesis.ledgers.len();
         match named.last() {
@@ -75,13 +78,13 @@ impl Config {
     }
 }
 
-/// Why a relayer did not start, or stopped. Nothing that another node does is among the reasons.
+/// Why a relayer did not start, or stopped. No other node can cause any of these.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// The network's description is unusable.
+    /// The network file is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),
-    /// `sources` is empty, or names a ledger that a network of so many does not have.
+    /// `sources` is empty, or names an unknown ledger. The value is the number of ledgers.
     #[error("`sources` must name one or more ledgers, each below {0}")]
     Sources(usize),
     /// The identity key is unusable.
@@ -93,13 +96,13 @@ pub enum Error {
     /// The metrics could not be served.
     #[error("cannot serve metrics: {0}")]
     Metrics(io::Error),
-    /// One of its own tasks ended.
-    #[error("a part of the relayer ended unexpectedly")]
+    /// One of the relayer's tasks ended.
+    #[error("a task of the relayer ended unexpectedly")]
     Ended,
 }
 
 impl Error {
-    pub(super) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |error| Self::File(path.into(), error)
     }
 }
