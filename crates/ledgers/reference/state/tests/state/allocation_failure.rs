@@ -10,7 +10,8 @@ use tidewater_ledger_state::*;
 
 use crate::network::*;
 
-const TEST: &str = "allocation_failure::a_failed_allocation_stops_the_process_and_is_no_verdict";
+const TEST: &str =
+    "allocation_failure::a_failed_allocation_stops_the_process_and_is_not_the_contracts_fault";
 const CASE: &str = "TIDEWATER_TEST_CASE";
 
 /// Leaves this process less memory than a contract's 2 MiB, and enough for all else.
