@@ -10,7 +10,6 @@ mod application;
 mod block;
 mod config;
 mod contracts;
-mod cost;
 mod error;
 mod event;
 pub mod netting;
@@ -32,7 +31,6 @@ pub use accounts::Totals;
 pub use block::{Block, Item};
 pub use config::{LedgerConfig, SnapshotInterval};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};
-pub use cost::{MAX_TRANSACTION_FUEL, local_cost};
 pub use error::{ExecutionError, InvalidTransaction};
 pub use event::{LedgerEvent, TransactionEvent, TransactionResult};
 pub use nonces::{GAP_LIFETIME_MS, MAX_GAPS};
@@ -41,7 +39,7 @@ pub use outcome_proof::{
 };
 pub use rate_limit::RateLimiter;
 pub use receipt::{Receipt, VerifiedReceipt};
-pub use signatures::{AccountKey, FastSigningKey};
+pub use signatures::FastSigningKey;
 pub use snapshot::SNAPSHOT_VERSION;
 pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
@@ -51,5 +49,5 @@ pub use tidewater_host::{
     RelayState, ScheduledRecovery, SendRequest, SequenceRange, UncachedVerifier, Verifier, budget,
     event_leaves, events_head, limits,
 };
-pub use transaction::{Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, Transaction};
+pub use transaction::{AccountKey, MAX_TRANSACTION_FUEL, local_cost, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, Transaction};
 pub use verifier::TransactionVerifier;

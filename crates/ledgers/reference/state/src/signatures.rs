@@ -11,9 +11,9 @@ use commonware_cryptography_curve25519::signing::{self, Signature, VerifyingKey}
 use commonware_parallel::Sequential;
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
-use tidewater_protocol::{self as proof, Digest, NetworkId, SigningKey, verify_batch};
+use tidewater_protocol::{self as protocol, Digest, NetworkId, SigningKey, verify_batch};
 
-use crate::Transaction;
+use crate::{AccountKey, Transaction};
 use crate::transaction::framed;
 
 /// The library prefixes the message with the namespace's length, which gives the leading zero byte.
@@ -21,20 +21,12 @@ const NAMESPACE: &[u8] = b"";
 /// The smallest batch that is faster than verifying its signatures one by one.
 const MIN_BATCH: usize = 6;
 
-/// An account's secret key.
-pub trait AccountKey {
-    /// The public key.
-    fn public(&self) -> proof::VerifyingKey;
-    /// Signs a zero byte and the digest.
-    fn sign_transaction(&self, digest: Digest) -> proof::Signature;
-}
-
 impl AccountKey for SigningKey {
-    fn public(&self) -> proof::VerifyingKey {
+    fn public(&self) -> protocol::VerifyingKey {
         self.verifying_key()
     }
 
-    fn sign_transaction(&self, digest: Digest) -> proof::Signature {
+    fn sign_transaction(&self, digest: Digest) -> protocol::Signature {
         self.sign_raw(&framed(digest))
     }
 }
@@ -52,12 +44,12 @@ impl FastSigningKey {
 }
 
 impl AccountKey for FastSigningKey {
-    fn public(&self) -> proof::VerifyingKey {
-        proof::VerifyingKey(self.0.verifying_key().encode_fixed())
+    fn public(&self) -> protocol::VerifyingKey {
+        protocol::VerifyingKey(self.0.verifying_key().encode_fixed())
     }
 
-    fn sign_transaction(&self, digest: Digest) -> proof::Signature {
-        proof::Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed())
+    fn sign_transaction(&self, digest: Digest) -> protocol::Signature {
+        protocol::Signature(self.0.sign(NAMESPACE, &digest.0).encode_fixed())
     }
 }
 

@@ -6,22 +6,36 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_host::Costs;
+use tidewater_host::{Costs, send_costs};
 use tidewater_protocol::{
     Decode, DecodeError, Digest, Encode, LedgerId, NetworkId, Reader, Signature, VerifyError,
     VerifyingKey,
 };
 
-use crate::cost::costs;
-use crate::{AccountId, AccountKey, SendRequest, budget::Cost};
+use crate::{AccountId, SendRequest, budget::Cost, deploy_fuel};
 
 /// The size of the largest transaction, which fits the largest message and little more. A
 /// transaction is never split, so the payments behind it on its lanes wait for all of it.
 pub const MAX_TRANSACTION: usize = 1280 << 10;
 /// The most messages that one transaction may send.
 pub const MAX_SEND_REQUESTS: usize = 8192;
+/// The most fuel that one transaction's calls may have together.
+pub const MAX_TRANSACTION_FUEL: u64 = Cost::LARGEST.fuel;
+/// The bytes charged for a transaction's receipt.
+const RECEIPT_BYTES: u64 = 64;
+/// The most that one transaction costs its own ledger.
+pub(crate) const MAX_LOCAL_COST: Cost =
+    Cost { bytes: MAX_TRANSACTION as u64 + RECEIPT_BYTES, fuel: MAX_TRANSACTION_FUEL };
 
 const TAG: &[u8] = b"tidewater/transaction/1";
+
+/// An account's secret key.
+pub trait AccountKey {
+    /// The public key.
+    fn public(&self) -> VerifyingKey;
+    /// Signs a zero byte and the digest.
+    fn sign_transaction(&self, digest: Digest) -> Signature;
+}
 
 /// What a transaction does.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -194,6 +208,23 @@ pub(crate) fn framed(digest: Digest) -> [u8; 33] {
     let mut message = [0; 33];
     message[1..].copy_from_slice(&digest.0);
     message
+}
+
+/// The cost to its own ledger of a transaction of this `length` that deploys no contract.
+pub fn local_cost(length: u64) -> Cost {
+    Cost { bytes: length + RECEIPT_BYTES, fuel: 0 }
+}
+
+/// The costs of a transaction on `ledger`, which is `length` bytes long.
+fn costs(ledger: LedgerId, length: usize, action: &Action) -> Costs {
+    let local = local_cost(length as u64);
+    match action {
+        Action::Send(requests) => send_costs(ledger, local, requests),
+        Action::Deploy { code } => {
+            send_costs(ledger, Cost { fuel: deploy_fuel(code.len()), ..local }, &[])
+        }
+        Action::Open { .. } | Action::Remove { .. } => send_costs(ledger, local, &[]),
+    }
 }
 
 impl PartialEq for Transaction {
