@@ -10,6 +10,7 @@ mod codec;
 mod credit;
 mod dialer;
 pub mod durable_file;
+mod gcra;
 pub mod keyfile;
 mod metrics;
 mod name;
@@ -30,6 +31,7 @@ pub use channel::Channel;
 pub use codec::{Codec, MAX_ITEMS};
 pub use credit::Credit;
 pub use dialer::{Dialer, Proxy};
+pub use gcra::Gcra;
 pub use metrics::{Counter, Gauge, Labelled, Metrics};
 pub use name::{BadName, Contact, NodeName};
 pub use network::{

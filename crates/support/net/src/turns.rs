@@ -10,6 +10,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::Gcra;
+
 /// A step is paid for with so many times its length.
 const PRICE: u32 = 2;
 /// How much unused time a peer can save up.
@@ -19,12 +21,12 @@ const LONGEST_STEP: Duration = Duration::from_millis(100);
 
 /// The time until which a peer's steps have paid. The default is nobody's, and never waits.
 #[derive(Clone, Default)]
-pub struct Turns(Option<Arc<Mutex<Instant>>>);
+pub struct Turns(Option<Arc<Mutex<Gcra<Instant>>>>);
 
 impl Turns {
     /// Creates the throttle for one peer replica.
     pub fn of_a_peer() -> Self {
-        Self(Some(Arc::new(Mutex::new(Instant::now()))))
+        Self(Some(Arc::new(Mutex::new(Gcra::new(Instant::now())))))
     }
 
     /// Does `work`. After a step that overdraws the account, it waits until that is paid off.
@@ -37,10 +39,9 @@ impl Turns {
             }
             let began = Instant::now();
             let step = work.as_mut().poll(cx);
-            let (ended, mut paid_until) = (Instant::now(), account.lock());
-            *paid_until = began.max(*paid_until) + PRICE * LONGEST_STEP.min(ended - began);
-            pause =
-                (*paid_until > ended + BURST).then(|| Box::pin(sleep_until(*paid_until - BURST)));
+            let (ended, mut limiter) = (Instant::now(), account.lock());
+            limiter.charge(began, PRICE * LONGEST_STEP.min(ended - began));
+            pause = limiter.blocked_until(ended, BURST).map(|until| Box::pin(sleep_until(until)));
             step
         })
         .await

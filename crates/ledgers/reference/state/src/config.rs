@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_host::HostConfig;
 use tidewater_protocol::{Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, MAX_DATA, transaction::MAX_LOCAL_COST, limits::LimitsConfig, netting};
+use crate::{AccountId, MAX_DATA, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
 
 /// One ledger's genesis state and parameters.
 #[derive(Clone, Debug)]

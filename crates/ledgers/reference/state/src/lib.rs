@@ -49,5 +49,8 @@ pub use tidewater_host::{
     RelayState, ScheduledRecovery, SendRequest, SequenceRange, UncachedVerifier, Verifier, budget,
     event_leaves, events_head, limits,
 };
-pub use transaction::{AccountKey, MAX_TRANSACTION_FUEL, local_cost, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, Transaction};
+pub use transaction::{
+    AccountKey, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Transaction,
+    local_cost,
+};
 pub use verifier::TransactionVerifier;

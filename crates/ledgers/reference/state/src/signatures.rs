@@ -13,8 +13,8 @@ use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
 use tidewater_protocol::{self as protocol, Digest, NetworkId, SigningKey, verify_batch};
 
-use crate::{AccountKey, Transaction};
 use crate::transaction::framed;
+use crate::{AccountKey, Transaction};
 
 /// The library prefixes the message with the namespace's length, which gives the leading zero byte.
 const NAMESPACE: &[u8] = b"";

@@ -18,7 +18,7 @@ use tidewater_connector::{
     Source,
     pb::{self, validator_client::ValidatorClient},
 };
-use tidewater_net::{Contact, Dialer, Resumed, resume};
+use tidewater_net::{Contact, Dialer, Gcra, Resumed, resume};
 use tidewater_protocol::{Decode, Genesis, Height, LedgerId, VerifyingKey, Vote};
 use tokio::{
     sync::{broadcast, mpsc},
@@ -136,7 +136,7 @@ async fn listen(
     });
     let mut frames = stream::select(streamed, answers.buffer_unordered(inboxes.ledgers));
 
-    let mut paid_until = Instant::now();
+    let mut limiter = Gcra::new(Instant::now());
     while let Some(frame) = frames.next().await {
         let votes = frame.map(|frame| frame.votes).unwrap_or_default();
         let units = 1 + votes.len() + votes.iter().map(|vote| vote.len()).sum::<usize>() / 1024;
@@ -149,9 +149,9 @@ async fn listen(
         }
         let now = Instant::now();
         let cost = TIMERS.vote_stream_cost * units as u32 / share.load(Relaxed).max(1);
-        paid_until = paid_until.max(now) + cost;
-        if paid_until > now + TIMERS.vote_stream_burst {
-            sleep_until(paid_until - TIMERS.vote_stream_burst).await;
+        limiter.charge(now, cost);
+        if let Some(until) = limiter.blocked_until(now, TIMERS.vote_stream_burst) {
+            sleep_until(until).await;
         }
     }
 }

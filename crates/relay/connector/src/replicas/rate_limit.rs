@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_net::Gcra;
 use tokio::time::Instant;
 
 /// How much cost a replica may incur at once.
@@ -9,25 +10,22 @@ const BURST: Duration = Duration::from_secs(8);
 
 /// Allows one second of cost in each second, and a burst.
 #[derive(Clone, Debug)]
-pub struct RateLimit {
-    paid_until: Instant,
-}
+pub struct RateLimit(Gcra<Instant>);
 
 impl RateLimit {
     pub fn new(now: Instant) -> Self {
-        Self { paid_until: now }
+        Self(Gcra::new(now))
     }
 
     /// Records a cost, and tells whether the replica is still within its limit.
     pub fn charge(&mut self, now: Instant, cost: Duration) -> bool {
-        self.paid_until = self.paid_until.max(now) + cost;
-        self.paid_until <= now + BURST
+        self.0.charge(now, cost);
+        self.0.blocked_until(now, BURST).is_none()
     }
 
     /// Returns when one second of the burst will be available again.
     pub fn ready_at(&self, now: Instant) -> Instant {
-        let owed = self.paid_until.saturating_duration_since(now);
-        now + (owed + Duration::from_secs(1)).saturating_sub(BURST)
+        self.0.blocked_until(now, BURST - Duration::from_secs(1)).unwrap_or(now)
     }
 }
 

@@ -19,6 +19,8 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep_until};
 
+use crate::Gcra;
+
 /// The debt that a caller may have before it waits.
 const BURST: Duration = Duration::from_millis(10);
 /// The longest that a thread sleeps before one step, so that it can still be stopped. The debt remains.
@@ -40,7 +42,7 @@ struct Pool {
 
 struct Account {
     pool: Arc<Pool>,
-    paid_until: Mutex<Instant>,
+    limiter: Mutex<Gcra<Instant>>,
     /// The caller's waiting tasks queue here, so that they need one timer between them.
     waiting: tokio::sync::Mutex<()>,
 }
@@ -49,7 +51,7 @@ struct Account {
 struct DutyCycle {
     /// The thread's processor time at the end of the last step.
     used: Duration,
-    paid_until: Instant,
+    limiter: Gcra<Instant>,
 }
 
 impl<K: Hash + Eq> CpuPool<K> {
@@ -61,7 +63,7 @@ impl<K: Hash + Eq> CpuPool<K> {
     /// A pool whose steps all run on one thread that does nothing else. That thread sleeps whenever
     /// it has used more than `cores`.
     pub fn with_own_thread(cores: f64) -> Self {
-        let duty_cycle = DutyCycle { used: Duration::ZERO, paid_until: Instant::now() };
+        let duty_cycle = DutyCycle { used: Duration::ZERO, limiter: Gcra::new(Instant::now()) };
         Self::with(Pool { cores, debts: Mutex::default(), duty_cycle: Some(duty_cycle.into()) })
     }
 
@@ -73,44 +75,48 @@ impl<K: Hash + Eq> CpuPool<K> {
     pub fn share_of(&self, caller: K) -> CpuShare {
         let (mut accounts, now) = (self.accounts.lock(), Instant::now());
         if accounts.len() == accounts.capacity() {
-            accounts.retain(|_, it| Arc::strong_count(it) > 1 || *it.paid_until.lock() > now);
+            accounts
+                .retain(|_, it| Arc::strong_count(it) > 1 || it.limiter.lock().paid_until() > now);
         }
-        let new =
-            || Account { pool: self.pool.clone(), paid_until: now.into(), waiting: ().into() };
+        let new = || Account {
+            pool: self.pool.clone(),
+            limiter: Gcra::new(now).into(),
+            waiting: ().into(),
+        };
         CpuShare(Some(accounts.entry(caller).or_insert_with(|| new().into()).clone()))
     }
 }
 
 impl Account {
     fn is_overdrawn(&self) -> bool {
-        *self.paid_until.lock() > Instant::now() + BURST
+        self.limiter.lock().blocked_until(Instant::now(), BURST).is_some()
     }
 
     fn charge(&self, cost: Duration) {
         let (id, now) = (std::ptr::from_ref(self).addr(), Instant::now());
-        let (mut paid_until, mut debts) = (self.paid_until.lock(), self.pool.debts.lock());
-        debts.remove(&(*paid_until, id));
+        let (mut limiter, mut debts) = (self.limiter.lock(), self.pool.debts.lock());
+        debts.remove(&(limiter.paid_until(), id));
         while debts.first().is_some_and(|(end, _)| *end <= now) {
             debts.pop_first();
         }
         let price = (debts.len() + 1) as f64 / self.pool.cores;
         // The step itself has paid for as long as it took.
-        *paid_until = (now - cost).max(*paid_until) + cost.mul_f64(price);
-        debts.insert((*paid_until, id));
+        limiter.charge(now - cost, cost.mul_f64(price));
+        debts.insert((limiter.paid_until(), id));
     }
 }
 
 impl DutyCycle {
     fn charge(&mut self, cores: f64, used: Duration) {
         let (cost, now) = (used.saturating_sub(self.used), Instant::now());
-        self.paid_until = self.paid_until.max(now - BURST) + cost.div_f64(cores);
+        self.limiter.charge(now - BURST, cost.div_f64(cores));
         self.used = used;
     }
 
     /// This comes before a step. After one it would last as long as that caller's debt, so the
     /// caller would never be overdrawn, and all its tasks would run ahead of another caller's.
     fn sleep_if_over(&self) {
-        let over = self.paid_until.saturating_duration_since(Instant::now() + BURST);
+        let over = self.limiter.paid_until().saturating_duration_since(Instant::now() + BURST);
         std::thread::sleep(over.min(LONGEST_SLEEP));
     }
 }
@@ -144,7 +150,7 @@ impl CpuShare {
         let Some(account) = &self.0 else { return };
         let _first = account.waiting.lock().await;
         while account.is_overdrawn() {
-            let due = *account.paid_until.lock() - BURST;
+            let due = account.limiter.lock().paid_until() - BURST;
             sleep_until(due).await;
         }
     }

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use tidewater_net::Gcra;
+
 use crate::p2p::message::{Channel, Frame};
 use crate::timing::TIMERS;
 
@@ -16,7 +18,7 @@ pub const SMALL: usize = 1024;
 
 /// One peer's rate limiter, with a budget for each queue.
 #[derive(Default)]
-pub struct RateLimiter([Duration; 7]);
+pub struct RateLimiter([Gcra<Duration>; 7]);
 
 impl RateLimiter {
     /// Whether the router may decode a message of `size` bytes on its own thread. The limits each
@@ -39,11 +41,6 @@ impl RateLimiter {
     }
 
     fn pay(&mut self, now: Duration, queue: usize, price_us: u64) -> bool {
-        let paid_until = self.0[queue].max(now) + Duration::from_micros(price_us);
-        let admits = paid_until <= now + TIMERS.peer_burst;
-        if admits {
-            self.0[queue] = paid_until;
-        }
-        admits
+        self.0[queue].try_charge(now, Duration::from_micros(price_us), TIMERS.peer_burst)
     }
 }
