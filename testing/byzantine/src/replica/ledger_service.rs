@@ -9,6 +9,7 @@ use tidewater_ledger_rpc::pb::{
 };
 use tidewater_net::tonic::{Request, Response, Status, Streaming, service::Routes};
 use tidewater_net::{MAX_MESSAGE, async_trait};
+use tidewater_server::RelayService;
 
 use super::censor::Censor;
 use super::lie::{Falsifier, Falsify};
@@ -26,9 +27,10 @@ pub enum ServiceBehaviour {
 
 impl ServiceBehaviour {
     pub fn serving(self, replica: Replica) -> Routes {
-        let booth = LedgerService { api: Api::start(replica), behaviour: self };
-        Routes::new(LedgerServer::new(booth.clone()).max_decoding_message_size(MAX_MESSAGE))
-            .add_service(RelayServer::new(booth).max_decoding_message_size(MAX_MESSAGE))
+        let (api, relay) = Api::start(replica);
+        let service = LedgerService { api, relay, behaviour: self };
+        Routes::new(LedgerServer::new(service.clone()).max_decoding_message_size(MAX_MESSAGE))
+            .add_service(RelayServer::new(service).max_decoding_message_size(MAX_MESSAGE))
     }
 
     fn says<T: Falsify>(&self, mut truth: T) -> T {
@@ -47,6 +49,7 @@ impl ServiceBehaviour {
 #[derive(Clone)]
 struct LedgerService {
     api: Api,
+    relay: RelayService<Replica>,
     behaviour: ServiceBehaviour,
 }
 
@@ -92,7 +95,7 @@ macro_rules! retold {
                     ServiceBehaviour::Censor(censor) => {
                         Ok(Response::new(censor.swallow_submissions(request.into_inner())))
                     }
-                    _ => self.behaviour.streams(self.api.submit(request).await),
+                    _ => self.behaviour.streams(self.relay.submit(request).await),
                 }
             }
 
@@ -100,13 +103,13 @@ macro_rules! retold {
                 if let ServiceBehaviour::Starver(starver) = &self.behaviour {
                     starver.narrow(request.get_mut()).await;
                 }
-                Ok(self.api.read_messages(request).await?.map(|truth| self.behaviour.says(truth)))
+                Ok(self.relay.read_messages(request).await?.map(|truth| self.behaviour.says(truth)))
             }
 
             async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
                 match &self.behaviour {
                     ServiceBehaviour::Starver(starver) => Ok(Response::new(starver.grant(request.into_inner()))),
-                    behaviour => Ok(self.api.claim(request).await?.map(|truth| behaviour.says(truth))),
+                    behaviour => Ok(self.relay.claim(request).await?.map(|truth| behaviour.says(truth))),
                 }
             }
 
@@ -114,7 +117,7 @@ macro_rules! retold {
                 &self,
                 request: Request<pb::CheckpointsRequest>,
             ) -> Reply<Self::CheckpointsStream> {
-                let truths = self.api.checkpoints(request).await;
+                let truths = self.relay.checkpoints(request).await;
                 match self.behaviour.clone() {
                     ServiceBehaviour::Starver(starver) => {
                         Ok(truths?.map(|it| it.map_ok(move |it| starver.strip(it)).boxed()))
@@ -124,11 +127,11 @@ macro_rules! retold {
             }
 
             $(async fn $call(&self, request: Request<$question>) -> Reply<$answer> {
-                Ok(self.api.$call(request).await?.map(|truth| self.behaviour.says(truth)))
+                Ok(self.relay.$call(request).await?.map(|truth| self.behaviour.says(truth)))
             })+
 
             async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
-                self.behaviour.streams(self.api.inbound(request).await)
+                self.behaviour.streams(self.relay.inbound(request).await)
             }
         }
     };

@@ -21,6 +21,7 @@ use tidewater_relayer::{
     Action, ClaimResponse, DeliveryScheduler, EvidenceInputs, EvidencePool, EvidenceRequest,
     Monitor, ReadRequest, TICK,
 };
+use tidewater_server::{LiveState, Runtime as _};
 
 use super::{Caller, REPEAT};
 use crate::net::{Mailbox, Name, Packet};
@@ -284,7 +285,14 @@ impl Relayer {
             Action::Claim { lane, size } => self.call(async move |caller| {
                 caller.world.counters.lock().add("claims on a backlog", 1);
                 let grant = caller.ask(lane.destination, |it, _| {
-                    Ok(Lookup::Found(it.claim(lane.source, size, None)))
+                    Ok(Lookup::Found(it.with_pool(|pool| {
+                        pool.claim(
+                            it.runtime().now(),
+                            lane.source,
+                            tidewater_protocol::Sequence(size),
+                            None,
+                        )
+                    })))
                 });
                 let grant = grant
                     .await

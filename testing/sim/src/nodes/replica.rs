@@ -11,11 +11,12 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use parking_lot::Mutex;
 use tidewater_ledger_node::message::Frame;
-use tidewater_ledger_node::{Channel, ConsensusWal, Links, Replica, Setup, Standing};
+use tidewater_ledger_node::{Channel, ConsensusWal, Links, Replica, Setup};
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::testing::replica_key;
 use tidewater_protocol::{Decode, LedgerId, Submission};
+use tidewater_server::Reputation;
 use tokio::sync::mpsc;
 
 use super::{Caller, replica_streams};
@@ -88,9 +89,9 @@ async fn knock(replica: Replica, packet: Arc<Packet>) {
     match &*packet {
         Packet::Transaction(it) if has_tip => drop(replica.submit(vec![it.clone()]).await),
         Packet::Submission(it) if has_tip || matches!(it, Submission::Delivery(_)) => {
-            replica.relay(it.clone(), &mut Standing::default()).await;
+            replica.relay(it.clone(), &mut Reputation::default()).await;
         }
-        Packet::Bundle(it) => _ = replica.relay_bundle(it.clone(), &mut Standing::Proven).await,
+        Packet::Bundle(it) => _ = replica.relay_bundle(it.clone(), &mut Reputation::Good).await,
         _ => {}
     }
 }

@@ -2,9 +2,9 @@
 
 use futures::future::BoxFuture;
 use tidewater_connector::pb;
-use tidewater_ledger_node::Validators;
 use tidewater_net::{Contact, NodeName};
 use tidewater_protocol::{Encode, LedgerId, faults};
+use tidewater_server::Validators;
 
 use super::Caller;
 use crate::net::Name;

@@ -6,11 +6,11 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{LedgerConfig, LedgerState, RelayState};
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::{
-    Checkpoint, Committee, Genesis, Height, LedgerId, LightClient, VerifiedHeader, VerifyError,
+    Checkpoint, Committee, Genesis, Height, LedgerId, VerifiedHeader, VerifyError,
 };
+use tidewater_server::CertificateCache;
 use tokio::sync::mpsc;
 
-use crate::certificates::Certificates;
 use crate::error::FatalError;
 
 pub struct Ledger {
@@ -21,7 +21,7 @@ pub struct Ledger {
     /// A copy of the relay state, for readers while a large block holds the write lock on `state`.
     pub relay_state_snapshot: Mutex<Option<RelayState>>,
     /// The cache of verified certificates.
-    pub certificates: Certificates,
+    pub certificates: CertificateCache,
     pub fatal_errors: mpsc::Sender<FatalError>,
 }
 
@@ -42,20 +42,16 @@ impl Ledger {
     /// The committee that this ledger's light client requires for a certificate of `checkpoint`
     /// (protocol.md, section 7).
     pub fn committee_for(&self, checkpoint: &Checkpoint) -> Result<Committee, VerifyError> {
-        self.ask_light_client(checkpoint.source, |client| client.committee_for(checkpoint).cloned())
+        self.with_recent_relay_state(|state| {
+            let unknown = VerifyError::UnknownLedger { ledger: checkpoint.source };
+            state.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint).cloned()
+        })
     }
 
-    /// Queries the light client of `source`, without waiting for a large block to finish executing.
-    pub fn ask_light_client<T>(
-        &self,
-        source: LedgerId,
-        ask: impl Fn(&LightClient) -> Result<T, VerifyError>,
-    ) -> Result<T, VerifyError> {
-        let by = |trust: &RelayState| {
-            ask(trust.light_client(source).ok_or(VerifyError::UnknownLedger { ledger: source })?)
-        };
-        let meanwhile = self.relay_state_snapshot.lock().as_ref().map(by);
-        meanwhile.unwrap_or_else(|| by(self.state.read().relay_state()))
+    /// Reads the relay state, without waiting for a large block to be executed.
+    pub fn with_recent_relay_state<T>(&self, read: impl Fn(&RelayState) -> T) -> T {
+        let from_snapshot = self.relay_state_snapshot.lock().as_ref().map(&read);
+        from_snapshot.unwrap_or_else(|| read(self.state.read().relay_state()))
     }
 
     pub fn stored_proof(&self, height: Height) -> Result<Option<VerifiedHeader>, FatalError> {

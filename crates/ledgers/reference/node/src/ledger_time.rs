@@ -5,15 +5,6 @@
 
 use std::collections::VecDeque;
 
-use tidewater_protocol::faults;
-
-/// The median clock offset in a group of `size` nodes. It is `None` with fewer than 2f + 1
-/// readings, because only that many guarantee a median between two honest clocks.
-pub fn median_offset_ms(mut offsets_ms: Vec<i64>, size: usize) -> Option<i64> {
-    offsets_ms.sort_unstable();
-    (offsets_ms.len() > 2 * faults(size)).then(|| offsets_ms[offsets_ms.len() / 2])
-}
-
 /// Returns `own_ms`, or the validators' offset if the two differ by more than `skew_ms`.
 pub fn corrected_ms(own_ms: i64, validators_ms: Option<i64>, skew_ms: u64) -> i64 {
     validators_ms.filter(|theirs| theirs.abs_diff(own_ms) > skew_ms).unwrap_or(own_ms)
@@ -58,15 +49,6 @@ mod tests {
     use super::*;
 
     const HOUR_MS: i64 = 3_600_000;
-
-    #[test]
-    fn thirteen_liars_cannot_move_the_median_of_any_quorum_beyond_the_honest_clocks() {
-        for (lie, honest) in [(i64::MAX, 14), (i64::MIN, 14), (HOUR_MS, 27)] {
-            let offsets = (0..honest).chain([lie; 13]).collect();
-            assert!((0..honest).contains(&median_offset_ms(offsets, 40).unwrap()));
-        }
-        assert_eq!(median_offset_ms(vec![HOUR_MS; 26], 40), None);
-    }
 
     #[test]
     fn a_clock_is_corrected_only_beyond_the_skew() {

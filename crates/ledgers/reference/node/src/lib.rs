@@ -10,10 +10,8 @@
 //! Except for `rpc`, `metrics` and `process`, the code reaches sockets and clocks only through
 //! traits, so the simulation runs it unchanged.
 
-mod certificates;
 mod clock;
 mod consensus;
-mod endings;
 mod error;
 mod execution;
 mod ledger;
@@ -25,9 +23,8 @@ mod p2p;
 mod process;
 mod progress;
 mod reason_counter;
-mod relay;
+mod relay_server;
 mod replica;
-mod restore_check;
 mod router;
 mod rpc;
 mod runtime;
@@ -36,7 +33,6 @@ mod timing;
 mod validators;
 mod view;
 mod wiring;
-mod witness;
 
 pub use consensus::simplex::{ConsensusWal, SigningScheme};
 pub use error::FatalError;
@@ -47,10 +43,8 @@ pub use p2p::message::{self, Channel};
 pub use p2p::peers::Links;
 pub use process::{Config, IoHooks, run, run_with};
 pub use progress::{RestartRefusal, Sealed};
-pub use relay::{Standing, SubmitResult};
 pub use replica::Replica;
 pub use rpc::{Api, service};
 pub use runtime::Runtime;
-pub use validators::Validators;
 pub use view::leader_of;
 pub use wiring::Setup;

@@ -6,6 +6,8 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::{Mutex, RwLockReadGuard};
 use tidewater_ledger_state::{InvalidTransaction, LedgerConfig, LedgerState, Transaction};
 use tidewater_ledger_store::Store;
+use tidewater_protocol::{Delivery, Submission};
+use tidewater_server::{Intake, Reputation, SubmitResult};
 use tokio::sync::{broadcast, watch};
 
 use crate::clock::LedgerClock;
@@ -16,7 +18,6 @@ use crate::mempool::admission::{self, AdmissionError};
 use crate::p2p::peers::Peers;
 use crate::progress::{Progress, RestartRefusal, Sealed, Wakeups};
 use crate::reason_counter::Reasons;
-use crate::relay::RelayPermits;
 use crate::runtime::workers::Workers;
 
 /// A replica is ready while it is at most this many blocks behind, which is a few seconds.
@@ -33,7 +34,7 @@ pub struct Replica {
     pub(crate) peers: Peers,
     pub(crate) clock: LedgerClock,
     pub(crate) workers: Workers,
-    pub(crate) relay_permits: Arc<RelayPermits>,
+    pub(crate) intake: Arc<Intake>,
     pub(crate) refused: Reasons,
     pub(crate) rate_limited: Reasons,
     pub(crate) scrub_passes: Arc<AtomicU64>,
@@ -62,6 +63,16 @@ impl Replica {
             self.wakeups.transaction.notify_one();
         }
         declined
+    }
+
+    /// Handles a listed relayer's submission, as the `Relay` service does.
+    pub async fn relay(&self, submission: Submission, reputation: &mut Reputation) -> SubmitResult {
+        self.intake.submit(self, submission, reputation).await
+    }
+
+    /// Handles a listed relayer's bundle, and returns how many of its deliveries were new.
+    pub async fn relay_bundle(&self, bundle: Vec<Delivery>, reputation: &mut Reputation) -> usize {
+        self.intake.submit_bundle(self, bundle, reputation).await
     }
 
     /// The ledger's genesis and configuration.

@@ -66,10 +66,6 @@ impl Timing {
 pub struct Timers {
     /// How long a client may leave a stream of blocks unread.
     pub slow_reader_timeout: Duration,
-    /// How long the response to a state query waits for the state's block to be sealed.
-    pub seal_wait: Duration,
-    /// The minimum time between batches of routine cursor updates. Relayers' timeouts allow for it.
-    pub cursor_update_interval: Duration,
     /// How often each peer is polled for its status while this replica is rejoining.
     pub joining_status_poll: Duration,
     /// How often each peer is polled for its status while this replica votes.
@@ -94,13 +90,6 @@ pub struct Timers {
     pub still_ledger_wait: Duration,
     /// How often the metrics are refreshed.
     pub metrics_interval: Duration,
-    /// How long a claimed chunk is reserved for its first claimant.
-    pub first_claim: Duration,
-    /// How long the chunk is then reserved for a second claimant, so that not every relayer uploads
-    /// it at once.
-    pub second_claim: Duration,
-    /// The delay imposed on a connection after an invalid submission.
-    pub false_submission_penalty: Duration,
     /// The interval between attempts to rebuild a compact block whose messages have not all
     /// arrived.
     pub outline_retry: Duration,
@@ -108,23 +97,11 @@ pub struct Timers {
     pub signature_retry: Duration,
     /// The burst allowance of the per-peer rate limiter, as time at the full rate.
     pub peer_burst: Duration,
-    /// How often a voting replica asks the validators for their clocks and newest headers.
-    pub validator_poll: Duration,
-    /// The timeout of a request to a validator. A clock reading is wrong by at most half of this.
-    pub validator_timeout: Duration,
-    /// The pause before a validator that did not answer is asked again, while the replica cannot vote.
-    pub validator_retry: Duration,
-    /// How often a replica that cannot vote compares the validators' reports with its growing history.
-    pub restore_check_interval: Duration,
-    /// The pause before evidence is offered to a full mempool again.
-    pub evidence_retry: Duration,
 }
 
 /// The values of the [`Timers`].
 pub const TIMERS: Timers = Timers {
     slow_reader_timeout: Duration::from_secs(30),
-    seal_wait: Duration::from_secs(2),
-    cursor_update_interval: Duration::from_millis(30),
     joining_status_poll: Duration::from_millis(25),
     status_poll: Duration::from_millis(200),
     status_timeout: Duration::from_secs(2),
@@ -136,15 +113,7 @@ pub const TIMERS: Timers = Timers {
     restart_wait_in_doubt: Duration::from_secs(3),
     still_ledger_wait: Duration::from_millis(200),
     metrics_interval: Duration::from_millis(250),
-    first_claim: Duration::from_millis(400),
-    second_claim: Duration::from_millis(100),
-    false_submission_penalty: Duration::from_millis(100),
     outline_retry: Duration::from_millis(2),
     signature_retry: Duration::from_millis(100),
     peer_burst: Duration::from_millis(64),
-    validator_poll: Duration::from_secs(60),
-    validator_timeout: Duration::from_secs(2),
-    validator_retry: Duration::from_millis(200),
-    restore_check_interval: Duration::from_millis(50),
-    evidence_retry: Duration::from_millis(200),
 };

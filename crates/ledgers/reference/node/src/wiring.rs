@@ -9,9 +9,12 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::{Digest, SigningKey};
+use tidewater_server::{
+    CertificateCache, Validators, poll_validators, restore_check::RestoreCheck, submit_conflicts,
+    submit_handover_proofs,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
-use crate::certificates::Certificates;
 use crate::clock::LedgerClock;
 use crate::consensus::driver::{ConsensusDriver, Dependencies};
 use crate::consensus::pacemaker::Pacemaker;
@@ -32,7 +35,6 @@ use crate::p2p::quota::Share;
 use crate::progress::{Progress, Wakeups};
 use crate::reason_counter::Reasons;
 use crate::replica::Replica;
-use crate::restore_check::RestoreCheck;
 use crate::router::Router;
 use crate::runtime::Runtime;
 use crate::runtime::workers::Workers;
@@ -40,7 +42,7 @@ use crate::sync::catch_up::CatchUp;
 use crate::sync::rejoin::Rejoin;
 use crate::sync::status::{self, StatusResponder};
 use crate::timing::Timing;
-use crate::validators::{self, Validators};
+use crate::validators::{self, ReportListener};
 
 /// The inputs of [`Replica::start`].
 pub struct Setup {
@@ -96,30 +98,29 @@ impl Replica {
                 store,
                 state: RwLock::new(state),
                 relay_state_snapshot: Mutex::default(),
-                certificates: Certificates::new(Digest(secret)),
+                certificates: CertificateCache::new(Digest(secret)),
                 fatal_errors,
             }),
             wakeups,
             peers,
             workers,
-            relay_permits: Arc::default(),
+            intake: Arc::default(),
             refused: Reasons::default(),
             rate_limited: Reasons::default(),
             scrub_passes: Arc::default(),
         };
 
-        let endings = crate::endings::keep_finality(replica.clone());
-        context.child("endings").spawn(|_| endings);
-        let testimony = crate::witness::testify(replica.clone());
-        context.child("witness").spawn(|_| testimony);
+        let proofs = submit_handover_proofs(replica.clone());
+        context.child("endings").spawn(|_| proofs);
+        let conflicts = submit_conflicts(replica.clone());
+        context.child("witness").spawn(|_| conflicts);
         let check =
             if validators.is_some() { RestoreCheck::Undecided } else { RestoreCheck::Current };
         let findings = Arc::new(Mutex::new(validators::Findings { check, recovery: None }));
         if let Some(validators) = validators {
-            let (replica, findings) = (replica.clone(), findings.clone());
-            context
-                .child("validators")
-                .spawn(|context| validators::consult(context, replica, findings, validators));
+            let listener = ReportListener { replica: replica.clone(), findings: findings.clone() };
+            let poll = poll_validators(replica.clone(), Arc::new(listener), validators);
+            context.child("validators").spawn(|_| poll);
         }
         let pipeline = Pipeline {
             replica: replica.clone(),

@@ -31,9 +31,14 @@ impl Item {
 
     /// The delivery, if this item is one.
     pub fn delivery(&self) -> Option<&Delivery> {
-        let Self::Submission(submission) = self else { return None };
-        let Submission::Delivery(delivery) = &**submission else { return None };
+        let Submission::Delivery(delivery) = self.submission()? else { return None };
         Some(delivery)
+    }
+
+    /// The submission, if this is one.
+    pub fn submission(&self) -> Option<&Submission> {
+        let Self::Submission(submission) = self else { return None };
+        Some(submission)
     }
 }
 

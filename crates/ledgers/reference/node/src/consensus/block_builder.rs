@@ -10,12 +10,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_ledger_state::{Block, Item};
 use tidewater_protocol::LedgerId;
+use tidewater_server::pool::limits::is_large;
 
 use super::block_tree::Branch;
 use super::pacemaker::Pacemaker;
 use crate::clock::LedgerClock;
 use crate::mempool::{Mempool, block_limits};
-use crate::p2p::compact_block::is_large;
 use crate::timing::Timing;
 use crate::view::View;
 

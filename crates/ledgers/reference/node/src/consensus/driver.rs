@@ -175,7 +175,8 @@ impl<R: Runtime> ConsensusDriver<R> {
         let now_ms = self.deps.clock.time_ms();
         (self.wake_ms, self.is_idle) = (now_ms + TICK_MS, false);
         // A leader proposes more of a backlog only as its earlier proposals are executed.
-        let has_backlog = self.tree.bytes_through(Height(u64::MAX)) >= block_limits::DELIVERY_BYTES;
+        let has_backlog = self.tree.bytes_through(Height(u64::MAX))
+            >= tidewater_server::pool::limits::BLOCK_WEIGHT;
         let was_held_up = has_backlog || self.is_behind() || !self.has_room();
         self.follow_executor();
         self.follow_engine();

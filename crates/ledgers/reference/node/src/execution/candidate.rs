@@ -48,7 +48,7 @@ impl Candidate {
         let mut proven = HashMap::new();
         let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
         for delivery in block.deliveries() {
-            let pooled = mempool.lock().proven(&delivery.id());
+            let pooled = mempool.lock().submissions.proven(&delivery.id());
             is_certified.push(AtomicBool::new(pooled.is_some()));
             match pooled {
                 Some(known) => drop(proven.insert(delivery.id(), known)),
@@ -182,23 +182,6 @@ pub fn era_after<'a>(
         }
     }
     Some(books.header().era)
-}
-
-/// A verifier for submissions that uses the certificate cache.
-pub struct Cached<'a>(pub &'a crate::certificates::Certificates);
-
-impl Verifier for Cached<'_> {
-    fn verify_certificate(
-        &mut self,
-        claim: &Certificate,
-        by: &Committee,
-    ) -> Result<VerifiedCertificate, VerifyError> {
-        self.0.verify(claim, by)
-    }
-
-    fn verify_delivery(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
-        delivery.clone().prove()
-    }
 }
 
 struct Checked<'a> {

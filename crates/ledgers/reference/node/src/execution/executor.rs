@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{
     ExecutedBlock, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery,
 };
 use tidewater_ledger_store::{Lookup, Store, state_sync};
-use tidewater_protocol::{Era, Height, LedgerId, LightClient, VerifiedHeader};
+use tidewater_protocol::{Era, Height, VerifiedHeader};
+use tidewater_server::inbound_lanes;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::error::FatalError;
@@ -161,7 +161,7 @@ impl Executor {
             return Err(FatalError::Diverged(candidate.block.height));
         }
         let (inbound, scheduled_recovery) =
-            (inbound(&books), books.relay_state().scheduled_recovery());
+            (inbound_lanes(books.host()), books.relay_state().scheduled_recovery());
         announce_recovery(before, (executed.header.era, scheduled_recovery));
         let snapshot = executed.snapshot_due.then(|| books.clone());
         let block = candidate.block.clone();
@@ -209,17 +209,4 @@ fn announce_recovery(
     {
         tracing::warn!(%era, %committee, due_ms, "the governors have ordered a recovery, which is pending");
     }
-}
-
-fn inbound(books: &LedgerState) -> Vec<InboundLane> {
-    let lane = |(source, client): (u16, &LightClient)| InboundLane {
-        source: LedgerId(source),
-        cursor: client.cursor(),
-        era: client.era(),
-        epoch: client.epoch(),
-        acknowledged: client.acknowledged(),
-        frozen: client.is_frozen(),
-        paused: books.pause(LedgerId(source)),
-    };
-    (0..).zip(books.light_clients()).map(lane).collect()
 }

@@ -12,8 +12,10 @@ use std::time::Duration;
 use tidewater_ledger_state::{Block, Item, LedgerEvent, TransactionEvent};
 use tidewater_protocol::{Certificate, Delivery, LedgerId, Submission};
 
-use crate::mempool::block_limits;
 use crate::view::{View, leader_of};
+use tidewater_server::pool::limits::weight;
+
+use crate::mempool::block_limits;
 
 /// The waste allowed each second in addition to the ledger's budget. Handovers and evidence count
 /// as waste.
@@ -95,7 +97,5 @@ fn take_applied_bytes(
         }
         _ => true,
     });
-    applied.map(|it| {
-        block_limits::weight(&delivery.batch.messages.skip_to(it.start).split_at(it.end).0)
-    })
+    applied.map(|it| weight(&delivery.batch.messages.skip_to(it.start).split_at(it.end).0))
 }

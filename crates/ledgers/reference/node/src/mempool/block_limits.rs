@@ -4,55 +4,34 @@
 //! cause no more verification work than one relayer's submission could.
 
 use tidewater_ledger_state::{Block, Item};
-use tidewater_protocol::{BatchWithProof, Delivery, Encode, MessageBatch, Submission};
+use tidewater_protocol::{BatchWithProof, Delivery, Encode, Submission};
+use tidewater_server::pool::limits::{BLOCK_SUBMISSIONS, control_prefix};
 
 /// The limit on a block's whole encoding, including the messages that a compact block omits. The
 /// other limits bound the work of checking it.
 pub const BLOCK_BYTES: usize = 24 << 20;
 const _: () = assert!(2 * BLOCK_BYTES < tidewater_net::MAX_FRAME);
-/// The limit on submissions, each of which may cost a signature check of a millisecond or more.
-pub const SUBMISSIONS: usize = 96;
 /// The limit on the total size of transactions, and so also on the size of each.
 pub const TRANSACTION_BYTES: usize = 4 << 20;
-/// The limit on the [`weight`] of delivered messages. Each lane's first delivery may exceed it.
-pub const DELIVERY_BYTES: usize = 12 << 20;
-/// The limit on one delivery's weight, so that no lane can fill a block alone.
-pub const LARGEST_DELIVERY: usize = DELIVERY_BYTES / 3;
-/// The fewest bytes that a valid message takes in a batch.
-const SMALLEST_MESSAGE: usize = 22;
-/// Bytes of backlog that leaders have proposed and not yet executed. All else waits behind them.
-/// Three blocks' worth keeps the vote, the disk and execution busy at once.
-pub const PENDING_DELIVERY_BYTES: usize = 3 * DELIVERY_BYTES;
-/// Handovers, evidence and the like, which hold committees, whose keys are slow to check.
-const RARE: usize = 32;
-/// Their bytes, which the first may exceed: a few handovers' worth.
-const RARE_BYTES: usize = 64 << 10;
-/// The size of the largest.
-pub const RARE_SIZE: usize = tidewater_protocol::MAX_SUBMISSION_BYTES;
-
-/// A run's bytes, or more if its messages are shorter than any valid one: each is hashed and recorded.
-pub fn weight(run: &MessageBatch) -> usize {
-    run.packed().len().max(SMALLEST_MESSAGE * run.len())
-}
 
 /// Whether `block` is within all of the block limits.
 pub fn fits(block: &Block) -> bool {
     let (mut transaction_bytes, mut submissions) = (0, 0);
-    let mut rare = Vec::new();
+    let mut control = Vec::new();
     for item in &block.items {
         submissions += usize::from(matches!(item, Item::Submission(_)));
         match item {
             Item::Transaction(transaction) => transaction_bytes += transaction.bytes().len(),
             Item::Submission(submission) => match &**submission {
                 Submission::Delivery(_) | Submission::Acknowledgement(_) => {}
-                _ => rare.push(item),
+                _ => control.push(&**submission),
             },
         }
     }
-    submissions <= SUBMISSIONS
+    submissions <= BLOCK_SUBMISSIONS
         && transaction_bytes <= TRANSACTION_BYTES
         && size(block) <= BLOCK_BYTES
-        && rare_prefix(rare.iter().copied()).count() == rare.len()
+        && control_prefix(control.iter().copied()).count() == control.len()
 }
 
 /// The length of a block's encoding.
@@ -83,16 +62,6 @@ pub fn truncate(block: &mut Block) {
     {
         bytes -= item_size(&item);
     }
-}
-
-/// The longest prefix of these control submissions that one block may hold.
-pub fn rare_prefix<'a>(rare: impl Iterator<Item = &'a Item>) -> impl Iterator<Item = &'a Item> {
-    let mut bytes = 0;
-    rare.take(RARE).take_while(move |item| {
-        let limit = if bytes == 0 { RARE_SIZE + 1 } else { RARE_BYTES };
-        bytes += item.to_bytes().len();
-        bytes <= limit
-    })
 }
 
 #[cfg(test)]
@@ -127,7 +96,10 @@ mod tests {
         let mut source = Testnet::new(4, 2).source(LedgerId(1));
         let checkpoint = source.cut().checkpoint();
         let small = Submission::Acknowledgement(source.certify(&checkpoint));
-        assert!(fits(&block_of(&small, SUBMISSIONS)) && !fits(&block_of(&small, SUBMISSIONS + 1)));
+        assert!(
+            fits(&block_of(&small, BLOCK_SUBMISSIONS))
+                && !fits(&block_of(&small, BLOCK_SUBMISSIONS + 1))
+        );
     }
 
     #[test]
@@ -162,7 +134,7 @@ mod tests {
             signatures: vec![(ValidatorIndex(0), Signature([0; 64]))],
         };
         certificate.signature = CertificateSignature::Batch(vec![group; MAX_MEMBERS]);
-        let block = block_of(&Submission::Acknowledgement(certificate), SUBMISSIONS);
+        let block = block_of(&Submission::Acknowledgement(certificate), BLOCK_SUBMISSIONS);
         assert!(!fits(&block) && size(&block) == block.to_bytes().len());
     }
 }

@@ -6,35 +6,20 @@
 pub mod admission;
 mod arrival_times;
 pub mod block_limits;
-#[path = "../pool/claims.rs"]
-mod claims;
-#[path = "../pool/lane.rs"]
-mod lane;
 mod rate_forecast;
 mod transactions;
 
-use std::collections::{BTreeMap, HashSet};
-use std::mem::{Discriminant, discriminant};
-use std::ops::Range;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use tidewater_connector::InboundLane;
-use tidewater_ledger_state::{Block, BlockFuel, Item, LedgerState, RateLimiter};
-use tidewater_protocol::{
-    Checkpoint, Delivery, Digest, Encode, Header, Height, LedgerId, MessageBatch, ProvenDelivery,
-    Sequence, Submission,
-};
+use tidewater_ledger_state::{Block, Item, LedgerState, RateLimiter};
+use tidewater_protocol::{Digest, Header, Height, MessageBatch};
+use tidewater_server::SubmissionPool;
 
 use arrival_times::{ArrivalTimes, UNKNOWN};
-pub use lane::{Lane, Room};
 use rate_forecast::RateForecast;
 pub use transactions::{Removed, Transactions};
-
-/// How many rare submissions of one [`class`] may wait. The classes share no room, so neither a
-/// captured ledger's forks nor a guilty quorum's handovers can keep anything else out.
-const RARE_PER_CLASS: usize = 8;
-/// The bytes a second that the ends of one source's eras get. A captured ledger can end any number.
-const ERA_END_BYTES_PER_S: u64 = 4 << 10;
 
 pub struct Mempool {
     executed: Height,
@@ -44,14 +29,7 @@ pub struct Mempool {
     pub transactions: Transactions,
     pub rates: RateForecast,
     pub waits: ArrivalTimes,
-    lanes: Vec<Lane>,
-    /// Handovers, evidence and the like, in the order in which they came.
-    rare: Vec<Item>,
-    /// The sources whose next end of an era must wait, and until which block time.
-    era_ends_due_ms: BTreeMap<LedgerId, u64>,
-    acknowledgements: BTreeMap<LedgerId, (Height, Item)>,
-    /// The governors' next order for each lane. Nothing that another ledger makes can crowd it out.
-    limit_orders: BTreeMap<LedgerId, Item>,
+    pub submissions: SubmissionPool,
 }
 
 impl Mempool {
@@ -65,11 +43,7 @@ impl Mempool {
             transactions: Transactions::default(),
             rates: RateForecast::new(books),
             waits: ArrivalTimes::default(),
-            lanes: header.applied.iter().map(|&cursor| Lane::new(Sequence(cursor))).collect(),
-            rare: Vec::new(),
-            era_ends_due_ms: BTreeMap::new(),
-            acknowledgements: BTreeMap::new(),
-            limit_orders: BTreeMap::new(),
+            submissions: SubmissionPool::new(header),
         }
     }
 
@@ -82,60 +56,6 @@ impl Mempool {
     /// The height that the pool has been brought up to.
     pub fn executed(&self) -> Height {
         self.executed
-    }
-
-    pub fn lane(&mut self, source: LedgerId) -> Option<&mut Lane> {
-        self.lanes.get_mut(usize::from(source.0))
-    }
-
-    /// The size of the messages in all lanes' waiting deliveries.
-    pub fn delivery_bytes(&self) -> usize {
-        self.lanes.iter().map(Lane::bytes).sum()
-    }
-
-    /// The waiting delivery of this id, whose messages need not be hashed again.
-    pub fn proven(&self, id: &Digest) -> Option<ProvenDelivery> {
-        self.lanes.iter().find_map(|lane| lane.get(id)).cloned()
-    }
-
-    /// Holds a submission other than a delivery, which the books want. False if there is no room.
-    pub fn hold(&mut self, submission: Submission) -> bool {
-        if let Submission::LimitOrder(order) = &submission {
-            self.limit_orders.insert(order.lane.source, submission.into());
-            return true;
-        }
-        if let Submission::Acknowledgement(certificate) = &submission {
-            let (source, height) = (certificate.checkpoint.source, certificate.checkpoint.height);
-            if self.acknowledgements.get(&source).is_none_or(|(held, _)| *held < height) {
-                self.acknowledgements.insert(source, (height, submission.into()));
-            }
-            return true;
-        }
-        let is_held = self.holds_twin_of(&submission);
-        let item = Item::from(submission);
-        let is_held = is_held || self.rare.iter().any(|held| held.id() == item.id());
-        let rivals = self.rare.iter().filter(|held| class(held) == class(&item));
-        let has_room = match era_ended_by(&item) {
-            Some(source) => rivals.count() == 0 && !self.era_ends_due_ms.contains_key(&source),
-            None => rivals.count() < RARE_PER_CLASS,
-        };
-        if !is_held && has_room {
-            self.rare.push(item);
-        }
-        is_held || has_room
-    }
-
-    /// Whether this is a handover that waits already. Every collector makes its own certificate for
-    /// one, and a block with dozens of them takes longer to decode than a view lasts.
-    pub fn holds_twin_of(&self, submission: &Submission) -> bool {
-        let ending = ending_of(submission);
-        ending.is_some() && self.rare.iter().any(|held| ending_in(held) == ending)
-    }
-
-    /// The governance recoveries that wait for a block.
-    pub fn recoveries(&self) -> Vec<Item> {
-        let is_recovery = |item: &&Item| matches!(item, Item::Submission(it) if matches!(**it, Submission::Recovery { .. }));
-        self.rare.iter().filter(is_recovery).cloned().collect()
     }
 
     /// Whether the last executed block left its changes for a later checkpoint.
@@ -160,37 +80,12 @@ impl Mempool {
         delivered: &[&MessageBatch],
         most_bytes: usize,
     ) -> Vec<Item> {
-        let pending_items = || pending.iter().flat_map(|block| &block.items);
-        let acknowledgements = self.acknowledgements.values().map(|(_, item)| item);
-        let is_free = |item: &&Item| pending_items().all(|taken| taken != *item);
-        let rare =
-            block_limits::rare_prefix(self.limit_orders.values().chain(&self.rare).filter(is_free));
-        let others = rare.chain(acknowledgements.filter(is_free));
-        let mut items: Vec<Item> = others.take(block_limits::SUBMISSIONS / 2).cloned().collect();
-
-        let mut cursors: Vec<Sequence> = self.lanes.iter().map(Lane::cursor).collect();
-        let mut pending_bytes = 0;
-        for run in delivered {
-            if let Some(cursor) = cursors.get_mut(usize::from(run.lane().source.0))
-                && run.range().contains(cursor)
-            {
-                pending_bytes += block_limits::weight(run);
-                *cursor = run.end();
-            }
-        }
-        let room = block_limits::PENDING_DELIVERY_BYTES.saturating_sub(pending_bytes);
-        self.select_deliveries(
-            cursors,
-            room.min(block_limits::DELIVERY_BYTES).min(most_bytes),
-            &mut items,
-        );
-        items
-    }
-
-    /// The messages of a lane, if one waiting delivery has them all.
-    pub fn run(&self, source: LedgerId, range: &Range<Sequence>) -> Option<MessageBatch> {
-        let run = self.lanes.get(source.index())?.next(range.start)?.messages();
-        (run.end() >= range.end).then(|| run.skip_to(range.start).split_at(range.end).0)
+        let is_pending = |submission: &_| {
+            let mut items = pending.iter().flat_map(|block| &block.items);
+            items.any(|item| item.submission() == Some(submission))
+        };
+        let selected = self.submissions.select(is_pending, delivered, most_bytes);
+        selected.into_iter().map(Item::from).collect()
     }
 
     /// Fills the rest of such a block with transactions. Those over a rate limit at `time_ms` wait.
@@ -209,46 +104,6 @@ impl Mempool {
         let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
         let chosen = self.transactions.select(most_bytes, admit);
         items.extend(chosen.map(Item::Transaction));
-    }
-
-    /// Lanes take turns, so that one lane's backlog does not hold up another's live traffic.
-    /// A lane's first delivery may exceed `room` if it is live, or if the lane has none pending.
-    fn select_deliveries(&self, mut cursors: Vec<Sequence>, room: usize, items: &mut Vec<Item>) {
-        let (mut bytes, mut fuel) = (0, BlockFuel::new(self.lanes.len()));
-        for turn in 0.. {
-            let before = items.len();
-            for (lane, cursor) in self.lanes.iter().zip(&mut cursors) {
-                let Some(proven) = lane.next(*cursor) else { continue };
-                let (run, source) = (proven.messages(), proven.messages().lane().source);
-                let is_exempt = proven.delivery().is_complete() || *cursor == lane.cursor();
-                let fits = bytes + block_limits::weight(run) <= room
-                    || (turn == 0 && is_exempt && bytes <= block_limits::DELIVERY_BYTES);
-                if fits
-                    && items.len() < block_limits::SUBMISSIONS
-                    && let Some(fuel_room) = fuel.room(source)
-                    && let Some((delivery, granted)) = lane.next_to_propose(*cursor, fuel_room)
-                {
-                    bytes += block_limits::weight(&delivery.batch.messages);
-                    fuel.add(source, granted);
-                    *cursor = delivery.range().end;
-                    items.push(Submission::Delivery(delivery).into());
-                }
-            }
-            if items.len() == before {
-                break;
-            }
-        }
-    }
-
-    /// Charges each source for the ends of its eras in an executed block.
-    fn pace_era_ends(&mut self, block: &Block, time_ms: u64) {
-        self.era_ends_due_ms.retain(|_, due_ms| *due_ms > time_ms);
-        for item in &block.items {
-            let Some(source) = era_ended_by(item) else { continue };
-            let pause_ms = item.to_bytes().len() as u64 * 1000 / ERA_END_BYTES_PER_S;
-            let due_ms = self.era_ends_due_ms.entry(source).or_insert(time_ms);
-            *due_ms = due_ms.saturating_add(pause_ms);
-        }
     }
 
     /// Drops what an executed block held, and what it overtook. `ids` are those of its items.
@@ -270,63 +125,17 @@ impl Mempool {
         let waits = removed.arrivals_ms().map(|it| wait_ms(it).unwrap_or(UNKNOWN));
         self.waits.record(header.height, waits.collect());
         let submissions =
-            block.items.iter().zip(ids).filter(|(item, _)| matches!(item, Item::Submission(_)));
-        let submissions: HashSet<Digest> = submissions.map(|(_, id)| *id).collect();
-        self.rare.retain(|item| !submissions.contains(&item.id()));
-        self.pace_era_ends(block, header.time_ms);
-        self.limit_orders.retain(|_, item| !submissions.contains(&item.id()));
-        for (lane, standing) in self.lanes.iter_mut().zip(inbound) {
-            lane.set_paused(standing.paused.is_some());
-        }
-        self.acknowledgements.retain(|_, (_, item)| !submissions.contains(&item.id()));
-        for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
-            let was_tried = |held: &Delivery| {
-                block.deliveries().any(|it| {
-                    it.range().contains(&Sequence(cursor))
-                        && (it.lane(), &it.certificate) == (held.lane(), &held.certificate)
-                })
-            };
-            lane.advance(Sequence(cursor), was_tried);
-        }
+            block.items.iter().zip(ids).filter_map(|(it, id)| Some((it.submission()?, *id)));
+        self.submissions.on_executed(&Vec::from_iter(submissions), header, inbound);
         removed
     }
-}
-
-/// A submission's kind, and the source that it is about if others than this ledger can make it.
-fn class(item: &Item) -> Option<(Discriminant<Submission>, Option<LedgerId>)> {
-    let Item::Submission(submission) = item else { return None };
-    let source = match &**submission {
-        Submission::Handover(handover) => Some(handover.source()),
-        Submission::Evidence(evidence) => Some(evidence.source()),
-        Submission::EraEnded(proof) => Some(proof.recovery.source),
-        _ => None,
-    };
-    Some((discriminant(&**submission), source))
-}
-
-/// The source, if this item says that one of its eras has ended.
-fn era_ended_by(item: &Item) -> Option<LedgerId> {
-    let Item::Submission(submission) = item else { return None };
-    let Submission::EraEnded(proof) = &**submission else { return None };
-    Some(proof.recovery.source)
-}
-
-/// The checkpoint at which a handover ends its epoch.
-fn ending_of(submission: &Submission) -> Option<Checkpoint> {
-    let Submission::Handover(handover) = submission else { return None };
-    Some(handover.checkpoint())
-}
-
-fn ending_in(item: &Item) -> Option<Checkpoint> {
-    let Item::Submission(submission) = item else { return None };
-    ending_of(submission)
 }
 
 #[cfg(test)]
 mod tests {
     use tidewater_ledger_state::LedgerConfig;
-    use tidewater_protocol::testing::{Testnet, finalize};
-    use tidewater_protocol::{Bytes, ConflictKind, Evidence};
+    use tidewater_protocol::testing::Testnet;
+    use tidewater_protocol::{Bytes, Delivery, LedgerId};
 
     use super::*;
 
@@ -344,19 +153,6 @@ mod tests {
         pool.select_submissions(pending, &Vec::from_iter(runs), usize::MAX)
     }
 
-    fn fork(net: &Testnet, source: u16, time_ms: u64) -> Submission {
-        let header = net.source(LedgerId(source)).cut();
-        let (first, second) = (finalize(&header), finalize(&Header { time_ms, ..header }));
-        let (first, second, clash) = (first.into(), second.into(), ConflictKind::SameHeight);
-        Submission::Evidence(Evidence { first, second, conflict: clash, committee: None })
-    }
-
-    fn handover(net: &Testnet, source: u16, time_ms: u64) -> Submission {
-        let mut source = net.source(LedgerId(source));
-        source.header.time_ms = time_ms;
-        Submission::Handover(source.hand_over(&net.genesis.committee))
-    }
-
     #[test]
     fn a_backlog_leaves_a_live_lane_only_a_few_blocks_to_wait_behind() {
         let net = Testnet::new(4, 3);
@@ -367,7 +163,7 @@ mod tests {
             let checkpoint = source.cut().checkpoint();
             for first in (0..chunks).map(|chunk| 16 * chunk) {
                 let delivery = source.delivery(&checkpoint, LedgerId(0), first..first + 16);
-                pool.lane(LedgerId(id)).unwrap().hold(delivery.prove().unwrap());
+                pool.submissions.lane(LedgerId(id)).unwrap().insert(delivery.prove().unwrap());
             }
         };
         hold(&mut pool, 1, 50, &[0; 65_000]);
@@ -401,7 +197,7 @@ mod tests {
             (0..calls).for_each(|_| _ = source.send(LedgerId(0), &call.to_bytes()));
             let checkpoint = source.cut().checkpoint();
             let delivery = source.delivery(&checkpoint, LedgerId(0), 0..calls);
-            pool.lane(id).unwrap().hold(delivery.prove().unwrap());
+            pool.submissions.lane(id).unwrap().insert(delivery.prove().unwrap());
         }
         let mut stored = Vec::new();
         for _ in 0..5 {
@@ -416,21 +212,5 @@ mod tests {
             pool.on_executed(&block, &[], &executed.header, &[]);
         }
         assert_eq!(stored, [&[48, 4][..], &[48, 4], &[48, 2], &[6], &[]]);
-    }
-
-    #[test]
-    fn a_captured_ledgers_forks_do_not_keep_out_what_concerns_another_ledger() {
-        let net = Testnet::new(4, 3);
-        let mut pool = pool(&net);
-        assert!((1..100).any(|time_ms| !pool.hold(fork(&net, 1, time_ms))));
-        assert!(pool.hold(handover(&net, 2, 1)) && pool.hold(fork(&net, 2, 1)));
-    }
-
-    #[test]
-    fn a_guilty_quorums_handovers_do_not_keep_out_the_evidence_that_would_stop_them() {
-        let net = Testnet::new(4, 3);
-        let mut pool = pool(&net);
-        assert!((1..100).any(|time_ms| !pool.hold(handover(&net, 1, time_ms))));
-        assert!(pool.hold(fork(&net, 1, 1)));
     }
 }

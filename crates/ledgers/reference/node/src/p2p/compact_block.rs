@@ -11,14 +11,9 @@ use tidewater_ledger_state::{Block, Item};
 use tidewater_protocol::{
     BatchWithProof, Certificate, Delivery, RangeProof, Sequence, Submission, canonical,
 };
+use tidewater_server::pool::limits::{BLOCK_SUBMISSIONS, is_large};
 
 use crate::mempool::{Mempool, block_limits};
-
-/// Whether a compact block omits this delivery. Resending a smaller one is cheaper than waiting for
-/// it.
-pub fn is_large(delivery: &Delivery) -> bool {
-    delivery.batch.messages.packed().len() >= tidewater_connector::LARGE_DELIVERY
-}
 
 /// A block without the messages of its large deliveries.
 #[derive(Debug)]
@@ -37,7 +32,7 @@ struct Gap {
 }
 
 canonical!(struct Gap { position, certificate, range, proof });
-canonical!(struct CompactBlock { rest, gaps <= block_limits::SUBMISSIONS });
+canonical!(struct CompactBlock { rest, gaps <= BLOCK_SUBMISSIONS });
 
 impl CompactBlock {
     /// The compact form of `block`, or `None` if it has no large delivery.
@@ -63,7 +58,8 @@ impl CompactBlock {
 
     /// Rebuilds the full block, if the mempool has all of the omitted messages.
     pub(crate) fn fill(&self, pool: &Mempool) -> Option<Block> {
-        let run = |gap: &Gap| pool.run(gap.certificate.checkpoint.source, &gap.range);
+        let run =
+            |gap: &Gap| pool.submissions.messages(gap.certificate.checkpoint.source, &gap.range);
         let runs: Vec<_> = self.gaps.iter().map(run).collect::<Option<_>>()?;
         let mut block = self.rest.clone();
         for (Gap { position, certificate, proof, .. }, run) in self.gaps.iter().zip(runs) {

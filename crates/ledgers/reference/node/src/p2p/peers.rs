@@ -15,9 +15,9 @@ use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync::{self, Request, Response};
 use tidewater_protocol::{Encode, faults, quorum};
+use tidewater_server::median_offset_ms;
 use tokio::sync::oneshot;
 
-use crate::ledger_time::median_offset_ms;
 use crate::p2p::message::{Answer, Frame, Question, Status};
 use crate::runtime::unix_us;
 use crate::timing::TIMERS;

@@ -5,15 +5,10 @@ use std::sync::Arc;
 
 use tidewater_ledger_state::LedgerState;
 use tidewater_ledger_store::Store;
-use tidewater_net::tonic::Status;
 use tidewater_protocol::Height;
+use tidewater_server::rpc::to_status;
 
-use super::{Answer, Connection, RpcState, behind};
-use crate::timing::TIMERS;
-
-pub fn stopping() -> Status {
-    Status::unavailable("this replica is stopping")
-}
+use super::{Answer, Connection, RpcState};
 
 impl RpcState {
     /// Does `work` at the caller's expense.
@@ -22,18 +17,8 @@ impl RpcState {
         visitor: &Connection,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Answer<T> {
-        let (_permit, parts) = (visitor.questions.acquire().await, self.clone());
-        visitor.quota.run_blocking(move || work(&parts)).await.ok_or_else(stopping)
-    }
-
-    /// Does `work` off the async threads at once. The caller bounds how much of it there is.
-    pub(super) async fn aside<T: Send + 'static>(
-        self: &Arc<Self>,
-        work: impl FnOnce(&Self) -> T + Send + 'static,
-    ) -> Answer<T> {
         let parts = self.clone();
-        let done = tokio::task::spawn_blocking(move || work(&parts)).await;
-        done.map_err(|_| stopping())
+        visitor.query(move || work(&parts)).await
     }
 
     /// Asks the store. Damage that comes to light stops the replica.
@@ -41,13 +26,7 @@ impl RpcState {
         &self,
         ask: impl FnOnce(&Store) -> tidewater_ledger_store::Result<T>,
     ) -> Answer<T> {
-        ask(self.replica.store()).map_err(|error| {
-            tracing::warn!(%error, "cannot answer from the disk");
-            if error.is_corruption() {
-                self.replica.fail(error);
-            }
-            Status::unavailable("this replica cannot read its disk; ask another")
-        })
+        self.replica.read_store(ask).map_err(to_status)
     }
 
     /// Asks the books, and holds the answer back until the height that it is true at is sealed.
@@ -61,15 +40,7 @@ impl RpcState {
             (books.header().height, ask(&books))
         });
         let (height, answer) = asked.await?;
-        self.sealed_through(height).await?;
+        self.frontend.wait_until_final(height).await?;
         Ok((height, answer))
-    }
-
-    /// Waits briefly until every block up to `height` has its finality proof.
-    pub(super) async fn sealed_through(&self, height: Height) -> Answer<()> {
-        let mut tip = self.tip.clone();
-        let sealed = tip.wait_for(|tip| tip.as_ref().is_some_and(|tip| tip.block.height >= height));
-        let is_sealed = matches!(tokio::time::timeout(TIMERS.seal_wait, sealed).await, Ok(Ok(_)));
-        is_sealed.then_some(()).ok_or_else(behind)
     }
 }

@@ -10,11 +10,11 @@ use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::LedgerEvent;
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::{Encode, Height, SignedHeader};
+use tidewater_server::rpc::subscription::{BUFFER, final_blocks, newest_then_later};
 use tokio::sync::broadcast;
 use tokio_stream::StreamExt;
 
-use super::connection::reply_queue;
-use super::live::{SLACK, live};
+use super::reply_queue::reply_queue;
 use super::{Answer, Connection, Frames, RpcState, here};
 use crate::Sealed;
 use crate::timing::TIMERS;
@@ -25,7 +25,7 @@ pub struct Blocks(broadcast::Sender<Frame>);
 
 impl Default for Blocks {
     fn default() -> Self {
-        Self(broadcast::Sender::new(SLACK))
+        Self(broadcast::Sender::new(BUFFER))
     }
 }
 
@@ -58,19 +58,26 @@ fn size(frame: &pb::FinalBlock) -> usize {
 }
 
 impl RpcState {
+    pub(super) async fn publish_blocks(self: Arc<Self>) {
+        let mut blocks = final_blocks(&self.replica).await;
+        while let Some(block) = blocks.next().await {
+            self.blocks.publish(&block);
+        }
+    }
+
     pub(super) fn follow(
         self: Arc<Self>,
         visitor: Arc<Connection>,
         request: pb::FollowRequest,
     ) -> Answer<Frames<pb::FinalBlock>> {
-        let room = visitor.stream()?;
+        let room = visitor.stream_permit()?;
         let later = self.blocks.0.subscribe();
-        let tip = self.tip()?.block.height;
+        let tip = self.frontend.tip()?.block.height;
         let mut next = if request.from_height == 0 { tip } else { Height(request.from_height) };
         if next < self.replica.store().oldest() {
             return here(Lookup::Pruned);
         }
-        let mut sealed = live(Some((tip, None)), later, |(height, _)| height.0);
+        let mut sealed = newest_then_later(Some((tip, None)), later, |(height, _)| height.0);
         let (frames, sent) = reply_queue(1);
         visitor.quota.clone().spawn(async move {
             let _room = room;

@@ -8,7 +8,7 @@ use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_ledger_store::Notice;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
-use super::history::Subject;
+use super::lookup::Subject;
 use super::{Answer, Connection, RpcState};
 
 const NOTICES: usize = 256;
@@ -22,7 +22,7 @@ impl RpcState {
         visitor: &Connection,
         request: pb::NoticesRequest,
     ) -> Answer<pb::NoticesReply> {
-        let (tip, destination) = (self.tip()?.block.height, self.replica.charter().ledger);
+        let (tip, destination) = (self.frontend.tip()?.block.height, self.replica.charter().ledger);
         let after = request.after.map(|place| {
             let source = LedgerId(place.source.try_into().unwrap_or(u16::MAX));
             let id = MessageId {

@@ -1,33 +1,17 @@
 //! Questions about the books as they stand. The answers carry no proof, only their height.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use bytes::Bytes;
-use tidewater_connector::HANDOVERS_PER_PAGE;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::AccountId;
-use tidewater_protocol::{Encode, Epoch, Era, LedgerId};
+use tidewater_protocol::Encode;
 
-use super::{Answer, Connection, RpcState, inbound};
+use super::{Answer, Connection, RpcState};
 
-/// A reply ends with the piece of evidence that takes it past this size.
-const EVIDENCE_BYTES: usize = 1 << 20;
 /// Execution waits while a page of balances is read, so a page is short.
 const ACCOUNTS_A_PAGE: usize = 4096;
 
 impl RpcState {
-    pub(super) fn status(&self) -> Answer<pb::StatusReply> {
-        let tip = self.tip()?;
-        Ok(pb::StatusReply {
-            finality: tip.finality.proof().to_bytes(),
-            scheduled_recovery: tip.scheduled_recovery.map(|it| it.to_bytes()),
-            inbound: inbound::lanes(&tip.inbound),
-            ready: self.replica.is_ready(),
-            clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
-        })
-    }
-
     pub(super) async fn account(
         self: &Arc<Self>,
         visitor: &Connection,
@@ -76,56 +60,5 @@ impl RpcState {
         });
         let (height, value) = asked.await?;
         Ok(pb::ContractReply { height: height.0, exists: value.is_some(), value: value.flatten() })
-    }
-
-    pub(super) async fn trusted_certificates(
-        self: &Arc<Self>,
-        visitor: &Connection,
-        request: pb::TrustedCertificatesRequest,
-    ) -> Answer<pb::TrustedCertificatesReply> {
-        let source = self.other_ledger(request.source)?;
-        let asked = self.settled(visitor, move |books| {
-            let pb::Span { start, end } = request.page.unwrap_or_default();
-            let page = start as usize
-                ..(end as usize).min((start as usize).saturating_add(HANDOVERS_PER_PAGE));
-            let client = &books.light_clients()[source.index()];
-            client.trusted_certificates(page).map(Encode::to_bytes).collect()
-        });
-        Ok(pb::TrustedCertificatesReply { certificates: asked.await?.1 })
-    }
-
-    pub(super) async fn chain_link(
-        self: &Arc<Self>,
-        visitor: &Connection,
-        request: pb::ChainLinkRequest,
-    ) -> Answer<pb::ChainLinkReply> {
-        let asked = self.settled(visitor, move |books| {
-            let source = LedgerId(request.source.try_into().ok()?);
-            books.relay_state().chain_link(source, Era(request.era), Epoch(request.epoch))
-        });
-        let (height, link) = asked.await?;
-        Ok(pb::ChainLinkReply { height: height.0, link: link.map(|it| it.to_bytes()) })
-    }
-
-    pub(super) async fn evidence(
-        self: &Arc<Self>,
-        visitor: &Connection,
-        request: pb::EvidenceRequest,
-    ) -> Answer<pb::EvidenceReply> {
-        let asked = self.settled(visitor, move |books| {
-            let pieces = books
-                .relay_state()
-                .evidence()
-                .iter()
-                .skip(request.skip as usize)
-                .map(Encode::to_bytes);
-            let mut size = 0;
-            let has_room = |piece: &Bytes| {
-                size += piece.len();
-                size - piece.len() < EVIDENCE_BYTES
-            };
-            pieces.take_while(has_room).collect()
-        });
-        Ok(pb::EvidenceReply { evidence: asked.await?.1 })
     }
 }

@@ -22,13 +22,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::{Era, Height};
+use tidewater_server::restore_check::RestoreCheck;
 
 use crate::consensus::simplex::{Cast, Engine, Start, UNSYNCED_VIEWS};
 use crate::ledger::Ledger;
 use crate::p2p::message::{Channel, Status};
 use crate::p2p::peers::Peers;
 use crate::progress::{Progress, RestartRefusal, VotingLimits};
-use crate::restore_check::RestoreCheck;
 use crate::runtime::Runtime;
 use crate::timing::TIMERS;
 use crate::validators;

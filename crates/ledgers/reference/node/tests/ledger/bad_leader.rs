@@ -10,11 +10,12 @@ use commonware_consensus::simplex::types::{Nullify, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
 use tidewater_ledger_node::message::{Answer, Frame, Question};
-use tidewater_ledger_node::{Channel, SigningScheme, Standing, leader_of};
+use tidewater_ledger_node::{Channel, SigningScheme, leader_of};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Payload, SendRequest, Transaction};
 use tidewater_ledger_store::state_sync::{HistoricBlock, Request, Response};
 use tidewater_protocol::Submission;
 use tidewater_protocol::testing::replica_key;
+use tidewater_server::Reputation;
 
 use crate::cluster::{HERE, Rig, THERE, play};
 
@@ -115,7 +116,7 @@ fn a_relayer_that_gives_each_leader_a_delivery_of_its_own_cannot_stretch_the_tim
             for index in 0..4 {
                 let first = cursor.saturating_sub((index == next).into());
                 let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, first..end));
-                rig.replica(index.into()).relay(delivery, &mut Standing::Proven).await;
+                rig.replica(index.into()).relay(delivery, &mut Reputation::Good).await;
             }
             cursor = end;
         };
@@ -203,7 +204,7 @@ async fn successor_proposes(rig: &mut Rig, junk: Vec<Item>, work: Item) -> bool 
         Item::Transaction(transaction) => rig.submit(transaction),
         Item::Submission(it) => {
             for index in 0..4 {
-                rig.replica(index).relay((**it).clone(), &mut Standing::Proven).await;
+                rig.replica(index).relay((**it).clone(), &mut Reputation::Good).await;
             }
         }
     }

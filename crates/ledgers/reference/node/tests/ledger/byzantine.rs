@@ -1,9 +1,10 @@
 //! Tests of a ledger with one Byzantine replica out of four. Time is simulated.
 
+use tidewater_ledger_node::leader_of;
 use tidewater_ledger_node::message::{Frame, Question};
-use tidewater_ledger_node::{Standing, leader_of};
 use tidewater_ledger_state::{Block, Item, Transaction};
 use tidewater_protocol::{Decode, Submission};
+use tidewater_server::Reputation;
 
 use crate::cluster::{HERE, Rig, THERE, play};
 
@@ -89,7 +90,7 @@ fn a_leader_that_holds_time_still_stops_no_inbound_lane() {
             let checkpoint = source.cut().checkpoint();
             let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
             for index in 0..4 {
-                rig.replica(index).relay(delivery.clone(), &mut Standing::Proven).await;
+                rig.replica(index).relay(delivery.clone(), &mut Reputation::Good).await;
             }
             rig.sleep(1000).await;
             assert_eq!(rig.replica(1).books().header().applied[1], 1);

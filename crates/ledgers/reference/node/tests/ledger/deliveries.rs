@@ -1,7 +1,7 @@
 //! Tests of how a ledger admits and applies deliveries from honest and Byzantine relayers.
 
-use tidewater_ledger_node::{Standing, SubmitResult};
 use tidewater_protocol::{Delivery, Submission, VerifyError};
+use tidewater_server::{Reputation, SubmitResult};
 
 use crate::cluster::{HERE, Rig, THERE, play};
 
@@ -13,7 +13,7 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
             source.send(HERE, b"not a body, so refused");
         }
         let checkpoint = source.cut().checkpoint();
-        let (replica, mut standing) = (rig.replica(0).clone(), Standing::default());
+        let (replica, mut standing) = (rig.replica(0).clone(), Reputation::default());
         let mut relay =
             async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
 
@@ -41,7 +41,7 @@ fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
         let mut forged = honest.clone();
         forged.certificate.checkpoint.height.0 += 1;
         let relay = async |delivery| {
-            rig.replica(0).relay(Submission::Delivery(delivery), &mut Standing::Caught).await
+            rig.replica(0).relay(Submission::Delivery(delivery), &mut Reputation::Penalized).await
         };
         let verdicts = tokio::join!(relay(forged), relay(honest));
         assert_eq!(
@@ -58,10 +58,10 @@ fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_s
         source.applied[HERE.index()] = 1;
         let checkpoint = source.cut().checkpoint();
         let early = Submission::Acknowledgement(source.certify(&checkpoint));
-        let mut standing = Standing::Proven;
+        let mut standing = Reputation::Good;
         let verdict = rig.replica(0).relay(early, &mut standing).await;
         assert_eq!(verdict, SubmitResult::Invalid(VerifyError::NeverSent { found: 1, sent: 0 }));
-        assert_eq!(standing, Standing::Proven);
+        assert_eq!(standing, Reputation::Good);
     });
 }
 
@@ -77,7 +77,7 @@ fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_ar
             source.send(HERE, b"not a body, so refused");
             let checkpoint = source.cut().checkpoint();
             let delivery = source.delivery(&checkpoint, HERE, sequence..sequence + 1);
-            let (door, standing) = (rig.replica(sequence as usize % 3), &mut Standing::Proven);
+            let (door, standing) = (rig.replica(sequence as usize % 3), &mut Reputation::Good);
             assert_eq!(
                 door.relay(Submission::Delivery(delivery), standing).await,
                 SubmitResult::Accepted
@@ -100,7 +100,7 @@ fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
         let checkpoint = source.cut().checkpoint();
         for index in 0..4 {
             let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
-            let verdict = rig.replica(index).relay(delivery, &mut Standing::Proven).await;
+            let verdict = rig.replica(index).relay(delivery, &mut Reputation::Good).await;
             assert_eq!(verdict, SubmitResult::Accepted);
         }
     });
@@ -124,7 +124,7 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
 
         let (replica, finished) = (rig.replica(0), parking_lot::Mutex::new(Vec::new()));
         let relay = async |submission: &Submission| {
-            let verdict = replica.relay(submission.clone(), &mut Standing::Stranger).await;
+            let verdict = replica.relay(submission.clone(), &mut Reputation::Unknown).await;
             assert!(matches!(verdict, SubmitResult::Accepted | SubmitResult::Redundant));
             finished.lock().push(*submission == freezing);
         };
@@ -158,8 +158,8 @@ fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
             let mut sealed = rig.replica(1).sealed();
             let relay = async |index| {
                 let replica = rig.replica(index);
-                assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 2);
-                assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Standing::Proven).await, 0);
+                assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Reputation::Good).await, 2);
+                assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Reputation::Good).await, 0);
             };
             futures::future::join_all((0..4).map(relay)).await;
             rig.sleep(40).await;
@@ -174,24 +174,24 @@ fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
 fn an_untimely_delivery_holds_up_no_other_in_its_bundle_and_a_false_one_ends_it() {
     play(async |rig| {
         rig.pay_through(0).await;
-        let (singles, standing) = (singles(rig, 2), &mut Standing::Proven);
+        let (singles, standing) = (singles(rig, 2), &mut Reputation::Good);
         let (mut early, mut forged) = (singles[1].clone(), singles[1].clone());
         early.certificate.checkpoint.epoch.0 += 1;
         forged.certificate.checkpoint.height.0 += 1;
         assert_eq!(rig.replica(0).relay_bundle(vec![early, singles[0].clone()], standing).await, 1);
-        assert_eq!(*standing, Standing::Proven);
+        assert_eq!(*standing, Reputation::Good);
         assert_eq!(
             rig.replica(0).relay_bundle(vec![forged, singles[1].clone()], standing).await,
             0
         );
-        assert_eq!(*standing, Standing::Caught);
+        assert_eq!(*standing, Reputation::Penalized);
     });
 }
 
 async fn upload_to_all_but_the_first(rig: &Rig, delivery: Delivery) {
     for index in 1..4 {
         let submission = Submission::Delivery(delivery.clone());
-        rig.replica(index).relay(submission, &mut Standing::Proven).await;
+        rig.replica(index).relay(submission, &mut Reputation::Good).await;
     }
 }
 

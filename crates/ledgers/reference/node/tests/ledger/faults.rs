@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_ledger_node::message::{Answer, Frame};
 use tidewater_protocol::Sequence;
+use tidewater_server::FinalChain;
 
 use crate::cluster::{FLOODER, HERE, Rig, play};
 

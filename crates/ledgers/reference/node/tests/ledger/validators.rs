@@ -15,9 +15,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_connector::pb;
 use tidewater_ledger_node::message::{Answer, Frame};
-use tidewater_ledger_node::{Channel, RestartRefusal, Validators};
+use tidewater_ledger_node::{Channel, RestartRefusal};
 use tidewater_net::Contact;
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
+use tidewater_server::Validators;
 
 use crate::cluster::{Rig, play};
 

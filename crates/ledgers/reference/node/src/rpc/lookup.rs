@@ -111,7 +111,7 @@ impl RpcState {
         let signed = self.replica.progress.executed().height;
         let subject = self.subject(request.subject.clone())?;
         // A block that is signed and not yet sealed may be sealed elsewhere. Its absence is no answer.
-        let is_sealed = self.tip()?.block.height >= signed;
+        let is_sealed = self.frontend.tip()?.block.height >= signed;
         let mut reply = self.search(visitor, subject, request.clone()).await?;
         if request.with_following {
             reply.following = self.following(visitor, reply.entry.clone()).await;
@@ -119,7 +119,7 @@ impl RpcState {
         if is_sealed || reply.held() == pb::Held::Here {
             return Ok(reply);
         }
-        match self.sealed_through(signed).await {
+        match self.frontend.wait_until_final(signed).await {
             Ok(()) => self.search(visitor, subject, request).await,
             // That a transaction has arrived stays true, and says nothing of its outcome.
             Err(_) if request.with_arrival => self.absent(pb::Held::Unknown, reply.arrived_ms),
@@ -160,7 +160,7 @@ impl RpcState {
                 self.settled(visitor, move |books| books.has_used(account, nonce)).await?.1
             }
             Subject::Message(source, sequence) => {
-                sequence.0 < self.tip()?.finality.header().applied[source.index()]
+                sequence.0 < self.frontend.tip()?.finality.header().applied[source.index()]
             }
             _ => true,
         };
@@ -183,7 +183,7 @@ impl RpcState {
     fn absent(&self, held: pb::Held, arrived_ms: Option<u64>) -> Answer<pb::LookupReply> {
         Ok(pb::LookupReply {
             held: held.into(),
-            finality: self.tip()?.finality.proof().to_bytes(),
+            finality: self.frontend.tip()?.finality.proof().to_bytes(),
             arrived_ms,
             ..Default::default()
         })
@@ -210,7 +210,7 @@ impl RpcState {
         place: pb::LanePlace,
         kind: fn(LedgerId, Sequence) -> Subject,
     ) -> Answer<Subject> {
-        Ok(kind(self.other_ledger(place.ledger)?, Sequence(place.sequence)))
+        Ok(kind(self.frontend.other_ledger(place.ledger)?, Sequence(place.sequence)))
     }
 
     fn find(

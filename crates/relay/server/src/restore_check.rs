@@ -1,18 +1,22 @@
-//! Decides whether a ledger that starts as a whole still has all that it ever had certified. Pure.
+//! The restore check: whether a starting ledger still has every header that was ever certified. No
+//! I/O.
 //!
 //! Replicas that were all restored from a backup, or wiped, agree with each other, so only the
-//! validators can tell them. A certified header has n - f signers, of whom more than f are honest and
-//! have it in their write-ahead logs. Those report it, or a later one, and then no n - f reports can
-//! be of headers that the ledger has. The f liars cannot stop a ledger, because the n - f honest
-//! reports suffice and a finality proof cannot be forged.
+//! validators can reveal the loss. A certified header has n - f signers, of whom more than f are
+//! honest and have it in their write-ahead logs. They report it or a later one, so n - f reports
+//! cannot all name headers that the ledger has. The f Byzantine validators cannot stop a ledger,
+//! because the n - f honest reports suffice and a signed header cannot be forged.
 
 use tidewater_protocol::{Checkpoint, Digest, Era, Height, VerifiedHeader};
 
 /// One of the ledger's headers, as a validator names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HeaderId {
+    /// The header's era.
     pub era: Era,
+    /// The header's height.
     pub height: Height,
+    /// The header's digest.
     pub digest: Digest,
 }
 
@@ -25,11 +29,11 @@ impl From<&Checkpoint> for HeaderId {
 /// What one validator knows of the ledger.
 #[derive(Clone, Debug)]
 pub struct Report {
-    /// The newest header that it signed, by its own word.
+    /// The newest header that the validator says it signed. There is no proof of this.
     pub signed: Option<HeaderId>,
-    /// The newest finality proof that it holds.
+    /// The newest signed header that the validator holds.
     pub finality: Option<VerifiedHeader>,
-    /// It has left the committee, and no longer knows what it signed.
+    /// Whether the validator has left the committee, and so no longer knows what it signed.
     pub retired: bool,
 }
 
@@ -45,8 +49,9 @@ pub enum RestoreCheck {
     Lacks(VerifiedHeader),
 }
 
-/// Judges a replica whose next header will be in `era`. Headers of earlier eras conflict with
-/// nothing that it will sign.
+/// Checks a replica whose next header will be in `era`, and which `has` certain headers. Headers of
+/// earlier eras are ignored, since they conflict with nothing that it will sign (protocol.md,
+/// section 6).
 pub fn check<'a>(
     reports: impl Iterator<Item = &'a Report> + Clone,
     quorum: usize,
@@ -54,13 +59,13 @@ pub fn check<'a>(
     has: impl Fn(HeaderId) -> bool,
 ) -> RestoreCheck {
     let lacks = |id: HeaderId| id.era >= era && !has(id);
-    // One finality proof shows the loss, whoever brings it.
+    // protocol.md, section 4: one signed header proves the loss, whoever reports it.
     let proofs = reports.clone().flat_map(|report| &report.finality);
     let lost = proofs.filter(|proof| lacks((&proof.header().checkpoint()).into()));
     if let Some(proof) = lost.max_by_key(|proof| (proof.header().era, proof.header().height)) {
         return RestoreCheck::Lacks(proof.clone());
     }
-    // A claim without a proof only withholds its own validator's confirmation.
+    // An unproved report of a missing header only withholds that validator's confirmation.
     let confirming = reports.filter(|report| !report.retired && !report.signed.is_some_and(lacks));
     if confirming.count() >= quorum { RestoreCheck::Current } else { RestoreCheck::Undecided }
 }
@@ -77,19 +82,19 @@ mod tests {
         Report { signed: Some(id), finality: None, retired: false }
     }
 
-    fn judge(groups: &[(usize, Report)], era: u64, has_up_to: u64) -> RestoreCheck {
+    fn decide(groups: &[(usize, Report)], era: u64, has_up_to: u64) -> RestoreCheck {
         let reports = groups.iter().flat_map(|(count, report)| std::iter::repeat_n(report, *count));
         check(reports, 27, Era(era), |id| id.height.0 <= has_up_to)
     }
 
     #[test]
-    fn thirteen_liars_can_neither_stop_a_ledger_nor_hide_a_certified_header() {
-        let boasting = judge(&[(27, signed(10)), (13, signed(u64::MAX))], 0, 10);
-        assert!(matches!(boasting, RestoreCheck::Current));
+    fn thirteen_byzantine_validators_can_neither_stop_a_ledger_nor_hide_a_certified_header() {
+        let overstated = decide(&[(27, signed(10)), (13, signed(u64::MAX))], 0, 10);
+        assert!(matches!(overstated, RestoreCheck::Current));
         // Of the 27 who certified height 10, 13 deny it. Another 13 never heard of it.
-        let denying = judge(&[(14, signed(10)), (26, signed(5))], 0, 9);
-        assert!(matches!(denying, RestoreCheck::Undecided));
-        let retired = judge(&[(26, signed(5)), (14, Report { retired: true, ..signed(0) })], 0, 9);
+        let understated = decide(&[(14, signed(10)), (26, signed(5))], 0, 9);
+        assert!(matches!(understated, RestoreCheck::Undecided));
+        let retired = decide(&[(26, signed(5)), (14, Report { retired: true, ..signed(0) })], 0, 9);
         assert!(matches!(retired, RestoreCheck::Undecided));
     }
 
@@ -98,8 +103,8 @@ mod tests {
         let network = Testnet::new(4, 2);
         let proof = finalize(&network.source(LedgerId(0)).cut()).verify(&network.genesis).unwrap();
         let groups = [(39, signed(0)), (1, Report { finality: Some(proof), ..signed(0) })];
-        assert!(matches!(judge(&groups, 0, 0), RestoreCheck::Lacks(_)));
-        assert!(matches!(judge(&groups, 0, u64::MAX), RestoreCheck::Current));
-        assert!(matches!(judge(&groups, 1, 0), RestoreCheck::Current));
+        assert!(matches!(decide(&groups, 0, 0), RestoreCheck::Lacks(_)));
+        assert!(matches!(decide(&groups, 0, u64::MAX), RestoreCheck::Current));
+        assert!(matches!(decide(&groups, 1, 0), RestoreCheck::Current));
     }
 }

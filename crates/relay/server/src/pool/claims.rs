@@ -1,25 +1,27 @@
-//! Shares a lane's backlog out among relayers: a claim is a short lease on one chunk.
+//! Divides a lane's backlog among relayers. A claim is a short lease on one chunk of messages.
 //!
-//! A claim holds up only relayers of the claimant's rank or a lower one, and them for half a second at
-//! most. The highest rank is earned by delivering a chunk, and lost by letting a claim expire. So a
-//! relayer that claims and never delivers delays nobody who does. See journal/backlog.md.
+//! A claim delays only relayers of the claimant's rank or lower, and for at most half a second. A
+//! relayer earns the highest rank by delivering a chunk, and loses it by letting a claim expire. So
+//! a relayer that claims and never delivers delays none that do. See journal/backlog.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::timing::TIMERS;
 use tidewater_protocol::{Sequence, VerifyingKey};
 
-/// Messages in a chunk of backlog. Chunks begin at multiples of this, so all relayers cut alike.
+use crate::timing::{FIRST_CLAIM, SECOND_CLAIM};
+
+/// The number of messages in a chunk. Chunks begin at multiples of it, so all relayers agree on
+/// them.
 pub const CHUNK: u64 = 8192;
-/// Only so many chunks from the cursor on are ever granted twice. A later one delays nothing yet,
-/// and its claimant may only be slow.
-const URGENT: u64 = 6;
+/// How many chunks from the cursor on can be granted a second time. A later chunk delays nothing
+/// yet, and its claimant may only be slow.
+const URGENT_CHUNKS: u64 = 6;
 
 #[derive(Clone, Copy)]
 enum Rank {
-    Stranger,
+    Unlisted,
     Listed,
     Reliable,
 }
@@ -28,16 +30,16 @@ enum Rank {
 struct Claim {
     /// The first claimant, if it is listed.
     holder: Option<VerifyingKey>,
-    /// It is short of the chunk's end while the lane is.
+    /// The end of the granted messages. It is before the chunk's end if the lane ends there.
     end: Sequence,
-    /// Before this, nobody is granted the same messages again.
+    /// When the lease expires, and the same messages can be granted again.
     until: Duration,
     grants: u32,
 }
 
 #[derive(Default)]
 pub struct Claims {
-    /// By [`Rank`], and then by chunk.
+    /// The claims, indexed by [`Rank`] and then by chunk.
     ranks: [BTreeMap<u64, Claim>; 3],
     /// The listed relayers that have delivered a chunk since a claim of theirs last expired.
     reliable: BTreeSet<VerifyingKey>,
@@ -62,14 +64,14 @@ impl Claims {
         missing: &[Range<Sequence>],
     ) -> Option<Range<Sequence>> {
         let rank = match relayer {
-            None => Rank::Stranger,
+            None => Rank::Unlisted,
             Some(key) if self.reliable.contains(&key) => Rank::Reliable,
             Some(_) => Rank::Listed,
         };
         let (own, higher) = self.ranks[rank as usize..].split_first_mut()?;
         let offer = |range: &Range<Sequence>| {
             let chunk = range.start.0 / CHUNK;
-            let is_urgent = chunk < cursor.0 / CHUNK + URGENT;
+            let is_urgent = chunk < cursor.0 / CHUNK + URGENT_CHUNKS;
             let is_overdue = |claim: &Claim| is_urgent && now >= claim.until;
             let leased = higher.iter().filter_map(|it| it.get(&chunk)).filter(|it| !is_overdue(it));
             let start = leased.map(|claim| claim.end).fold(range.start, Sequence::max);
@@ -90,12 +92,11 @@ impl Claims {
                 if let Some(holder) = claim.holder.take() {
                     self.reliable.remove(&holder);
                 }
-                claim.until =
-                    if claim.grants == 1 { now + TIMERS.second_claim } else { claim.until };
+                claim.until = if claim.grants == 1 { now + SECOND_CLAIM } else { claim.until };
                 claim.grants = claim.grants.saturating_add(1);
             }
             None => {
-                let (end, until) = (range.end, now + TIMERS.first_claim);
+                let (end, until) = (range.end, now + FIRST_CLAIM);
                 own.insert(chunk, Claim { holder: relayer, end, until, grants: 1 });
             }
         }

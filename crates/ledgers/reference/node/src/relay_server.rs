@@ -1,0 +1,191 @@
+//! Shows a [`Replica`] to [`tidewater_server`], which serves validators and relayers for it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_connector::{InboundLane, LedgerError};
+use tidewater_host::{Host, RelayState, ScheduledRecovery};
+use tidewater_ledger_state::{Item, LedgerEvent, TransactionEvent};
+use tidewater_ledger_store::{Lookup, Store};
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Genesis, Height, LedgerId, LimitOrder, Sequence,
+    SignedHeader, Submission, VerifiedHeader, VerifyError,
+};
+use tidewater_server::{
+    CertificateCache, FinalBlock, FinalChain, LiveState, Runtime, SubmissionPool,
+};
+use tokio::sync::{broadcast, watch};
+
+use crate::progress::{MAX_LAG, Sealed};
+use crate::replica::Replica;
+use crate::runtime::workers::Workers;
+
+impl Runtime for Workers {
+    fn now(&self) -> Duration {
+        self.now()
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.sleep(duration).await;
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run(work).await
+    }
+}
+
+impl LiveState for Replica {
+    fn genesis(&self) -> &Genesis {
+        self.ledger.genesis()
+    }
+
+    fn id(&self) -> LedgerId {
+        self.ledger.id()
+    }
+
+    fn runtime(&self) -> &impl Runtime {
+        &self.workers
+    }
+
+    fn certificates(&self) -> &CertificateCache {
+        &self.ledger.certificates
+    }
+
+    fn with_host<T>(&self, read: impl FnOnce(&Host) -> T) -> T {
+        read(self.ledger.state.read().host())
+    }
+
+    fn with_recent_relay_state<T>(&self, read: impl Fn(&RelayState) -> T) -> T {
+        self.ledger.with_recent_relay_state(read)
+    }
+
+    fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
+        let state = self.ledger.state.read().clone();
+        state.check_limit_order(order)
+    }
+
+    fn next_block_time_ms(&self) -> u64 {
+        self.clock.time_ms().max(self.progress.executed().time_ms)
+    }
+
+    fn with_pool<T>(&self, change: impl FnOnce(&mut SubmissionPool) -> T) -> T {
+        change(&mut self.mempool.lock().submissions)
+    }
+
+    fn on_pool_grew(&self) {
+        self.wakeups.work.notify_one();
+    }
+
+    fn on_invalid_submission(&self, error: &VerifyError) {
+        self.refused.count(error);
+    }
+}
+
+impl FinalChain for Replica {
+    type Block = Sealed;
+
+    fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
+        self.progress.tip()
+    }
+
+    fn subscribe(&self) -> broadcast::Receiver<Arc<Sealed>> {
+        self.progress.subscribe()
+    }
+
+    fn signed_height(&self) -> Height {
+        self.progress.executed().height
+    }
+
+    fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {
+        found(self.read_store(|store| store.finality(height))?)
+    }
+
+    fn read_messages(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        size: u64,
+        max_bytes: usize,
+    ) -> Result<BatchWithProof, LedgerError> {
+        found(self.read_store(|store| store.excerpt(destination, sequences, size, max_bytes))?)
+    }
+
+    fn consistency_proof(
+        &self,
+        destination: LedgerId,
+        old: u64,
+        new: u64,
+    ) -> Result<ConsistencyProof, LedgerError> {
+        found(self.read_store(|store| store.consistency(destination, old, new))?)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.is_ready()
+    }
+
+    fn has_current_cursors(&self) -> bool {
+        self.progress.tip().borrow().is_some() || self.progress.is_ledger_stalled()
+    }
+
+    fn is_lagging(&self) -> bool {
+        let executed = self.progress.executed().height;
+        self.peers.vouched(|status| status.sealed).is_some_and(|it| it.0 > executed.0 + MAX_LAG)
+    }
+
+    fn is_blocked_by_restore_check(&self) -> bool {
+        self.progress.refusal().is_some()
+    }
+}
+
+impl FinalBlock for Sealed {
+    type Transaction = TransactionEvent;
+
+    fn header(&self) -> &VerifiedHeader {
+        &self.finality
+    }
+
+    fn submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.block.items.iter().filter_map(Item::submission)
+    }
+
+    fn events(&self) -> &[LedgerEvent] {
+        &self.executed.events
+    }
+
+    fn inbound(&self) -> &[InboundLane] {
+        &self.inbound
+    }
+
+    fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
+        self.scheduled_recovery
+    }
+}
+
+impl Replica {
+    /// Reads the store for a caller. Corruption that the read finds stops the replica.
+    pub(crate) fn read_store<T>(
+        &self,
+        read: impl FnOnce(&Store) -> tidewater_ledger_store::Result<T>,
+    ) -> Result<T, LedgerError> {
+        read(&self.ledger.store).map_err(|error| {
+            tracing::warn!(%error, "cannot answer from the disk");
+            if error.is_corruption() {
+                self.ledger.fail(error);
+            }
+            LedgerError::Unavailable("this replica cannot read its disk; ask another".into())
+        })
+    }
+}
+
+/// Turns a missing value into the error that says why it is missing.
+pub fn found<T>(lookup: Lookup<T>) -> Result<T, LedgerError> {
+    match lookup {
+        Lookup::Found(value) => Ok(value),
+        Lookup::Pruned => Err(LedgerError::Pruned),
+        Lookup::NotYet => Err(LedgerError::NotYet),
+    }
+}

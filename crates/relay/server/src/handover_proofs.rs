@@ -1,0 +1,43 @@
+//! The task that copies the signed header of each handover and recovery into the ledger's state.
+//!
+//! The state must keep those headers for ever (protocol.md, section 6), but history is pruned, and a
+//! block cannot contain its own signatures. So a later block carries them, as a submission.
+
+use tidewater_protocol::Submission;
+
+use crate::ledger::{FinalBlock, FinalChain};
+use crate::runtime::Runtime;
+
+/// Submits the signed headers that the state lacks, after each block until it has them all.
+pub async fn submit_handover_proofs(ledger: impl FinalChain) {
+    let (mut tip, mut complete_before) = (ledger.tip(), Default::default());
+    tip.mark_changed();
+    while tip.changed().await.is_ok() {
+        let epoch = tip.borrow_and_update().as_ref().map(|tip| {
+            let header = tip.header().header();
+            (header.era, header.next_epoch())
+        });
+        let Some(epoch) = epoch.filter(|epoch| *epoch > complete_before) else { continue };
+        let handle = ledger.clone();
+        if ledger.runtime().run_blocking(move || submit_missing(&handle)).await == 0 {
+            complete_before = epoch;
+        }
+    }
+}
+
+/// Returns how many signed headers the state lacks.
+fn submit_missing(ledger: &impl FinalChain) -> usize {
+    let state = ledger.with_host(|host| host.relay_state().clone());
+    let handovers = state.epoch_changes().iter().map(|it| (&it.header, &it.signed_header));
+    let recoveries = state.recoveries().iter().map(|it| (&it.header, &it.signed_header));
+    let missing = Vec::from_iter(handovers.chain(recoveries).filter(|(_, it)| it.is_none()));
+    for (header, _) in &missing {
+        if let Ok(signed) = ledger.header_at(header.height)
+            && signed.verify(ledger.genesis()).is_ok()
+        {
+            ledger.with_pool(|pool| pool.insert(Submission::Header(signed)));
+        }
+    }
+    ledger.on_pool_grew();
+    missing.len()
+}

@@ -1,0 +1,147 @@
+//! The traits through which the server sees a ledger.
+//!
+//! A block is *executed* when the ledger's [`Host`] has applied it, and *final* when it is durable and
+//! its header is signed. Submissions are checked against the executed state, [`LiveState`]. Callers
+//! are shown only what is final, [`FinalChain`].
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_connector::{InboundLane, LedgerError};
+use tidewater_host::{Event, Host, RelayState, ScheduledRecovery};
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Genesis, Height, LedgerId, LightClient, LimitOrder, Sequence,
+    SignedHeader, Submission, VerifiedHeader, VerifyError,
+};
+use tokio::sync::{broadcast, watch};
+
+use crate::certificate_cache::CertificateCache;
+use crate::pool::SubmissionPool;
+use crate::runtime::Runtime;
+
+/// A cheap handle to a ledger's state after its last executed block. No method may wait for I/O.
+pub trait LiveState: Clone + Send + Sync + 'static {
+    /// Returns the network's genesis.
+    fn genesis(&self) -> &Genesis;
+
+    /// Returns this ledger's id.
+    fn id(&self) -> LedgerId;
+
+    /// Returns the ledger's clock and worker threads.
+    fn runtime(&self) -> &impl Runtime;
+
+    /// Returns the cache of certificate checks, which the ledger also uses when it executes blocks.
+    fn certificates(&self) -> &CertificateCache;
+
+    /// Reads the relay's state. Execution may wait meanwhile, so `read` is always short.
+    fn with_host<T>(&self, read: impl FnOnce(&Host) -> T) -> T;
+
+    /// Reads the light clients. A ledger may use a recent copy, so as not to wait for a large block.
+    fn with_recent_relay_state<T>(&self, read: impl Fn(&RelayState) -> T) -> T {
+        self.with_host(|host| read(host.relay_state()))
+    }
+
+    /// Returns the result of [`Host::check_limit_order`], which also needs the ledger's accounts.
+    fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError>;
+
+    /// Returns the time that a block made now would have, in Unix milliseconds.
+    fn next_block_time_ms(&self) -> u64;
+
+    /// Locks the pool of verified submissions.
+    fn with_pool<T>(&self, change: impl FnOnce(&mut SubmissionPool) -> T) -> T;
+
+    /// Tells the ledger that the pool has something new for a block.
+    fn on_pool_grew(&self);
+
+    /// Tells the ledger, for its metrics, that a relayer submitted something invalid.
+    fn on_invalid_submission(&self, error: &VerifyError);
+}
+
+/// A ledger's final blocks and outbound lanes.
+///
+/// The three reads of history are called on threads that may block. A ledger that stores its trees'
+/// [`Nodes`](tidewater_protocol::Nodes) answers with [`BatchWithProof::build`] and
+/// [`ConsistencyProof::build`].
+pub trait FinalChain: LiveState {
+    /// A final block.
+    type Block: FinalBlock;
+
+    /// Watches the newest final block. It is `None` until the replica has caught up.
+    fn tip(&self) -> watch::Receiver<Option<Arc<Self::Block>>>;
+
+    /// Subscribes to each new tip. Heights may jump, as after a state sync.
+    fn subscribe(&self) -> broadcast::Receiver<Arc<Self::Block>>;
+
+    /// Returns the greatest height whose header this replica may have signed.
+    fn signed_height(&self) -> Height;
+
+    /// Reads the signed header at `height`.
+    fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
+
+    /// Reads messages to `destination`, proved under the lane's root at `size`: the first of
+    /// `sequences`, and as many more as fit in `max_bytes`.
+    fn read_messages(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        size: u64,
+        max_bytes: usize,
+    ) -> Result<BatchWithProof, LedgerError>;
+
+    /// Proves that the lane to `destination` at size `new` extends the same lane at size `old`.
+    fn consistency_proof(
+        &self,
+        destination: LedgerId,
+        old: u64,
+        new: u64,
+    ) -> Result<ConsistencyProof, LedgerError>;
+
+    /// Returns whether the replica is fit to serve, for `Status`.
+    fn is_ready(&self) -> bool;
+
+    /// Returns whether the executed state is the ledger's newest, so that a result based on its
+    /// cursors may be shown. That can hold without a tip, while a whole ledger waits to start.
+    fn has_current_cursors(&self) -> bool;
+
+    /// Returns whether other replicas are so far ahead that this one should grant no claims.
+    fn is_lagging(&self) -> bool;
+
+    /// Returns whether the restore check keeps the ledger from starting. It then has no tip, but must
+    /// still accept a governance recovery.
+    fn is_blocked_by_restore_check(&self) -> bool;
+}
+
+/// A final block, and what its execution did.
+pub trait FinalBlock: Send + Sync + 'static {
+    /// The ledger's own kind of event, which the server ignores.
+    type Transaction;
+
+    /// Returns the block's header.
+    fn header(&self) -> &VerifiedHeader;
+
+    /// Returns the submissions in the block, whether or not they were valid.
+    fn submissions(&self) -> impl Iterator<Item = &Submission>;
+
+    /// Returns the events that the header commits to.
+    fn events(&self) -> &[Event<Self::Transaction>];
+
+    /// Returns the [`inbound_lanes`] after the block.
+    fn inbound(&self) -> &[InboundLane];
+
+    /// Returns the governance recovery that is pending after the block.
+    fn scheduled_recovery(&self) -> Option<ScheduledRecovery>;
+}
+
+/// Returns the state of each inbound lane, indexed by source.
+pub fn inbound_lanes(host: &Host) -> Vec<InboundLane> {
+    let lane = |(source, client): (u16, &LightClient)| InboundLane {
+        source: LedgerId(source),
+        cursor: client.cursor(),
+        era: client.era(),
+        epoch: client.epoch(),
+        acknowledged: client.acknowledged(),
+        frozen: client.is_frozen(),
+        paused: host.pause(LedgerId(source)),
+    };
+    (0..).zip(host.relay_state().light_clients()).map(lane).collect()
+}

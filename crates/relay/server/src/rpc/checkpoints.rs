@@ -1,0 +1,118 @@
+//! The `Checkpoints` stream, which publishes each checkpoint as soon as it is final.
+//!
+//! Validators subscribe without messages and are served first, since relayers can do nothing with the
+//! messages until the votes arrive.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use tidewater_connector::pb;
+use tidewater_protocol::{
+    ConsistencyProof, Encode, Header, Height, LedgerId, Sequence, SignedHeader,
+};
+use tokio::sync::broadcast;
+use tokio_stream::StreamExt;
+
+use super::subscription::{BUFFER, final_blocks, newest_then_later};
+use crate::ledger::{FinalBlock, FinalChain};
+
+/// The most bytes attached for one lane. More is a backlog, which relayers share through `Claim`.
+const MAX_BATCH_BYTES: usize = 512 << 10;
+/// The most messages attached for one lane.
+const MAX_BATCH_MESSAGES: u64 = 8192;
+/// How many blocks are searched for the newest checkpoint. Each restart causes one, so it is recent.
+const MAX_SEARCH_BLOCKS: usize = 4096;
+
+pub struct CheckpointPublisher {
+    newest: Mutex<Option<pb::CheckpointUpdate>>,
+    without_messages: broadcast::Sender<pb::CheckpointUpdate>,
+    with_messages: broadcast::Sender<pb::CheckpointUpdate>,
+}
+
+impl CheckpointPublisher {
+    /// Spawns the task that publishes `ledger`'s checkpoints.
+    pub fn start(ledger: impl FinalChain) -> Arc<Self> {
+        let [without_messages, with_messages] = [(); 2].map(|()| broadcast::Sender::new(BUFFER));
+        let publisher =
+            Arc::new(Self { newest: Mutex::default(), without_messages, with_messages });
+        tokio::spawn(publisher.clone().run(ledger));
+        publisher
+    }
+
+    pub fn subscribe(&self, with_messages: bool) -> BoxStream<'static, pb::CheckpointUpdate> {
+        let channel = if with_messages { &self.with_messages } else { &self.without_messages };
+        let later = channel.subscribe();
+        newest_then_later(self.newest.lock().clone(), later, |update| update.height)
+    }
+
+    async fn run(self: Arc<Self>, ledger: impl FinalChain) {
+        let (mut seen, mut previous) = (Height(0), None);
+        let mut blocks = final_blocks(&ledger).await;
+        while let Some(block) = blocks.next().await {
+            let Header { height, is_checkpoint, .. } = *block.header().header();
+            let skipped = std::mem::replace(&mut seen, height).0 + 1..height.0;
+            if !is_checkpoint && skipped.is_empty() {
+                continue;
+            }
+            let (publisher, ledger) = (self.clone(), ledger.clone());
+            let published = tokio::task::spawn_blocking(move || {
+                let signed = is_checkpoint.then(|| block.header().proof().clone());
+                let Some(signed) = signed.or_else(|| last_checkpoint(&ledger, skipped)) else {
+                    return previous;
+                };
+                publisher.publish(&ledger, &signed, previous.as_ref());
+                Some(signed.header)
+            });
+            previous = published.await.ok().flatten();
+        }
+    }
+
+    fn publish(&self, ledger: &impl FinalChain, signed: &SignedHeader, previous: Option<&Header>) {
+        let header = &signed.header;
+        let mut update = pb::CheckpointUpdate {
+            era: header.era.0,
+            height: header.height.0,
+            finality: signed.to_bytes(),
+            ..Default::default()
+        };
+        let heads = previous.iter().flat_map(|it| it.outbound.iter().zip(&header.outbound));
+        let lanes = (0..).zip(heads).map(|(to, (old, new))| (LedgerId(to), old.size, new.size));
+        let lanes = Vec::from_iter(lanes);
+        let proofs = lanes.iter().map(|&(to, old, new)| consistency_proof(ledger, to, old, new));
+        if let Some(proofs) = proofs.collect() {
+            (update.previous, update.consistency_proofs) = (previous.map(|it| it.height.0), proofs);
+        }
+        *self.newest.lock() = Some(update.clone());
+        _ = self.without_messages.send(update.clone());
+        if self.with_messages.receiver_count() > 0 {
+            let batches =
+                lanes.iter().filter_map(|&(to, old, new)| new_messages(ledger, to, old, new));
+            update.batches = batches.collect();
+            _ = self.with_messages.send(update);
+        }
+    }
+}
+
+fn last_checkpoint(ledger: &impl FinalChain, heights: Range<u64>) -> Option<SignedHeader> {
+    let headers = heights.rev().take(MAX_SEARCH_BLOCKS).map(|it| ledger.header_at(Height(it)));
+    headers.map_while(Result::ok).find(|signed| signed.header.is_checkpoint)
+}
+
+/// Returns the attachment that proves a lane's growth. Without it, subscribers ask for the proof.
+fn consistency_proof(ledger: &impl FinalChain, to: LedgerId, old: u64, new: u64) -> Option<Bytes> {
+    match old == new {
+        true => Some(ConsistencyProof::default().to_bytes()),
+        false => Some(ledger.consistency_proof(to, old, new).ok()?.to_bytes()),
+    }
+}
+
+/// Returns the attachment with all messages that a lane gained, if they are few enough.
+fn new_messages(ledger: &impl FinalChain, to: LedgerId, old: u64, new: u64) -> Option<Bytes> {
+    (1..=MAX_BATCH_MESSAGES).contains(&(new - old)).then_some(())?;
+    let batch =
+        ledger.read_messages(to, Sequence(old)..Sequence(new), new, MAX_BATCH_BYTES).ok()?;
+    (batch.messages.end() == Sequence(new)).then(|| batch.to_bytes())
+}

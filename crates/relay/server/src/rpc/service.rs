@@ -1,0 +1,157 @@
+//! [`RelayService`], which routes each call of `relay.proto` to its handler.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tidewater_connector::chosen_sources;
+use tidewater_connector::pb::{self, relay_server::Relay};
+use tidewater_net::tonic::{Request, Response, Status, Streaming};
+use tidewater_net::{Caller, async_trait};
+use tidewater_protocol::Sequence;
+use tokio_stream::wrappers::ReceiverStream;
+
+use super::checkpoints::CheckpointPublisher;
+use super::frontend::{Frontend, catching_up};
+use super::inbound::InboundPublisher;
+use super::submit::SubmitStream;
+use crate::intake::Intake;
+use crate::ledger::FinalChain;
+use crate::runtime::Runtime;
+
+type Reply<T> = Result<Response<T>, Status>;
+type Replies<T> = BoxStream<'static, Result<T, Status>>;
+
+/// The `Relay` service of one replica. Cloning is cheap.
+#[derive(Clone)]
+pub struct RelayService<L: FinalChain> {
+    frontend: Arc<Frontend<L>>,
+    listed_intake: Arc<Intake>,
+    /// The intake for unauthenticated clients, so that they share no queue with a listed key.
+    public_intake: Arc<Intake>,
+    checkpoints: Arc<CheckpointPublisher>,
+    inbound: Arc<InboundPublisher>,
+}
+
+impl<L: FinalChain> RelayService<L> {
+    /// Creates the service, and spawns the tasks that feed its streams on the current tokio runtime.
+    /// `intake` verifies the submissions of listed keys.
+    pub fn start(frontend: Arc<Frontend<L>>, intake: Arc<Intake>) -> Self {
+        Self {
+            listed_intake: intake,
+            public_intake: Arc::new(Intake::for_public()),
+            checkpoints: CheckpointPublisher::start(frontend.ledger.clone()),
+            inbound: InboundPublisher::start(frontend.ledger.clone()),
+            frontend,
+        }
+    }
+}
+
+#[async_trait]
+impl<L: FinalChain> Relay for RelayService<L> {
+    type CheckpointsStream = Replies<pb::CheckpointUpdate>;
+    type SubmitStream = Replies<pb::SubmitReply>;
+    type InboundStream = Replies<pb::InboundUpdate>;
+
+    async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
+        self.frontend.status().map(Response::new)
+    }
+
+    async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+        self.frontend.tip()?;
+        self.frontend.latest_header().await.map(Response::new)
+    }
+
+    async fn checkpoints(
+        &self,
+        request: Request<pb::CheckpointsRequest>,
+    ) -> Reply<Self::CheckpointsStream> {
+        self.frontend.tip()?;
+        Ok(Response::new(
+            self.checkpoints.subscribe(request.get_ref().with_messages).map(Ok).boxed(),
+        ))
+    }
+
+    async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
+        self.frontend.tip()?;
+        let mut sources =
+            chosen_sources(self.frontend.ledger.genesis(), &request.get_ref().sources);
+        sources.retain(|_| request.get_ref().with_certificates);
+        Ok(Response::new(self.inbound.subscribe(sources).map(Ok).boxed()))
+    }
+
+    async fn submit(
+        &self,
+        request: Request<Streaming<pb::SubmitRequest>>,
+    ) -> Reply<Self::SubmitStream> {
+        let connection = self.frontend.connections.of(&request);
+        let intake =
+            connection.identity.map_or(&self.public_intake, |_| &self.listed_intake).clone();
+        let stream = SubmitStream { frontend: self.frontend.clone(), connection, intake };
+        Ok(Response::new(ReceiverStream::new(stream.start(request.into_inner())?).boxed()))
+    }
+
+    async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
+        let ledger = &self.frontend.ledger;
+        if !ledger.has_current_cursors() || ledger.is_lagging() {
+            return Err(catching_up());
+        }
+        let relayer = Caller::of(&request).and_then(Caller::listed_key);
+        let pb::ClaimRequest { source, size } = request.into_inner();
+        let (source, now) = (self.frontend.other_ledger(source)?, ledger.runtime().now());
+        let granted = ledger.with_pool(|pool| pool.claim(now, source, Sequence(size), relayer));
+        Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
+    }
+
+    async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
+        let (connection, _) = self.frontend.accept(request)?;
+        self.frontend.limits(&connection).await.map(Response::new)
+    }
+
+    async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.header_at(&connection, request).await.map(Response::new)
+    }
+
+    async fn consistency(
+        &self,
+        request: Request<pb::ConsistencyRequest>,
+    ) -> Reply<pb::ConsistencyReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.consistency(&connection, request).await.map(Response::new)
+    }
+
+    async fn read_messages(
+        &self,
+        request: Request<pb::ReadMessagesRequest>,
+    ) -> Reply<pb::ReadMessagesReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.read_messages(&connection, request).await.map(Response::new)
+    }
+
+    async fn handovers(&self, request: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.handovers(&connection, request).await.map(Response::new)
+    }
+
+    async fn evidence(&self, request: Request<pb::EvidenceRequest>) -> Reply<pb::EvidenceReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.evidence(&connection, request).await.map(Response::new)
+    }
+
+    async fn trusted_certificates(
+        &self,
+        request: Request<pb::TrustedCertificatesRequest>,
+    ) -> Reply<pb::TrustedCertificatesReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.trusted_certificates(&connection, request).await.map(Response::new)
+    }
+
+    async fn chain_link(
+        &self,
+        request: Request<pb::ChainLinkRequest>,
+    ) -> Reply<pb::ChainLinkReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.chain_link(&connection, request).await.map(Response::new)
+    }
+}

@@ -1,0 +1,82 @@
+//! The calls that read a destination's relay state. Their replies carry no proof, so clients compare
+//! those of several replicas.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use tidewater_connector::{HANDOVERS_PER_PAGE, pb};
+use tidewater_net::tonic::Status;
+use tidewater_protocol::{Encode, Epoch, Era, LedgerId};
+
+use super::connection::Connection;
+use super::frontend::Frontend;
+use super::inbound::encode_lanes;
+use crate::ledger::{FinalBlock, FinalChain};
+
+/// A page of evidence ends with the item that takes it past this size.
+const EVIDENCE_PAGE_BYTES: usize = 1 << 20;
+
+impl<L: FinalChain> Frontend<L> {
+    pub(super) fn status(&self) -> Result<pb::StatusReply, Status> {
+        let tip = self.tip()?;
+        Ok(pb::StatusReply {
+            finality: tip.header().proof().to_bytes(),
+            scheduled_recovery: tip.scheduled_recovery().map(|it| it.to_bytes()),
+            inbound: encode_lanes(tip.inbound()),
+            ready: self.ledger.is_ready(),
+            clock_us: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64),
+        })
+    }
+
+    pub(super) async fn limits(&self, connection: &Connection) -> Result<pb::LimitsReply, Status> {
+        let read = self.query_host(connection, |host| host.limit_summaries().to_bytes());
+        let (height, answer) = read.await?;
+        Ok(pb::LimitsReply { height: height.0, answer })
+    }
+
+    pub(super) async fn trusted_certificates(
+        &self,
+        connection: &Connection,
+        request: pb::TrustedCertificatesRequest,
+    ) -> Result<pb::TrustedCertificatesReply, Status> {
+        let source = self.other_ledger(request.source)?;
+        let read = self.query_host(connection, move |host| {
+            let pb::Span { start, end } = request.page.unwrap_or_default();
+            let (start, end) = (start as usize, end as usize);
+            let page = start..end.min(start.saturating_add(HANDOVERS_PER_PAGE));
+            let client = &host.relay_state().light_clients()[source.index()];
+            client.trusted_certificates(page).map(Encode::to_bytes).collect()
+        });
+        Ok(pb::TrustedCertificatesReply { certificates: read.await?.1 })
+    }
+
+    pub(super) async fn chain_link(
+        &self,
+        connection: &Connection,
+        request: pb::ChainLinkRequest,
+    ) -> Result<pb::ChainLinkReply, Status> {
+        let read = self.query_host(connection, move |host| {
+            let source = LedgerId(request.source.try_into().ok()?);
+            host.relay_state().chain_link(source, Era(request.era), Epoch(request.epoch))
+        });
+        let (height, link) = read.await?;
+        Ok(pb::ChainLinkReply { height: height.0, link: link.map(|it| it.to_bytes()) })
+    }
+
+    pub(super) async fn evidence(
+        &self,
+        connection: &Connection,
+        request: pb::EvidenceRequest,
+    ) -> Result<pb::EvidenceReply, Status> {
+        let read = self.query_host(connection, move |host| {
+            let items = host.relay_state().evidence().iter().skip(request.skip as usize);
+            let mut size = 0;
+            let has_room = |item: &Bytes| {
+                size += item.len();
+                size - item.len() < EVIDENCE_PAGE_BYTES
+            };
+            items.map(Encode::to_bytes).take_while(has_room).collect()
+        });
+        Ok(pb::EvidenceReply { evidence: read.await?.1 })
+    }
+}

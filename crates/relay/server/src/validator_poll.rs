@@ -1,0 +1,176 @@
+//! The task that asks each validator for its clock and for its newest header of this ledger, at the
+//! start and then once a minute. The headers are the input of the [restore check](crate::restore_check).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use tidewater_connector::pb::{self, validator_client::ValidatorClient};
+use tidewater_net::{Contact, Dialer};
+use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, faults, quorum};
+
+use crate::ledger::LiveState;
+use crate::restore_check::Report;
+use crate::runtime::Runtime;
+use crate::timing::{RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT};
+
+/// The bound on a reply, which fits a checkpoint and a header of the largest network.
+const MAX_REPLY_BYTES: usize = 256 << 10;
+
+/// The transport to the validators: real sockets, or a simulation's.
+pub trait Validators: Send + Sync + 'static {
+    /// Returns one validator's unverified reply to `Latest`. The future may never complete.
+    fn latest(
+        &self,
+        validator: &Contact,
+        source: LedgerId,
+    ) -> BoxFuture<'static, Option<pb::LatestReply>>;
+}
+
+impl Validators for Dialer {
+    /// Opens a new connection, since one request a minute is not worth keeping one open.
+    fn latest(
+        &self,
+        validator: &Contact,
+        source: LedgerId,
+    ) -> BoxFuture<'static, Option<pb::LatestReply>> {
+        let client = ValidatorClient::new(self.channel(validator));
+        let mut client = client.max_decoding_message_size(MAX_REPLY_BYTES);
+        let request = pb::LatestRequest { source: source.0.into() };
+        Box::pin(async move { Some(client.latest(request).await.ok()?.into_inner()) })
+    }
+}
+
+/// The part of a ledger that acts on the validators' replies.
+pub trait PollListener: Send + Sync + 'static {
+    /// Returns whether the ledger has yet to start signing, and so needs the validators' reports.
+    fn is_starting(&self) -> bool;
+
+    /// Reports how far the validators' median clock is ahead of this machine's.
+    fn on_clock_offset(&self, offset_ms: i64);
+
+    /// Passes all reports so far, repeatedly while the ledger is starting. This call may block.
+    fn on_reports(&self, reports: &[Report], quorum: usize);
+
+    /// Reports that the ledger has caught up to a later committee, so the earlier reports are void.
+    fn on_committee_changed(&self);
+}
+
+/// Polls the ledger's current committee. It never returns.
+pub async fn poll_validators(
+    ledger: impl LiveState,
+    listener: Arc<dyn PollListener>,
+    validators: Arc<dyn Validators>,
+) {
+    loop {
+        poll_once(&ledger, &listener, &*validators).await;
+    }
+}
+
+/// Asks each member until it answers. Returns after [`VALIDATOR_POLL`], or when the committee changes.
+async fn poll_once(
+    ledger: &impl LiveState,
+    listener: &Arc<dyn PollListener>,
+    validators: &dyn Validators,
+) {
+    let (runtime, members) = (ledger.runtime(), committee(ledger));
+    let end = runtime.now() + VALIDATOR_POLL;
+    let answer = async |index: usize| loop {
+        match ask(ledger, &**listener, validators, &members[index]).await {
+            Some(answer) => return (index, answer),
+            None if listener.is_starting() => runtime.sleep(VALIDATOR_RETRY).await,
+            None => runtime.sleep(VALIDATOR_POLL / 6).await,
+        }
+    };
+    let mut pending = FuturesUnordered::from_iter((0..members.len()).map(answer));
+    let (mut reports, mut offsets_ms) = (BTreeMap::new(), Vec::new());
+    while runtime.now() < end {
+        let is_starting = listener.is_starting();
+        tokio::select! {
+            biased;
+            Some((index, (report, offset_ms))) = pending.next() => {
+                reports.insert(index, report);
+                offsets_ms.push(offset_ms);
+                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), members.len()) {
+                    listener.on_clock_offset(median_ms);
+                }
+                continue;
+            }
+            () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
+        }
+        if is_starting {
+            let (reports, quorum) =
+                (Vec::from_iter(reports.values().cloned()), quorum(members.len()));
+            let (handle, receiver) = (ledger.clone(), listener.clone());
+            let members_now = runtime.run_blocking(move || {
+                receiver.on_reports(&reports, quorum);
+                committee(&handle)
+            });
+            if members_now.await != members {
+                return listener.on_committee_changed();
+            }
+        }
+    }
+}
+
+fn committee(ledger: &impl LiveState) -> Vec<Contact> {
+    ledger.with_host(|host| {
+        Contact::of_committee(host.relay_state().committee(), host.relay_state().addresses())
+    })
+}
+
+/// Returns a validator's report and how far its clock is ahead of ours, or `None` if it gives no
+/// timely, well-formed reply.
+async fn ask(
+    ledger: &impl LiveState,
+    listener: &dyn PollListener,
+    validators: &dyn Validators,
+    validator: &Contact,
+) -> Option<(Report, i64)> {
+    let asked = ledger.runtime().now();
+    let reply = tokio::select! {
+        biased;
+        reply = validators.latest(validator, ledger.id()) => reply?,
+        () = ledger.runtime().sleep(VALIDATOR_TIMEOUT) => return None,
+    };
+    // A paused process sees the reply before the timer, however late it is.
+    let round_trip = ledger.runtime().now().saturating_sub(asked);
+    if round_trip > VALIDATOR_TIMEOUT {
+        return None;
+    }
+    let offset_ms = reply.clock_ms.wrapping_sub((asked + round_trip / 2).as_millis() as u64);
+    let signed = reply.signed.map(Checkpoint::from_bytes).transpose().ok()?;
+    // Only a starting ledger needs the header, so a running one saves verifying it.
+    let finality = reply.finality.filter(|_| listener.is_starting());
+    // protocol.md, section 4: a header counts only with a quorum of this ledger's signatures.
+    let finality = finality
+        .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(ledger.genesis()).ok())
+        .filter(|it| it.header().ledger == ledger.id());
+    let report =
+        Report { signed: signed.as_ref().map(Into::into), finality, retired: reply.retired };
+    Some((report, offset_ms.cast_signed()))
+}
+
+/// Returns the median of some clocks in a group of `size`, each given as an offset from ours. It is
+/// `None` unless there are 2f + 1, because only then does the median lie between two honest clocks.
+pub fn median_offset_ms(mut offsets_ms: Vec<i64>, size: usize) -> Option<i64> {
+    offsets_ms.sort_unstable();
+    (offsets_ms.len() > 2 * faults(size)).then(|| offsets_ms[offsets_ms.len() / 2])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thirteen_byzantine_clocks_cannot_move_the_median_beyond_the_honest_ones() {
+        const HOUR_MS: i64 = 3_600_000;
+        for (wrong, honest) in [(i64::MAX, 14), (i64::MIN, 14), (HOUR_MS, 27)] {
+            let offsets = (0..honest).chain([wrong; 13]).collect();
+            assert!((0..honest).contains(&median_offset_ms(offsets, 40).unwrap()));
+        }
+        assert_eq!(median_offset_ms(vec![HOUR_MS; 26], 40), None);
+    }
+}
