@@ -9,7 +9,7 @@ import time
 import urllib.error
 import urllib.request
 
-WANTED = ("ledger_", "leader_", "view_", "block_limit", "pending_", "submissions_refused", "lane_sent")
+WANTED = ("ledger_", "leader_", "view_", "block_limit", "pending_", "submissions_invalid", "lane_sent")
 
 
 def get(path):

@@ -83,7 +83,7 @@ groups:
           summary: Somebody has signed two things that cannot both be true. See `tidewater evidence list`.
 
       - alert: FalseSubmissions
-        expr: sum by (reason) (rate(tidewater_submissions_refused_total[5m])) > 1
+        expr: sum by (reason) (rate(tidewater_submissions_invalid_total[5m])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:

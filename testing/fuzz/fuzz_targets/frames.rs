@@ -56,7 +56,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
             charter: CHARTER.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),
-            journal: ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),
+            wal: ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),
             links: Arc::new(Wires { me, inboxes: inboxes.clone(), edits, sent: 0.into() }),
             inbox,
             validators: None,

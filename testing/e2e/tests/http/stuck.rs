@@ -100,7 +100,7 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
         "send transfer --from 0/0 --to 1/0 --amount 9999999999999 --timeout 180",
         "holds only",
     );
-    let overdrafts = "tidewater_transactions_rejected_total{reason=\"Overdraft\"} 1";
+    let overdrafts = "tidewater_transactions_failed_total{reason=\"Overdraft\"} 1";
     eventually(|| replica.get("/metrics").text().contains(overdrafts));
     eventually(|| gateway.get("/metrics").text().contains("tidewater_quorum_margin 0"));
 }

@@ -50,7 +50,7 @@ pub async fn live(context: Context, world: Arc<World>, me: Name, drive: Drive) -
 pub fn is_disk_failure(failure: &anyhow::Error) -> bool {
     let store = match failure.downcast_ref() {
         Some(FatalError::Store(error)) => Some(error),
-        Some(FatalError::Journal(_)) => return true,
+        Some(FatalError::Wal(_)) => return true,
         _ => failure.downcast_ref::<Error>(),
     };
     matches!(store, Some(Error::Disk { .. } | Error::Poisoned { .. }))

@@ -54,7 +54,7 @@ pub async fn live(
         charter: world.setup.charter(ledger),
         key: replica_key(ledger, index),
         store,
-        journal: ConsensusWal::with_laps_of(64 << 10, &drive.votes)?,
+        wal: ConsensusWal::with_laps_of(64 << 10, &drive.votes)?,
         links: Arc::new(wires),
         inbox,
         validators: (!world.setup.byzantine_replicas.contains(&seat))

@@ -16,27 +16,27 @@ pub enum FatalError {
     Network(#[from] NetworkError),
     #[error(transparent)]
     Key(#[from] KeyError),
-    #[error("this key is not that of a replica of ledger {0}: check `key` and `ledger`")]
+    #[error("this key does not belong to a replica of ledger {0}: check `key` and `ledger`")]
     ForeignKey(LedgerId),
     #[error("cannot listen on {0}: {1}; stop what uses it, or change the address")]
     Listen(SocketAddr, io::Error),
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    #[error("cannot write the engine's journal: {0}")]
-    Journal(io::Error),
+    #[error("cannot write the consensus write-ahead log: {0}")]
+    Wal(io::Error),
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error(transparent)]
     Store(#[from] tidewater_ledger_store::Error),
     #[error("the snapshot on disk cannot be read: {0}")]
     Snapshot(#[from] DecodeError),
-    #[error("what is on disk does not verify: {0}")]
-    Unsound(#[from] VerifyError),
+    #[error("the stored data failed verification: {0}")]
+    InvalidData(#[from] VerifyError),
     #[error("block {0} is missing from the disk")]
     MissingBlock(Height),
-    #[error("executing block {0} gave another header than the one that a quorum signed")]
+    #[error("executing block {0} produced a header that differs from the one that a quorum signed")]
     Diverged(Height),
-    #[error("a part of the replica has stopped; see the log above")]
+    #[error("a task of the replica has stopped; see the log above")]
     Stopped,
 }
 

@@ -12,7 +12,7 @@ use crate::error::FatalError;
 use crate::ledger::Ledger;
 use crate::ledger_time::RetentionTimer;
 use crate::mempool::Mempool;
-use crate::p2p::peers::{Asker, Peers};
+use crate::p2p::peers::{Peers, StateSyncClient};
 use crate::progress::Progress;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::TIMERS;
@@ -59,11 +59,11 @@ impl Maintenance {
             let prune_ms = if relay.is_disputed_since(long_ago_ms) { long_ago_ms } else { now_ms };
             self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
             if self.progress.is_voting() {
-                let asker = Asker { clock: &context, peers: &self.peers };
+                let client = StateSyncClient { clock: &context, peers: &self.peers };
                 let (store, genesis, me) =
                     (&self.ledger.store, self.ledger.genesis(), self.peers.me());
-                state_sync::backfill(store, &asker, genesis, me, ledger_ms).await?;
-                state_sync::backfill_archive(store, &asker, genesis, me, ledger_ms).await?;
+                state_sync::backfill(store, &client, genesis, me, ledger_ms).await?;
+                state_sync::backfill_archive(store, &client, genesis, me, ledger_ms).await?;
                 if self.ledger.store.discard_replaced(ledger_ms)? {
                     tracing::info!("the store is repaired, and the damaged files are removed");
                 }
@@ -76,9 +76,9 @@ impl Maintenance {
     fn evict_invalid(&self) {
         let long_ago_ms = self.clock.time_ms().saturating_sub(self.queue_ms);
         let old = self.mempool.lock().transactions.older_than(long_ago_ms);
-        let refused =
+        let invalid =
             old.iter().filter(|it| self.ledger.state.read().check_transaction(it).is_err());
-        let refused = Vec::from_iter(refused.map(|it| it.id()));
-        let _removed = self.mempool.lock().transactions.remove(&refused);
+        let invalid = Vec::from_iter(invalid.map(|it| it.id()));
+        let _removed = self.mempool.lock().transactions.remove(&invalid);
     }
 }

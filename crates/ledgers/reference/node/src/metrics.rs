@@ -13,17 +13,17 @@ use crate::timing::TIMERS;
 
 pub async fn report(replica: Replica, metrics: Metrics) {
     tokio::join!(
-        standing(&replica, &metrics),
-        refusals(&replica, &metrics),
-        limits(&replica, &metrics),
-        condition(&replica, &metrics),
-        consensus(&replica, &metrics)
+        report_lanes(&replica, &metrics),
+        report_failures(&replica, &metrics),
+        report_limits(&replica, &metrics),
+        report_health(&replica, &metrics),
+        report_consensus(&replica, &metrics)
     );
 }
 
 /// Reports the storage, clock and restart metrics, which apply even before the replica has caught
 /// up.
-async fn condition(replica: &Replica, metrics: &Metrics) {
+async fn report_health(replica: &Replica, metrics: &Metrics) {
     let repairing =
         metrics.gauge("storage_repairing", "Whether a damaged store awaits its replacement");
     let passes = metrics.counter("storage_scrub_passes", "Times that the whole store was checked");
@@ -44,14 +44,15 @@ async fn condition(replica: &Replica, metrics: &Metrics) {
     }
 }
 
-async fn consensus(replica: &Replica, metrics: &Metrics) {
+async fn report_consensus(replica: &Replica, metrics: &Metrics) {
     let overloaded = metrics.gauge("ledger_overloaded", "Whether the ledger cannot keep up");
     let leader = metrics.gauge("ledger_leader", "The replica that leads the current view");
-    let view = metrics.gauge("ledger_view", "The current view. Each has another leader");
+    let view = metrics.gauge("ledger_view", "The current consensus view");
     let failed = metrics.counter("ledger_failed_views", "Views that timed out without a block");
-    let skipped = metrics.labelled::<Gauge>("leader_skipped", "Whether a replica loses its turns");
-    let timeout = metrics.gauge("view_timeout_ms", "How long a view may be overdue");
-    let limit = metrics.gauge("block_limit_bytes", "The size to which its own blocks have shrunk");
+    let skipped =
+        metrics.labelled::<Gauge>("leader_skipped", "Whether a replica is skipped as leader");
+    let timeout = metrics.gauge("view_timeout_ms", "The current view timeout");
+    let limit = metrics.gauge("block_limit_bytes", "This replica's block size limit");
     let peers = &replica.peers;
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
@@ -69,7 +70,7 @@ async fn consensus(replica: &Replica, metrics: &Metrics) {
     }
 }
 
-async fn limits(replica: &Replica, metrics: &Metrics) {
+async fn report_limits(replica: &Replica, metrics: &Metrics) {
     let amount = |name, help| metrics.labelled::<Gauge<f64, AtomicU64>>(name, help);
     let position = amount("lane_position", "Value credited from the source, less value sent to it");
     let cap = amount("lane_position_cap", "The highest position that a credit may lead to");
@@ -78,7 +79,7 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
     loop {
         tokio::time::sleep(TIMERS.metrics_interval).await;
         // The executor may hold the state lock, and this thread must not wait for it.
-        let lanes = replica.ledger.state.try_read().map(|books| books.limit_summaries());
+        let lanes = replica.ledger.state.try_read().map(|state| state.limit_summaries());
         for lane in lanes.into_iter().flatten().filter(|it| it.source != replica.ledger.id()) {
             let source = ("source", lane.source.to_string());
             paused.get_or_create(&vec![source.clone()]).set(lane.pause.is_some().into());
@@ -93,15 +94,17 @@ async fn limits(replica: &Replica, metrics: &Metrics) {
 }
 
 /// Counts failures by reason. Blocks that a state sync skips are not counted.
-async fn refusals(replica: &Replica, metrics: &Metrics) {
-    let help = "False submissions, by reason. One that lost a race is not false";
-    metrics.register("submissions_refused", help, replica.refused.0.clone());
+async fn report_failures(replica: &Replica, metrics: &Metrics) {
+    let help = "Invalid submissions, by reason. Duplicates are not counted";
+    metrics.register("submissions_invalid", help, replica.refused.0.clone());
     let help = "Transactions that were told to try later, by the limit that they met";
     metrics.register("transactions_rate_limited", help, replica.rate_limited.0.clone());
-    let refused =
-        Reasons(metrics.labelled("messages_refused", "Messages with no effect, by reason"));
-    let rejected =
-        Reasons(metrics.labelled("transactions_rejected", "Final rejections, by reason"));
+    let refused = Reasons(
+        metrics.labelled("messages_refused", "Messages that this ledger refused, by reason"),
+    );
+    let failed = Reasons(
+        metrics.labelled("transactions_failed", "Transactions that failed in execution, by reason"),
+    );
     let mut blocks = replica.sealed();
     loop {
         let block = match blocks.recv().await {
@@ -117,16 +120,16 @@ async fn refusals(replica: &Replica, metrics: &Metrics) {
                 LedgerEvent::Transaction(TransactionEvent {
                     result: TransactionResult::Failed(why),
                     ..
-                }) => rejected.count(why),
+                }) => failed.count(why),
                 _ => {}
             }
         }
     }
 }
 
-async fn standing(replica: &Replica, metrics: &Metrics) {
+async fn report_lanes(replica: &Replica, metrics: &Metrics) {
     let height = metrics.gauge("ledger_height", "The newest block with a finality proof");
-    let pending = metrics.gauge("pending_transactions", "Transactions that wait for a block");
+    let pending = metrics.gauge("pending_transactions", "Transactions in the mempool");
     let sent = metrics.labelled::<Gauge>("lane_sent", "Messages sent, by destination");
     let unacknowledged =
         metrics.labelled::<Gauge>("lane_unacknowledged", "Messages sent and not acknowledged");

@@ -21,7 +21,7 @@ use tidewater_net::{
 use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::runtime::tokio::Host;
+use crate::runtime::tokio::TokioRuntime;
 use crate::{ConsensusWal, FatalError, Links, Replica, Setup, Timings};
 
 /// A replica's TOML file.
@@ -91,9 +91,9 @@ pub trait IoHooks {
     }
 }
 
-struct Plain;
+struct NoHooks;
 
-impl IoHooks for Plain {}
+impl IoHooks for NoHooks {}
 
 impl Links for Mesh {
     fn send(&self, peer: u16, class: Class, frame: Bytes) {
@@ -107,13 +107,13 @@ impl Links for Mesh {
 
 /// Runs a replica until it fails.
 pub fn run(config: &Config) -> FatalError {
-    run_with(config, &Plain)
+    run_with(config, &NoHooks)
 }
 
 /// Runs a replica with custom I/O hooks, until it fails.
-pub fn run_with(config: &Config, front: &impl IoHooks) -> FatalError {
+pub fn run_with(config: &Config, hooks: &impl IoHooks) -> FatalError {
     match Process::prepare(config) {
-        Ok(process) => process.run(front),
+        Ok(process) => process.run(hooks),
         Err(failure) => failure,
     }
 }
@@ -148,11 +148,11 @@ impl<'a> Process<'a> {
         Ok(Self { config, network, charter, key, disk })
     }
 
-    fn run(&self, front: &impl IoHooks) -> FatalError {
+    fn run(&self, hooks: &impl IoHooks) -> FatalError {
         loop {
             // Dropping a runtime waits for every thread, so nothing is still writing after it.
             let Err(failure) = match SocketThreads::start() {
-                Ok(threads) => threads.peers.block_on(self.serve(front, &threads)),
+                Ok(threads) => threads.peers.block_on(self.serve(hooks, &threads)),
                 Err(error) => return FatalError::Threads(error),
             };
             if !failure.is_damage() {
@@ -168,7 +168,7 @@ impl<'a> Process<'a> {
 
     async fn serve(
         &self,
-        front: &impl IoHooks,
+        hooks: &impl IoHooks,
         threads: &SocketThreads,
     ) -> Result<std::convert::Infallible, FatalError> {
         let Self { config, network, charter, key, disk } = self;
@@ -179,7 +179,8 @@ impl<'a> Process<'a> {
             let _there = threads.handshakes.enter();
             tidewater_net::listen(at).map_err(|error| FatalError::Listen(at, error))
         };
-        let (listener, watched) = (listen(config.listen)?, config.metrics.map(listen).transpose()?);
+        let (listener, metrics_listener) =
+            (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
         let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
         options.retention_ms = config.retention_s.saturating_mul(1000);
@@ -189,11 +190,13 @@ impl<'a> Process<'a> {
         // Both versions are checked before either folder is changed.
         Store::check_versions(disk.clone(), options)?;
         let votes = config.data.join("engine");
-        let journal =
+        let wal =
             ConsensusWal::open(&Folder::open(&votes)?).map_err(|e| FatalError::File(votes, e))?;
-        if journal.was_damaged() {
+        if wal.was_damaged() {
             stored::DAMAGE.inc();
-            tracing::error!("the journal of votes is damaged; rejoining as with an older one");
+            tracing::error!(
+                "the consensus write-ahead log is damaged; rejoining as with an older copy"
+            );
         }
         let store = Store::open(disk.clone(), options)?;
         let dialer = Dialer::new(key).through(config.proxy.clone());
@@ -204,26 +207,26 @@ impl<'a> Process<'a> {
             peers: threads.peers.handle().clone(),
             peer_throttles: mesh.turns(),
         };
-        let (charter, links, timings) = (charter.clone(), front.links(mesh), timings(config)?);
+        let (charter, links, timings) = (charter.clone(), hooks.links(mesh), timings(config)?);
         let validators = (!config.skip_validator_checks).then(|| Arc::new(dialer.clone()) as _);
         let setup =
-            Setup { charter, key: key.clone(), store, journal, links, inbox, validators, timings };
-        let (replica, failure) = Replica::start(Host::new(), setup)?;
+            Setup { charter, key: key.clone(), store, wal, links, inbox, validators, timings };
+        let (replica, failure) = Replica::start(TokioRuntime::new(), setup)?;
 
         let there = threads.nodes.enter();
-        if let Some(listener) = watched {
+        if let Some(listener) = metrics_listener {
             let metrics = Metrics::new();
             tokio::spawn(crate::metrics::report(replica.clone(), metrics.clone()));
             tokio::spawn(metrics.serve(listener));
         }
-        let routes = front.routes(replica.clone()).add_service(peer_service);
+        let routes = hooks.routes(replica.clone()).add_service(peer_service);
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
         let (network, key) = (network.clone(), key.clone());
         let listing = move |identity: &_| {
             let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
             // A validator that has left must still sign its handover, and see it final before it
             // erases its key.
-            let has_sat = || {
+            let was_validator = || {
                 replica
                     .books()
                     .relay_state()
@@ -231,7 +234,7 @@ impl<'a> Process<'a> {
                     .flat_map(|it| it.members())
                     .any(is_theirs)
             };
-            network.listing(identity).or_else(|| has_sat().then_some(Listing::Node))
+            network.listing(identity).or_else(|| was_validator().then_some(Listing::Node))
         };
         let access = Access { listing, public: config.public, limits: Limits::default() };
         let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };

@@ -21,13 +21,13 @@ pub const MAX_LAG: u64 = 8;
 
 /// The fields of a block that its child is checked against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Link {
+pub struct BlockRef {
     pub digest: Digest,
     pub height: Height,
     pub time_ms: u64,
 }
 
-impl Link {
+impl BlockRef {
     pub fn of_header(header: &Header) -> Self {
         Self { digest: header.block, height: header.height, time_ms: header.time_ms }
     }
@@ -84,7 +84,7 @@ pub struct VotingLimits {
 }
 
 pub struct Progress {
-    executed: watch::Sender<Link>,
+    executed: watch::Sender<BlockRef>,
     tip: watch::Sender<Option<Arc<Sealed>>>,
     sealed: broadcast::Sender<Arc<Sealed>>,
     wakeups: Arc<Wakeups>,
@@ -125,7 +125,7 @@ impl Progress {
     pub fn new(header: &Header, executed_view: View, nonce: u64, wakeups: Arc<Wakeups>) -> Self {
         let (sealed, nonce) = (header.height, Some(nonce));
         Self {
-            executed: watch::Sender::new(Link::of_header(header)),
+            executed: watch::Sender::new(BlockRef::of_header(header)),
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             wakeups,
@@ -138,7 +138,7 @@ impl Progress {
     }
 
     /// The newest block whose effects are on disk.
-    pub fn executed(&self) -> Link {
+    pub fn executed(&self) -> BlockRef {
         *self.executed.borrow()
     }
 
@@ -235,7 +235,7 @@ impl Progress {
         for (nonce, is_executed) in state.peer_nonces.values_mut() {
             *is_executed |= block.recovery_nonces.contains(nonce);
         }
-        self.executed.send_replace(Link::of_header(header));
+        self.executed.send_replace(BlockRef::of_header(header));
         self.wakeups.progress.notify_one();
     }
 
@@ -254,7 +254,7 @@ impl Progress {
     /// Records that the executor has replaced the state with a snapshot, taken at `header`.
     pub fn on_snapshot_loaded(&self, header: &Header, view: View) {
         self.state.lock().executed_view = view;
-        self.executed.send_replace(Link::of_header(header));
+        self.executed.send_replace(BlockRef::of_header(header));
     }
 
     /// Records that sealing continues from that snapshot. There is no tip until the next block.

@@ -1,7 +1,7 @@
 //! The router, which decodes each message from a peer and passes it to the task that handles it.
 //!
 //! It never waits for a task: a message that finds a full queue is dropped, as the link might have
-//! dropped it. The work that each peer can cause is bounded by that peer's [`Share`].
+//! dropped it. The work that each peer can cause is bounded by that peer's [`PeerQuota`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,14 +16,14 @@ use tokio::sync::{mpsc, watch};
 
 use crate::consensus::driver::Arrival;
 use crate::consensus::pacemaker::Pacemaker;
-use crate::consensus::simplex::{Decision, Inlets, claimed_view};
+use crate::consensus::simplex::{Decision, InboundQueues, claimed_view};
 use crate::execution::candidate::Candidate;
 use crate::execution::finality;
 use crate::ledger::Ledger;
 use crate::mempool::{Mempool, block_limits};
 use crate::p2p::message::{Answer, Channel, CompactBlock, Frame, Question};
 use crate::p2p::peers::Peers;
-use crate::p2p::quota::{Lease, Share};
+use crate::p2p::quota::{PeerQuota, Permit};
 use crate::p2p::rate_limit::SMALL;
 use crate::progress::Progress;
 use crate::runtime::workers::Workers;
@@ -31,7 +31,7 @@ use crate::sync::status::StatusResponder;
 use crate::timing::TIMERS;
 
 /// The minimum charge for decoding a message on a worker, which bounds the number of such threads.
-const LEAST_READ: usize = MAX_FRAME / 8;
+const MIN_DECODE_CHARGE: usize = MAX_FRAME / 8;
 
 pub struct Router {
     pub ledger: Arc<Ledger>,
@@ -42,44 +42,51 @@ pub struct Router {
     pub peers: Peers,
     pub workers: Workers,
     pub status: StatusResponder,
-    pub inlets: Inlets,
-    pub orderer: mpsc::Sender<Arrival>,
-    pub sealer: mpsc::Sender<finality::Input>,
-    pub shares: BTreeMap<u16, Arc<Share>>,
+    pub inbound: InboundQueues,
+    pub driver: mpsc::Sender<Arrival>,
+    pub sealer: mpsc::Sender<finality::SealerInput>,
+    pub quotas: BTreeMap<u16, Arc<PeerQuota>>,
 }
 
 impl Router {
     pub async fn run(self: Arc<Self>, mut inbox: mpsc::Receiver<(u16, Bytes)>) {
         while let Some((peer, bytes)) = inbox.recv().await {
-            if let Some(share) = self.shares.get(&peer) {
-                self.read(share, bytes);
+            if let Some(quota) = self.quotas.get(&peer) {
+                self.read(quota, bytes);
             }
         }
     }
 
     /// Decodes a message. One that is large or contains public keys is slow to decode, so it goes
     /// to a worker thread.
-    fn read(self: &Arc<Self>, share: &Arc<Share>, bytes: Bytes) {
+    fn read(self: &Arc<Self>, quota: &Arc<PeerQuota>, bytes: Bytes) {
         let size = bytes.len();
-        let is_paid = share.toll.lock().reads(self.workers.now(), size);
+        let is_paid = quota.rate_limiter.lock().reads(self.workers.now(), size);
         match is_paid.then(|| Frame::with_keys_up_to(0, bytes.clone())) {
             None if size <= SMALL => {}
             None | Some(Err(DecodeError::TooManyKeys)) => {
-                let Some(lease) = share.reading.lease(size.max(LEAST_READ)) else { return };
-                let (router, share) = (self.clone(), share.clone());
+                let Some(permit) = quota.decoding.try_acquire(size.max(MIN_DECODE_CHARGE)) else {
+                    return;
+                };
+                let (router, quota) = (self.clone(), quota.clone());
                 self.workers.start(move || {
-                    router.route(&share, Frame::from_bytes(bytes), size);
-                    drop(lease);
+                    router.route(&quota, Frame::from_bytes(bytes), size);
+                    drop(permit);
                 });
             }
-            Some(frame) => self.route(share, frame, size),
+            Some(frame) => self.route(quota, frame, size),
         }
     }
 
-    fn route(self: &Arc<Self>, share: &Arc<Share>, frame: Result<Frame, DecodeError>, size: usize) {
-        let peer = share.peer;
+    fn route(
+        self: &Arc<Self>,
+        quota: &Arc<PeerQuota>,
+        frame: Result<Frame, DecodeError>,
+        size: usize,
+    ) {
+        let peer = quota.peer;
         let frame = match frame {
-            Ok(frame) if share.toll.lock().admits(self.workers.now(), &frame) => frame,
+            Ok(frame) if quota.rate_limiter.lock().admits(self.workers.now(), &frame) => frame,
             Ok(_) => return,
             Err(error) => return tracing::debug!(peer, %error, "a peer sent a malformed frame"),
         };
@@ -92,32 +99,33 @@ impl Router {
                     self.status.on_vote(peer, &message);
                 }
                 // A message about a decided view would wake the engine's thread for nothing.
-                let view = claimed_view(channel, &message, self.shares.len() + 1);
+                let view = claimed_view(channel, &message, self.quotas.len() + 1);
                 let decided = self.decisions.borrow().as_ref().map_or(0, Decision::view);
                 if view.is_none_or(|view| view > decided) {
-                    self.inlets.deliver(channel, peer, message);
+                    self.inbound.deliver(channel, peer, message);
                 }
             }
-            Frame::Block(block) => self.on_block(share, Arc::unwrap_or_clone(block), size),
-            Frame::Outline(digest, outline) => self.on_outline(share, digest, *outline, size),
-            Frame::Wanted(digest) => self.send_block(share, digest),
+            Frame::Block(block) => self.on_block(quota, Arc::unwrap_or_clone(block), size),
+            Frame::Outline(digest, compact) => self.on_compact_block(quota, digest, *compact, size),
+            Frame::Wanted(digest) => self.send_block(quota, digest),
             Frame::Signature { height, signature, again } => {
                 if height > self.progress.sealed_height() {
-                    let _ =
-                        self.sealer.try_send(finality::Input::Signature(peer, height, signature));
+                    let _ = self
+                        .sealer
+                        .try_send(finality::SealerInput::Signature(peer, height, signature));
                 } else if again {
-                    self.send_proof(share, height);
+                    self.send_proof(quota, height);
                 }
             }
             Frame::Proof(proof) => {
-                let _ = self.sealer.try_send(finality::Input::Proof(proof));
+                let _ = self.sealer.try_send(finality::SealerInput::Proof(proof));
             }
-            Frame::Ask(number, Question::Status(greeting)) => {
-                let status = Answer::Status(self.status.respond(peer, greeting));
+            Frame::Ask(number, Question::Status(nonce)) => {
+                let status = Answer::Status(self.status.respond(peer, nonce));
                 self.peers.send([peer], &Frame::Answer(number, status));
             }
             Frame::Ask(number, Question::Transfer(request)) => {
-                self.on_worker(share, move |router| {
+                self.on_worker(quota, move |router| {
                     match state_sync::serve(&router.ledger.store, &request).map(Answer::Transfer) {
                         Ok(answer) => router.peers.send([peer], &Frame::Answer(number, answer)),
                         Err(error) => router.ledger.fail(error),
@@ -128,41 +136,41 @@ impl Router {
         }
     }
 
-    fn on_block(self: &Arc<Self>, share: &Share, block: Block, size: usize) {
-        let (peer, Some(lease)) = (share.peer, share.blocks.lease(size)) else { return };
-        if Candidate::is_heavy(&block) {
-            self.on_worker(share, move |router| router.offer(peer, block, lease));
+    fn on_block(self: &Arc<Self>, quota: &PeerQuota, block: Block, size: usize) {
+        let (peer, Some(permit)) = (quota.peer, quota.blocks.try_acquire(size)) else { return };
+        if Candidate::is_slow_to_check(&block) {
+            self.on_worker(quota, move |router| router.offer(peer, block, permit));
         } else {
-            self.offer(peer, block, lease);
+            self.offer(peer, block, permit);
         }
     }
 
     /// Serves a block by digest, from the store or else from the consensus driver. The driver
     /// forgets a block once it is executed, but until it is sealed a peer that missed it cannot
     /// fetch it by height.
-    fn send_block(self: &Arc<Self>, share: &Arc<Share>, digest: Digest) {
-        let asker = share.clone();
-        self.on_worker(share, move |router| match router.ledger.store.block(&digest) {
-            Ok(Some(block)) => router.peers.send([asker.peer], &Frame::Block(block.into())),
-            Ok(None) => drop(router.orderer.try_send(Arrival::Wanted(asker, digest))),
+    fn send_block(self: &Arc<Self>, quota: &Arc<PeerQuota>, digest: Digest) {
+        let requester = quota.clone();
+        self.on_worker(quota, move |router| match router.ledger.store.block(&digest) {
+            Ok(Some(block)) => router.peers.send([requester.peer], &Frame::Block(block.into())),
+            Ok(None) => drop(router.driver.try_send(Arrival::Wanted(requester, digest))),
             Err(error) => router.ledger.fail(error),
         });
     }
 
     /// Rebuilds a compact block from the mempool, retrying briefly while its messages may still be
     /// in flight. After that, it requests the full block from the leader.
-    fn on_outline(
+    fn on_compact_block(
         self: &Arc<Self>,
-        share: &Share,
+        quota: &PeerQuota,
         digest: Digest,
-        outline: CompactBlock,
+        compact: CompactBlock,
         size: usize,
     ) {
-        let leases = share.chores.lease(1).zip(share.blocks.lease(size));
-        let Some((turn, lease)) = leases.filter(|_| outline.fits()) else { return };
-        let (router, peer) = (self.clone(), share.peer);
+        let permits = quota.threads.try_acquire(1).zip(quota.blocks.try_acquire(size));
+        let Some((thread, permit)) = permits.filter(|_| compact.fits()) else { return };
+        let (router, peer) = (self.clone(), quota.peer);
         self.workers.spawn(async move {
-            let (_turn, mut unfilled) = (turn, (outline, lease));
+            let (_thread, mut unfilled) = (thread, (compact, permit));
             let until = router.workers.now() + router.pacemaker.lock().fetch_delay();
             while router.workers.now() < until {
                 let filler = router.clone();
@@ -175,15 +183,15 @@ impl Router {
                 });
                 let Some(again) = fill.await else { return };
                 unfilled = again;
-                router.workers.sleep(TIMERS.outline_retry).await;
+                router.workers.sleep(TIMERS.compact_block_retry).await;
             }
             router.peers.send([peer], &Frame::Wanted(digest));
         });
     }
 
-    fn send_proof(self: &Arc<Self>, share: &Share, height: Height) {
-        let peer = share.peer;
-        self.on_worker(share, move |router| match router.ledger.stored_proof(height) {
+    fn send_proof(self: &Arc<Self>, quota: &PeerQuota, height: Height) {
+        let peer = quota.peer;
+        self.on_worker(quota, move |router| match router.ledger.stored_proof(height) {
             Ok(Some(proof)) => {
                 router.peers.send([peer], &Frame::Proof(proof.proof().clone().into()))
             }
@@ -192,21 +200,21 @@ impl Router {
         });
     }
 
-    fn offer(&self, peer: u16, block: Block, lease: Lease) {
+    fn offer(&self, peer: u16, block: Block, permit: Permit) {
         if !block_limits::fits(&block) {
             return tracing::debug!(peer, "a peer sent a block that is too large");
         }
         match Candidate::new(&self.mempool, block) {
             Ok(candidate) => {
-                drop(self.orderer.try_send(Arrival::Offered(peer, candidate.into(), lease)))
+                drop(self.driver.try_send(Arrival::Offered(peer, candidate.into(), permit)))
             }
-            Err(refusal) => tracing::debug!(peer, %refusal, "a peer sent a false block"),
+            Err(error) => tracing::debug!(peer, %error, "a peer sent an invalid block"),
         }
     }
 
     /// Runs `work` on a worker thread, or drops it if the peer has used up its threads.
-    fn on_worker(self: &Arc<Self>, share: &Share, work: impl FnOnce(&Self) + Send + 'static) {
+    fn on_worker(self: &Arc<Self>, quota: &PeerQuota, work: impl FnOnce(&Self) + Send + 'static) {
         let router = self.clone();
-        share.chores.start(&self.workers, move || work(&router));
+        quota.threads.start(&self.workers, move || work(&router));
     }
 }

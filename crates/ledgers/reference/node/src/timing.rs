@@ -87,12 +87,12 @@ pub struct Timers {
     pub restart_wait_in_doubt: Duration,
     /// The time without a decision after which the ledger counts as stalled. By then relayers have
     /// reached every replica that restarted together with this one.
-    pub still_ledger_wait: Duration,
+    pub stalled_ledger_wait: Duration,
     /// How often the metrics are refreshed.
     pub metrics_interval: Duration,
     /// The interval between attempts to rebuild a compact block whose messages have not all
     /// arrived.
-    pub outline_retry: Duration,
+    pub compact_block_retry: Duration,
     /// How often a header's signature is resent while its finality proof is incomplete.
     pub signature_retry: Duration,
     /// The burst allowance of the per-peer rate limiter, as time at the full rate.
@@ -111,9 +111,9 @@ pub const TIMERS: Timers = Timers {
     join_poll: Duration::from_millis(10),
     restart_wait: Duration::from_millis(900),
     restart_wait_in_doubt: Duration::from_secs(3),
-    still_ledger_wait: Duration::from_millis(200),
+    stalled_ledger_wait: Duration::from_millis(200),
     metrics_interval: Duration::from_millis(250),
-    outline_retry: Duration::from_millis(2),
+    compact_block_retry: Duration::from_millis(2),
     signature_retry: Duration::from_millis(100),
     peer_burst: Duration::from_millis(64),
 };

@@ -19,19 +19,20 @@ use crate::clock::LedgerClock;
 use crate::consensus::driver::{ConsensusDriver, Dependencies};
 use crate::consensus::pacemaker::Pacemaker;
 use crate::consensus::simplex::{
-    Application, ConsensusWal, Decision, Engine, EngineClock, Inlets, Reports, SigningScheme,
+    ActivityReporter, Application, ConsensusWal, Decision, Engine, EngineClock, InboundQueues,
+    SigningScheme,
 };
 use crate::error::FatalError;
 use crate::execution::candidate::Candidate;
 use crate::execution::committer::{Committer, MAX_BATCH, Timings};
-use crate::execution::executor::{Executor, open_books, view_at};
+use crate::execution::executor::{Executor, load_state, view_at};
 use crate::execution::finality::Sealer;
 use crate::execution::waste_limit::WasteLimiter;
 use crate::ledger::Ledger;
 use crate::maintenance::Maintenance;
 use crate::mempool::Mempool;
 use crate::p2p::peers::{Links, Peers};
-use crate::p2p::quota::Share;
+use crate::p2p::quota::PeerQuota;
 use crate::progress::{Progress, Wakeups};
 use crate::reason_counter::Reasons;
 use crate::replica::Replica;
@@ -53,7 +54,7 @@ pub struct Setup {
     /// The store of blocks, history and snapshots.
     pub store: Store,
     /// The consensus write-ahead log.
-    pub journal: ConsensusWal,
+    pub wal: ConsensusWal,
     /// The outbound links to the peers.
     pub links: Arc<dyn Links>,
     /// The messages from the peers, each with its sender's index.
@@ -72,17 +73,17 @@ impl Replica {
         mut context: R,
         setup: Setup,
     ) -> Result<(Self, impl Future<Output = FatalError> + Send + use<R>), FatalError> {
-        let Setup { charter, key, store, journal, links, inbox, validators, timings } = setup;
+        let Setup { charter, key, store, wal, links, inbox, validators, timings } = setup;
         let (genesis, id) = (&charter.genesis, charter.ledger);
         let replicas = &genesis.ledger(id)?.replicas;
         let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
-        let (Some((me, _)), Some(seats)) = (me, SigningScheme::new(genesis, id, &key)) else {
+        let (Some((me, _)), Some(scheme)) = (me, SigningScheme::new(genesis, id, &key)) else {
             return Err(FatalError::ForeignKey(id));
         };
         let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
-        let state = open_books(&charter, &store)?;
+        let state = load_state(&charter, &store)?;
         let view = view_at(&store, state.header().height)?;
-        let decisions = watch::Sender::new(stored_decision(&store, &seats, &mut context)?);
+        let decisions = watch::Sender::new(stored_decision(&store, &scheme, &mut context)?);
         let (nonce, mut secret) = (context.next_u64(), [0; 32]);
         context.fill_bytes(&mut secret);
         let (fatal_errors, mut failed) = mpsc::channel(1);
@@ -125,15 +126,15 @@ impl Replica {
         let pipeline = Pipeline {
             replica: replica.clone(),
             key,
-            seats,
-            wal: journal,
+            scheme,
+            wal,
             inbox,
             timings,
             timing,
             decisions,
             findings,
         };
-        let pipeline = context.child("life").spawn(|context| pipeline.run(context));
+        let pipeline = context.child("pipeline").spawn(|context| pipeline.run(context));
         let failure = async move {
             tokio::select! {
                 biased;
@@ -149,7 +150,7 @@ impl Replica {
 struct Pipeline {
     replica: Replica,
     key: SigningKey,
-    seats: SigningScheme,
+    scheme: SigningScheme,
     wal: ConsensusWal,
     inbox: mpsc::Receiver<(u16, Bytes)>,
     timings: Timings,
@@ -161,7 +162,7 @@ struct Pipeline {
 impl Pipeline {
     /// Starts the tasks, and returns when an essential one ends.
     async fn run(self, context: impl Runtime) -> Result<Infallible, FatalError> {
-        let Self { replica, key, seats, wal, inbox, timings, timing, decisions, findings } = self;
+        let Self { replica, key, scheme, wal, inbox, timings, timing, decisions, findings } = self;
         let Replica {
             ledger, mempool, progress, pacemaker, wakeups, peers, clock, workers, ..
         } = &replica;
@@ -171,7 +172,7 @@ impl Pipeline {
         let (to_executor, jobs) = mpsc::channel(MAX_BATCH);
         let (to_committer, commits) = mpsc::channel(MAX_BATCH);
         let (from_engine, requests) = mpsc::channel(64);
-        let (inlets, engine_clock) = (Inlets::default(), EngineClock::new(workers.clone()));
+        let (inbound, engine_clock) = (InboundQueues::default(), EngineClock::new(workers.clone()));
         let waste = Arc::new(Mutex::new(WasteLimiter::new(peers.others().count() + 1)));
 
         let sealer = Sealer::new(
@@ -199,10 +200,10 @@ impl Pipeline {
                 decisions: decisions.subscribe(),
                 votes: Mutex::default(),
             },
-            inlets: inlets.clone(),
-            orderer: to_driver,
+            inbound: inbound.clone(),
+            driver: to_driver,
             sealer: to_sealer.clone(),
-            shares: peers.others().map(|peer| (peer, Share::new(peer).into())).collect(),
+            quotas: peers.others().map(|peer| (peer, PeerQuota::new(peer).into())).collect(),
         });
         context.child("route").spawn(|_| router.run(inbox));
 
@@ -234,7 +235,7 @@ impl Pipeline {
             executor.run(context, jobs).await
         });
         if has_replayed.await.is_err() {
-            return Err(why(executor.await));
+            return Err(cause_of(executor.await));
         }
 
         let stored = ledger.store.unsettled_blocks()?.into_iter();
@@ -254,7 +255,7 @@ impl Pipeline {
             workers: workers.clone(),
             timing,
         };
-        let reports = Reports {
+        let reporter = ActivityReporter {
             application: Application::new(from_engine, decisions.clone()),
             pacemaker: pacemaker.clone(),
             wakeups: wakeups.clone(),
@@ -262,7 +263,7 @@ impl Pipeline {
             clock: clock.clone(),
         };
         let engine =
-            Engine { seats, wal: wal.clone(), inlets, clock: engine_clock, reports, timing };
+            Engine { scheme, wal: wal.clone(), inbound, clock: engine_clock, reporter, timing };
         let rejoin = Rejoin {
             ledger: ledger.clone(),
             progress: progress.clone(),
@@ -271,8 +272,8 @@ impl Pipeline {
         };
         let jobs = to_executor.clone();
         // The driver and the engine mostly answer each other, so they share a thread.
-        let consensus = context.child("order").dedicated().spawn(|context| async move {
-            let engine = rejoin.run(context.child("join"), engine);
+        let consensus = context.child("consensus").dedicated().spawn(|context| async move {
+            let engine = rejoin.run(context.child("rejoin"), engine);
             let driver = ConsensusDriver::new(context, deps, jobs, stored);
             tokio::select! {
                 biased;
@@ -284,14 +285,14 @@ impl Pipeline {
         for peer in peers.others() {
             let (peers, progress) = (peers.clone(), progress.clone());
             context
-                .child("poll")
+                .child("status")
                 .spawn(move |context| status::poll(context, peers, progress, peer));
         }
         let handle = replica.clone();
-        context.child("follow").spawn(|context| {
+        context.child("catch_up").spawn(|context| {
             let Replica { ledger, mempool, progress, peers, workers, .. } = handle;
-            let (orderer, executor) = (from_catch_up, to_executor);
-            CatchUp { context, ledger, mempool, progress, peers, workers, orderer, executor }.run()
+            let (driver, executor) = (from_catch_up, to_executor);
+            CatchUp { context, ledger, mempool, progress, peers, workers, driver, executor }.run()
         });
         let maintenance = Maintenance {
             ledger: ledger.clone(),
@@ -303,16 +304,16 @@ impl Pipeline {
             scrub_passes: replica.scrub_passes.clone(),
         };
         let maintenance =
-            context.child("tend").dedicated().spawn(|context| maintenance.run(context));
+            context.child("maintenance").dedicated().spawn(|context| maintenance.run(context));
 
         Err(tokio::select! {
             biased;
             // The committer ends when the executor does, and the executor has the cause.
-            ended = executor => why(ended),
-            ended = committer => why(ended),
-            ended = sealer => why(ended),
-            ended = maintenance => why(ended),
-            cause = wal.failure() => FatalError::Journal(cause),
+            ended = executor => cause_of(ended),
+            ended = committer => cause_of(ended),
+            ended = sealer => cause_of(ended),
+            ended = maintenance => cause_of(ended),
+            cause = wal.failure() => FatalError::Wal(cause),
             _ = consensus => FatalError::Stopped,
         })
     }
@@ -326,16 +327,16 @@ impl Pipeline {
 /// ones.
 pub fn stored_decision(
     store: &Store,
-    seats: &SigningScheme,
+    scheme: &SigningScheme,
     rng: &mut impl Runtime,
 ) -> Result<Option<Decision>, FatalError> {
     let bytes = store.decision(store.committed())?.here();
-    let Some(decision) = bytes.and_then(|bytes| seats.read_decision(rng, bytes)) else {
+    let Some(decision) = bytes.and_then(|bytes| scheme.read_decision(rng, bytes)) else {
         return Ok(None);
     };
     Ok(store.block(&decision.block())?.map(|_| decision))
 }
 
-fn why(ended: Result<Result<(), FatalError>, commonware_runtime::Error>) -> FatalError {
+fn cause_of(ended: Result<Result<(), FatalError>, commonware_runtime::Error>) -> FatalError {
     ended.ok().and_then(Result::err).unwrap_or(FatalError::Stopped)
 }

@@ -20,7 +20,7 @@ use crate::{Error, File, Result};
 pub const OVERHEAD: usize = 20;
 
 /// A length above this is checked against the file's size before memory is allocated for it.
-const MODEST: usize = 1 << 20;
+const LARGE_READ: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct Frames {
@@ -43,9 +43,9 @@ impl FrameHeader {
 }
 
 impl Frames {
-    pub fn new(volume: Volume, name: &str, file: Arc<dyn File>, salt: u64) -> Self {
+    fn new(volume: Volume, name: &str, file: Arc<dyn File>) -> Self {
         let mut key = Hasher::new();
-        key.update(&salt.to_be_bytes());
+        key.update(&volume.salt.to_be_bytes());
         key.update(name.as_bytes());
         Self { volume, name: name.to_owned(), file, key }
     }
@@ -103,8 +103,8 @@ impl Frames {
 
     /// Reads raw bytes, without verifying a checksum.
     pub fn bytes(&self, offset: u64, length: usize) -> Result<Bytes> {
-        let absurd = offset > u64::MAX / 4;
-        if absurd || length > MODEST && offset + length as u64 > self.size()? {
+        let is_out_of_range = offset > u64::MAX / 4;
+        if is_out_of_range || length > LARGE_READ && offset + length as u64 > self.size()? {
             return Err(self.damaged(offset));
         }
         let mut buffer = vec![0; length];
@@ -136,5 +136,18 @@ impl Frames {
 
     pub fn sync(&self) -> Result<()> {
         self.volume.change(&self.name, |_| self.file.sync())
+    }
+}
+
+impl Volume {
+    pub fn open(&self, name: &str) -> Result<Frames> {
+        let file = self.disk().open(name).map_err(|cause| Error::reading(name, cause))?;
+        Ok(Frames::new(self.clone(), name, file))
+    }
+
+    /// Creates a file as `working_name`, with checksums for its final name, `name`.
+    pub fn create(&self, name: &str, working_name: &str) -> Result<Frames> {
+        let file = self.change(name, |disk| disk.create(working_name))?;
+        Ok(Frames::new(self.clone(), name, file))
     }
 }

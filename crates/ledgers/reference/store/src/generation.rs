@@ -8,8 +8,8 @@ use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
 use crate::history::History;
 use crate::outbox::{self, LaneLog, Mark};
-use crate::snapshots::{Manifest, Pace, Snapshots};
-use crate::volume::{LASTING, Volume};
+use crate::snapshots::{Manifest, Snapshots, WriteSpeed};
+use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
 pub struct Generation {
@@ -29,7 +29,7 @@ impl Generation {
             .map(|destination| Lane { source: options.ledger, destination: LedgerId(destination) });
         let marks = match snapshots.newest() {
             Some(newest) => newest.marks()?,
-            None if volume.generation == LASTING + 1 && history.view().oldest() == Height(1) => {
+            None if volume.generation == PERMANENT + 1 && history.view().oldest() == Height(1) => {
                 lanes.clone().map(|lane| Mark::at(lane, Frontier::new())).collect()
             }
             None => return Err(corrupt("neither a snapshot nor the first block is there")),
@@ -85,7 +85,7 @@ impl Generation {
         self.lanes.iter().map(LaneLog::sync).collect()
     }
 
-    pub fn save_snapshot(&self, height: Height, books: &[u8]) -> Result<()> {
+    pub fn save_snapshot(&self, height: Height, state: &[u8]) -> Result<()> {
         if self.snapshots.newest().is_some_and(|newest| newest.manifest.height >= height) {
             return Ok(());
         }
@@ -99,8 +99,8 @@ impl Generation {
         // Replay begins after the snapshot, so an earlier finality proof that was lost would never
         // be rebuilt.
         self.history.sync()?;
-        let manifest = Manifest::new(height, header.digest(), acknowledged, books);
-        self.snapshots.save(&manifest, books, &self.sync_lanes()?, Pace::Leisurely)
+        let manifest = Manifest::new(height, header.digest(), acknowledged, state);
+        self.snapshots.save(&manifest, state, &self.sync_lanes()?, WriteSpeed::Throttled)
     }
 
     /// Prunes the history that is older than both `horizon_ms` and the older snapshot. A message is

@@ -8,7 +8,7 @@
 use tidewater_protocol::{LedgerId, NetworkId, canonical};
 
 use crate::log::{DRAFT, Log};
-use crate::volume::{self, Kind, LASTING, Volume};
+use crate::volume::{self, Kind, PERMANENT, Volume};
 use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
@@ -32,7 +32,7 @@ impl Identity {
         let (network, ledger) = (options.network, options.ledger);
         if !names.iter().any(|name| volume::parse(name).is_some()) {
             let salt = root.change(&name, |disk| Ok(disk.salt()))?;
-            let identity = Self { network, ledger, salt, generation: LASTING + 1 };
+            let identity = Self { network, ledger, salt, generation: PERMANENT + 1 };
             return identity.save(root).map(|()| identity);
         }
         let found = Self::salvage(root, options)?;

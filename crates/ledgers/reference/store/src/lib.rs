@@ -4,7 +4,7 @@
 //!
 //! | module | keeps | synced |
 //! | --- | --- | --- |
-//! | `blocks` | every block that the replica voted for | before the vote |
+//! | `block_log` | every block that the replica voted for | before the vote |
 //! | `history` | each final block's events and finality proof, and the indexes | before any receipt |
 //! | `outbox` | each outbound lane's messages and Merkle tree | lazily: replay rebuilds it |
 //! | `snapshots` | the ledger state at two recent heights | in the background |
@@ -13,7 +13,7 @@
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
-mod blocks;
+mod block_log;
 mod disk;
 mod error;
 mod frame;
@@ -22,6 +22,8 @@ mod history;
 mod identity;
 mod log;
 mod lookup;
+mod open;
+mod options;
 mod outbox;
 mod quarantine;
 mod queries;
@@ -34,6 +36,7 @@ mod volume;
 pub use disk::{Disk, Fault, File, Folder, MemoryDisk};
 pub use error::{Error, Result};
 pub use lookup::{Lookup, Notice, Notices, Record};
+pub use options::Options;
 pub use quarantine::Salvageable;
 pub use scrub::Scrubber;
-pub use store::{Options, Store};
+pub use store::Store;

@@ -17,10 +17,10 @@ use crate::{Error, Result};
 pub const DRAFT: &str = ".draft";
 
 /// The write buffer shrinks back to this size when writes become small again.
-const KEPT_BUFFER: usize = 256 << 10;
+const RETAINED_BUFFER_BYTES: usize = 256 << 10;
 
 /// The unsynced bytes after which a large file is synced: about a millisecond of disk time.
-const BURDEN: u64 = 256 << 10;
+const SYNC_BYTES: u64 = 256 << 10;
 
 pub struct Log {
     pub frames: Frames,
@@ -45,12 +45,12 @@ impl Log {
     /// Recovers a log after a crash: visits each frame with its offset, and truncates a torn tail.
     pub fn recover(frames: Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<Self> {
         let (contents, end) = walk(&frames, visit)?;
-        let vouches = |at: usize| {
+        let proves_synced = |at: usize| {
             frames
                 .header(at as u64, &contents[at..])
                 .is_some_and(|later| later.durable > end as u64)
         };
-        if end == 0 || (end..contents.len()).any(vouches) {
+        if end == 0 || (end..contents.len()).any(proves_synced) {
             return Err(frames.damaged(end as u64));
         }
         frames.cut(end as u64)?;
@@ -101,7 +101,7 @@ impl Log {
         if !self.pending.is_empty() {
             self.frames.write(self.written, &self.pending)?;
             self.written = self.end();
-            self.pending.shrink_to(KEPT_BUFFER.max(4 * self.pending.len()));
+            self.pending.shrink_to(RETAINED_BUFFER_BYTES.max(4 * self.pending.len()));
             self.pending.clear();
         }
         Ok(())
@@ -109,7 +109,7 @@ impl Log {
 
     /// Syncs a large file in steps as it grows, so that no other writer waits for all of it.
     pub fn sync_if_burdened(&mut self) -> Result<()> {
-        if self.end() - self.durable >= BURDEN { self.sync_contents() } else { Ok(()) }
+        if self.end() - self.durable >= SYNC_BYTES { self.sync_contents() } else { Ok(()) }
     }
 
     fn sync_contents(&mut self) -> Result<()> {

@@ -10,25 +10,19 @@ use std::sync::Arc;
 
 use tidewater_protocol::Height;
 
-use crate::blocks::Blocks;
+use crate::block_log::BlockLog;
 use crate::disk::ReadOnly;
 use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::outbox::LaneLog;
-use crate::volume::{self, LASTING, Volume};
+use crate::store::Quarantined;
+use crate::volume::{self, PERMANENT, Volume};
 use crate::{Disk, Error, Lookup, Options, Result, Store};
 
 const PREFIX: &str = "damaged-";
 
 /// The limit on quarantined stores. A disk that reaches it is failing, and must not be filled up.
-const MOST_QUARANTINED: usize = 4;
-
-/// The readable remains of one damaged store.
-pub struct Quarantined {
-    number: u64,
-    /// The store, or `None` if it cannot be opened at all.
-    pub store: Option<Store>,
-}
+const MAX_QUARANTINED: usize = 4;
 
 /// The newest data that a replica's quarantined stores can supply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,7 +75,7 @@ fn salvage(root: Volume, options: Options) -> Result<Store> {
     let identity = Identity::salvage(&root, &options)?;
     let current = Generation::salvage(root.with(identity.generation, identity.salt), options)?;
     let sealed = Height(current.history.view().first_unsealed.0 - 1);
-    let blocks = Blocks::salvage(root.with(LASTING, identity.salt), sealed)?;
+    let blocks = BlockLog::salvage(root.with(PERMANENT, identity.salt), sealed)?;
     Ok(Store::assemble(options, identity, root, blocks, current))
 }
 
@@ -101,7 +95,7 @@ impl Store {
         let number = match earlier.last() {
             // A crash interrupted the last quarantine, so this one completes it.
             Some(&last) if !live.iter().any(is_identity) && is_free(last) => last,
-            _ if earlier.len() >= MOST_QUARANTINED => return Err(Error::FailingDisk),
+            _ if earlier.len() >= MAX_QUARANTINED => return Err(Error::FailingDisk),
             last => last.map_or(1, |last| last + 1),
         };
         live.into_iter().try_for_each(|name| {
@@ -121,7 +115,7 @@ impl Store {
 
     /// Copies the unsealed blocks from the quarantined stores. The replica may have voted for them,
     /// and they cannot be fetched by height.
-    pub(crate) fn keep_unsealed_of_quarantined(&self) -> Result<()> {
+    pub(crate) fn recover_unsealed_blocks(&self) -> Result<()> {
         for old in self.quarantined.read().iter().flat_map(|it| &it.store) {
             self.keep_blocks(&old.blocks.intact_above(self.committed()))?;
         }

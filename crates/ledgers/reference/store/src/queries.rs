@@ -8,7 +8,7 @@ use tidewater_ledger_state::{AccountId, Block};
 use tidewater_protocol::{BatchWithProof, ConsistencyProof, Digest, Header, Height, SignedHeader};
 use tidewater_protocol::{LedgerId, Sequence};
 
-use crate::history::{Key, Stored, View};
+use crate::history::{HistoryView, Key, StoredCommit};
 use crate::outbox::Reader;
 use crate::{Lookup, Notice, Notices, Record, Result, Store};
 
@@ -37,7 +37,7 @@ impl Store {
     pub fn latest_snapshot(&self) -> Result<Option<(Height, Bytes)>> {
         self.root.read(|| {
             let newest = self.current().snapshots.newest();
-            newest.map(|snapshot| Ok((snapshot.manifest.height, snapshot.books()?))).transpose()
+            newest.map(|snapshot| Ok((snapshot.manifest.height, snapshot.state()?))).transpose()
         })
     }
 
@@ -48,8 +48,8 @@ impl Store {
 
     /// Finds a block by digest, among the uncommitted and recently committed blocks.
     pub fn block(&self, digest: &Digest) -> Result<Option<Block>> {
-        self.ask(|view| match self.blocks.place(digest) {
-            Some(place) => self.blocks.read(place, digest).map(Some),
+        self.query_history(|view| match self.blocks.location(digest) {
+            Some(location) => self.blocks.read(location, digest).map(Some),
             None => {
                 let tip = view.stored(view.committed)?.here();
                 let tip = tip.filter(|tip| tip.commit.header.block == *digest);
@@ -60,22 +60,22 @@ impl Store {
 
     /// The final block at a height.
     pub fn block_at(&self, height: Height) -> Result<Lookup<Block>> {
-        self.ask(|view| view.stored(height)?.try_map(|stored| self.block_of(&stored)))
+        self.query_history(|view| view.stored(height)?.try_map(|stored| self.block_of(&stored)))
     }
 
     /// The header at a height.
     pub fn header(&self, height: Height) -> Result<Lookup<Header>> {
-        self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.header)))
+        self.query_history(|view| Ok(view.stored(height)?.map(|stored| stored.commit.header)))
     }
 
     /// The decision that was committed with the block at a height. It may be empty.
     pub fn decision(&self, height: Height) -> Result<Lookup<Bytes>> {
-        self.ask(|view| Ok(view.stored(height)?.map(|stored| stored.commit.decision)))
+        self.query_history(|view| Ok(view.stored(height)?.map(|stored| stored.commit.decision)))
     }
 
     /// The finality proof at a height, which is `NotYet` until it is sealed.
     pub fn finality(&self, height: Height) -> Result<Lookup<SignedHeader>> {
-        self.ask(|view| {
+        self.query_history(|view| {
             let stored = view.stored(height)?;
             stored
                 .and_then(|stored| Ok(sealed(view, &stored)?.map_or(Lookup::NotYet, Lookup::Found)))
@@ -84,7 +84,7 @@ impl Store {
 
     /// The header, finality proof and events at a height.
     pub fn record(&self, height: Height) -> Result<Lookup<Record>> {
-        self.ask(|view| {
+        self.query_history(|view| {
             view.stored(height)?.try_map(|stored| {
                 let (finality, entries) = (sealed(view, &stored)?, stored.outcomes()?.entries);
                 Ok(Record { header: stored.commit.header, finality, entries })
@@ -95,17 +95,17 @@ impl Store {
     /// The height that used a nonce. Once any history is pruned, a miss is `Pruned`, because only
     /// the ledger state knows whether the nonce was ever used.
     pub fn find_transaction(&self, account: AccountId, nonce: u64) -> Result<Lookup<Height>> {
-        self.ask(|view| view.find(Key::nonce(account, nonce)))
+        self.query_history(|view| view.find(Key::nonce(account, nonce)))
     }
 
     /// The height with a transaction's event. Once any history is pruned, a miss is `Pruned`.
     pub fn find_transaction_id(&self, id: &Digest) -> Result<Lookup<Height>> {
-        self.ask(|view| view.find(Key::transaction(id)))
+        self.query_history(|view| view.find(Key::transaction(id)))
     }
 
     /// The height that applied an inbound message.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
-        self.ask(|view| view.find_applied(source, sequence))
+        self.query_history(|view| view.find_applied(source, sequence))
     }
 
     /// The height that applied an inbound message which the cursor only skipped at height `passed`,
@@ -116,12 +116,12 @@ impl Store {
         sequence: Sequence,
         passed: Height,
     ) -> Result<Lookup<Height>> {
-        self.ask(|view| view.find_applied_earlier(source, sequence, passed))
+        self.query_history(|view| view.find_applied_earlier(source, sequence, passed))
     }
 
     /// The height that put a message in an outbound lane.
     pub fn find_sent(&self, destination: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
-        self.ask(|view| view.find_sent(destination, sequence))
+        self.query_history(|view| view.find_sent(destination, sequence))
     }
 
     /// The first `limit` notices of `account` after the position `after`.
@@ -131,7 +131,7 @@ impl Store {
         after: Option<Notice>,
         limit: usize,
     ) -> Result<Notices> {
-        self.ask(|view| view.notices(account, after, limit))
+        self.query_history(|view| view.notices(account, after, limit))
     }
 
     /// A prefix of `range`, with a range proof for the lane at `size`. It has as many messages as
@@ -156,14 +156,14 @@ impl Store {
         self.ask_lane(destination, |lane| lane.consistency(old, new))
     }
 
-    fn block_of(&self, stored: &Stored) -> Result<Block> {
-        match stored.commit.kept {
-            Some(place) => self.blocks.read(place, &stored.commit.header.block),
+    fn block_of(&self, stored: &StoredCommit) -> Result<Block> {
+        match stored.commit.location {
+            Some(location) => self.blocks.read(location, &stored.commit.header.block),
             None => stored.fetched_block(),
         }
     }
 
-    fn ask<T>(&self, query: impl Fn(&View) -> Result<T>) -> Result<T> {
+    fn query_history<T>(&self, query: impl Fn(&HistoryView) -> Result<T>) -> Result<T> {
         self.root.read(|| query(&self.current().history.view()))
     }
 
@@ -179,7 +179,7 @@ impl Store {
     }
 }
 
-fn sealed(view: &View, stored: &Stored) -> Result<Option<SignedHeader>> {
+fn sealed(view: &HistoryView, stored: &StoredCommit) -> Result<Option<SignedHeader>> {
     let header = &stored.commit.header;
     let signatures = view.signatures(header.height)?;
     Ok(signatures.map(|signatures| SignedHeader { header: header.clone(), signatures }))

@@ -7,7 +7,7 @@
 use bytes::Buf;
 
 use crate::frame::{Frames, OVERHEAD};
-use crate::volume::{self, LASTING, Volume};
+use crate::volume::{self, PERMANENT, Volume};
 use crate::{Error, Result, Store};
 
 /// The budget that opening a file uses, in bytes.
@@ -38,7 +38,7 @@ impl Scrubber {
         for name in names.iter().filter(|name| **name >= self.file) {
             let volume = match volume::parse(name) {
                 Some(("identity", ..)) => store.root.clone(),
-                Some((_, LASTING, _)) => store.blocks.volume().clone(),
+                Some((_, PERMANENT, _)) => store.blocks.volume().clone(),
                 Some((_, it, _)) if it == current.volume.generation => current.volume.clone(),
                 _ => continue,
             };
@@ -124,8 +124,8 @@ fn offsets(
     for mut entry in file.bytes(start, count as usize * 8)?.chunks(8) {
         let offset = entry.get_u64();
         let header = pages.bytes(offset, OVERHEAD)?;
-        let astray = || Error::corrupt(&file.name, format!("no page begins at byte {offset}"));
-        pages.header(offset, &header).ok_or_else(astray)?;
+        let misplaced = || Error::corrupt(&file.name, format!("no page begins at byte {offset}"));
+        pages.header(offset, &header).ok_or_else(misplaced)?;
     }
     Ok((start + count * 8, count == rest))
 }

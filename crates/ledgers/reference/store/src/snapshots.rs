@@ -18,7 +18,7 @@ use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
 /// The number of snapshots kept. A peer can download the older one until the next is saved.
-pub const KEPT: usize = 2;
+pub const SNAPSHOTS_KEPT: usize = 2;
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -26,13 +26,13 @@ const CHUNK_BYTES: usize = 256 << 10;
 /// save at about the same time, so the pauses leave the disk free for their blocks. The limit ends
 /// each save long before the next is due.
 const PAUSE: Duration = Duration::from_millis(80);
-const ALL_PAUSES: Duration = Duration::from_secs(6);
+const MAX_TOTAL_PAUSE: Duration = Duration::from_secs(6);
 
 /// Whether a snapshot is saved at full speed, or with pauses.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Pace {
-    Hurried,
-    Leisurely,
+pub enum WriteSpeed {
+    Full,
+    Throttled,
 }
 
 /// The description of a snapshot. Once it is trusted, the chunks and lanes can be verified against
@@ -58,10 +58,10 @@ impl Manifest {
         height: Height,
         header: Digest,
         acknowledged: Vec<u64>,
-        books: &[u8],
+        state: &[u8],
     ) -> Self {
-        let chunks = books.chunks(CHUNK_BYTES).map(Digest::of).collect();
-        Self { height, header, acknowledged, length: books.len() as u64, chunks }
+        let chunks = state.chunks(CHUNK_BYTES).map(Digest::of).collect();
+        Self { height, header, acknowledged, length: state.len() as u64, chunks }
     }
 }
 
@@ -85,13 +85,13 @@ impl Snapshot {
         exists.then(|| Ok(self.file.payload(offset)?.0)).transpose()
     }
 
-    pub fn books(&self) -> Result<Bytes> {
-        let mut books = Vec::new();
+    pub fn state(&self) -> Result<Bytes> {
+        let mut state = Vec::new();
         for index in 0.. {
             let Some(chunk) = self.chunk(index)? else { break };
-            books.extend_from_slice(&chunk);
+            state.extend_from_slice(&chunk);
         }
-        Ok(books.into())
+        Ok(state.into())
     }
 
     pub fn marks(&self) -> Result<Vec<Mark>> {
@@ -151,19 +151,19 @@ impl Snapshots {
     pub fn save(
         &self,
         manifest: &Manifest,
-        books: &[u8],
+        state: &[u8],
         marks: &[Mark],
-        pace: Pace,
+        speed: WriteSpeed,
     ) -> Result<()> {
         self.volume.sync()?;
         let name = self.volume.name(Kind::Snapshot, &[manifest.height.0]);
         let mut log = Log::draft(&self.volume, &name)?;
         log.push(manifest);
-        for chunk in books.chunks(CHUNK_BYTES) {
+        for chunk in state.chunks(CHUNK_BYTES) {
             log.push_with(|payload| payload.extend_from_slice(chunk));
             log.sync_if_burdened()?;
-            if pace == Pace::Leisurely && chunk.len() == CHUNK_BYTES {
-                self.volume.pause(PAUSE.min(ALL_PAUSES.div_f64(manifest.chunks.len() as f64)));
+            if speed == WriteSpeed::Throttled && chunk.len() == CHUNK_BYTES {
+                self.volume.pause(PAUSE.min(MAX_TOTAL_PAUSE.div_f64(manifest.chunks.len() as f64)));
             }
         }
         log.push(&marks);
@@ -174,7 +174,7 @@ impl Snapshots {
     }
 
     fn remove_surplus(&self) -> Result<()> {
-        while self.kept.read().len() > KEPT {
+        while self.kept.read().len() > SNAPSHOTS_KEPT {
             let old = self.kept.write().remove(0);
             self.volume.remove(&old.file.name)?;
         }

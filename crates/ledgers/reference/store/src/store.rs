@@ -8,50 +8,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{Block, ExecutedBlock};
-use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
+use tidewater_protocol::{Height, LedgerId, SignedHeader};
 
-use crate::blocks::Blocks;
+use crate::block_log::BlockLog;
 use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::outbox::Boundaries;
-use crate::quarantine::Quarantined;
-use crate::snapshots::Snapshots;
-use crate::volume::{LASTING, Volume};
-use crate::{Disk, Error, Lookup, Result};
 
-/// The identity and retention settings of a store.
-#[derive(Clone, Copy, Debug)]
-pub struct Options {
-    /// The network.
-    pub network: NetworkId,
-    /// The replica's ledger.
-    pub ledger: LedgerId,
-    /// How many ledgers the network has.
-    pub ledgers: u16,
-    /// History and acknowledged messages are kept at least this long.
-    pub retention_ms: u64,
-    /// The nodes for consistency proofs are kept this much longer than their messages.
-    pub proof_retention_ms: u64,
-    /// The size of a segment of blocks or messages. A history segment is a quarter of this. Pruning
-    /// removes whole segments.
-    pub segment_bytes: u64,
-}
-
-impl Options {
-    /// The defaults: one day's retention, one week's for consistency proofs, and segments of 32
-    /// MiB.
-    pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
-        let (retention_ms, proof_retention_ms) = (86_400_000, 7 * 86_400_000);
-        Self { network, ledger, ledgers, retention_ms, proof_retention_ms, segment_bytes: 32 << 20 }
-    }
-}
+use crate::volume::{PERMANENT, Volume};
+use crate::{Error, Lookup, Options, Result};
 
 /// All of a replica's persistent data, except for the consensus write-ahead log.
 pub struct Store {
     pub(crate) options: Options,
     identity: Identity,
     pub(crate) root: Volume,
-    pub(crate) blocks: Blocks,
+    pub(crate) blocks: BlockLog,
     current: RwLock<Arc<Generation>>,
     committing: Mutex<()>,
     /// The lock for background work. It guards the list of obsolete files, which are removed a few
@@ -62,46 +34,19 @@ pub struct Store {
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
 }
 
+/// The readable remains of one damaged store.
+pub struct Quarantined {
+    pub number: u64,
+    /// The store, or `None` if it cannot be opened at all.
+    pub store: Option<Store>,
+}
+
 impl Store {
-    /// Opens or creates a store, truncates torn tails, and syncs the rest.
-    ///
-    /// The outbox then reaches at least to [`Self::latest_snapshot`]. To refill it, execute and
-    /// [`Self::commit`] each block from there to [`Self::committed`] again.
-    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        Self::check_versions(disk.clone(), options)?;
-        let root = Volume::new(disk.clone());
-        let identity = Identity::establish(&root, &options)?;
-        let current = Generation::open(root.with(identity.generation, identity.salt), options)?;
-        let committed = current.history.view().committed;
-        let blocks =
-            Blocks::open(root.with(LASTING, identity.salt), options.segment_bytes, committed)?;
-        blocks.settle(committed);
-        let replaced = root.files_of(LASTING + 1..identity.generation)?;
-        let store = Self::assemble(options, identity, root, blocks, current);
-        *store.background.lock() = replaced;
-        // This read detects a block log that is older than the history.
-        store.block_at(committed)?.here();
-        *store.quarantined.write() = Quarantined::open_all(&disk, options)?;
-        store.keep_unsealed_of_quarantined()?;
-        Ok(store)
-    }
-
-    /// Fails if the disk holds another release's or another ledger's store. Changes nothing, and
-    /// leaves damage for [`Self::open`] to report.
-    pub fn check_versions(disk: Arc<dyn Disk>, options: Options) -> Result<()> {
-        let root = Volume::new(disk);
-        match Identity::salvage(&root, &options) {
-            Ok(it) => Snapshots::salvage(root.with(it.generation, it.salt))?.check_versions(),
-            Err(error) if error.is_corruption() => Ok(()),
-            Err(error) => Err(error),
-        }
-    }
-
     pub(crate) fn assemble(
         options: Options,
         identity: Identity,
         root: Volume,
-        blocks: Blocks,
+        blocks: BlockLog,
         current: Generation,
     ) -> Self {
         Self {
@@ -126,7 +71,7 @@ impl Store {
     /// Like [`Self::keep_block`], for several blocks with one sync.
     pub fn keep_blocks<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
         self.root.healthy()?;
-        self.blocks.keep(blocks)
+        self.blocks.write(blocks)
     }
 
     /// Durably records the results of the next block, which must have been stored. For a height
@@ -162,14 +107,16 @@ impl Store {
             } else if tip.is_some_and(|tip| tip != header.parent) {
                 return Err(Error::Diverged { height });
             }
-            let place = self.blocks.place(&header.block);
-            fresh
-                .push((executed, place.ok_or(Error::OutOfOrder { height, missing: "its block" })?));
+            let location = self.blocks.location(&header.block);
+            fresh.push((
+                executed,
+                location.ok_or(Error::OutOfOrder { height, missing: "its block" })?,
+            ));
             (newest, tip) = (height, Some(header.digest()));
         }
         current.history.append(&fresh, decision)?;
-        self.blocks.settle(newest);
-        batch.into_iter().try_for_each(|executed| Self::post(&current, executed))
+        self.blocks.forget_old(newest);
+        batch.into_iter().try_for_each(|executed| Self::append_to_outbox(&current, executed))
     }
 
     /// Makes the finality proofs since the last commit durable.
@@ -179,7 +126,7 @@ impl Store {
     }
 
     /// Appends a committed block's messages to the outbox.
-    fn post(current: &Generation, executed: &ExecutedBlock) -> Result<()> {
+    fn append_to_outbox(current: &Generation, executed: &ExecutedBlock) -> Result<()> {
         let height = executed.header.height;
         for run in &executed.sent {
             let destination = run.lane().destination.index();
@@ -206,20 +153,20 @@ impl Store {
 
     /// Saves a snapshot of the state at a committed height, and removes all but the newest two. It
     /// is throttled to take seconds, so call it on a background thread.
-    pub fn save_snapshot(&self, height: Height, books: Bytes) -> Result<()> {
+    pub fn save_snapshot(&self, height: Height, state: Bytes) -> Result<()> {
         let _background = self.background.lock();
-        self.current().save_snapshot(height, &books)
+        self.current().save_snapshot(height, &state)
     }
 
-    /// Removes what has outlived the retention, unless a kept snapshot needs it or it is
-    /// unacknowledged. Also writes out the outbox and finished indexes, so call it about once a
-    /// second from a background thread, and the disk sees no bursts.
+    /// Removes data beyond the retention period, unless a snapshot needs it or it is unacknowledged.
+    /// It also syncs the outbox and writes finished indexes, so call it about once a second from a
+    /// background thread to avoid bursts of I/O.
     /// The lanes to the ledgers in `keep` lose no messages, because their acknowledgements are in doubt.
     pub fn prune(&self, now_ms: u64, keep: &[LedgerId]) -> Result<()> {
         let mut replaced = self.background.lock();
         let current = self.current();
         current.sync_lanes()?;
-        current.history.file_indexes()?;
+        current.history.write_indexes()?;
         current.prune(self.horizon_ms(now_ms), keep)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         current.lanes.iter().try_for_each(|lane| lane.expire_archive(expired_ms))?;
@@ -258,9 +205,9 @@ impl Store {
             return self.next_generation().map(|_| None);
         }
         self.identity.with_generation(generation.volume.generation).save(&self.root)?;
-        *replaced = self.root.files_of(LASTING + 1..generation.volume.generation)?;
+        *replaced = self.root.files_of(PERMANENT + 1..generation.volume.generation)?;
         *self.current.write() = Arc::new(generation);
-        self.blocks.settle(height);
+        self.blocks.forget_old(height);
         Ok(Some(height))
     }
 }

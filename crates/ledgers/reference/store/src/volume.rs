@@ -10,11 +10,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use crate::frame::Frames;
 use crate::{Disk, Error, Result};
 
 /// The generation of the files that survive a state sync.
-pub const LASTING: u64 = 0;
+pub const PERMANENT: u64 = 0;
 
 /// The kind of a file, whose name has the form `kind-generation-number-number..`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +43,7 @@ pub fn parse(name: &str) -> Option<(&str, u64, Vec<u64>)> {
 pub struct Volume {
     shared: Arc<Shared>,
     pub generation: u64,
-    salt: u64,
+    pub salt: u64,
 }
 
 struct Shared {
@@ -57,7 +56,7 @@ struct Shared {
 impl Volume {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let shared = Shared { disk, first_failure: OnceLock::new(), removals: 0.into() };
-        Self { shared: Arc::new(shared), generation: LASTING, salt: 0 }
+        Self { shared: Arc::new(shared), generation: PERMANENT, salt: 0 }
     }
 
     pub fn with(&self, generation: u64, salt: u64) -> Self {
@@ -67,6 +66,10 @@ impl Volume {
     pub fn name(&self, kind: Kind, numbers: &[u64]) -> String {
         let stem = format!("{}-{}", KINDS[kind as usize], self.generation);
         numbers.iter().fold(stem, |name, number| format!("{name}-{number}"))
+    }
+
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.shared.disk
     }
 
     pub fn names(&self) -> Result<Vec<String>> {
@@ -87,17 +90,6 @@ impl Volume {
         let mut found: Vec<_> = self.names()?.iter().filter_map(numbers).collect();
         found.sort_unstable();
         Ok(found)
-    }
-
-    pub fn open(&self, name: &str) -> Result<Frames> {
-        let file = self.shared.disk.open(name).map_err(|cause| Error::reading(name, cause))?;
-        Ok(Frames::new(self.clone(), name, file, self.salt))
-    }
-
-    /// Creates a file as `working_name`, with checksums for its final name, `name`.
-    pub fn create(&self, name: &str, working_name: &str) -> Result<Frames> {
-        let file = self.change(name, |disk| disk.create(working_name))?;
-        Ok(Frames::new(self.clone(), name, file, self.salt))
     }
 
     /// Durably removes a file. It must already be unreachable for new readers.

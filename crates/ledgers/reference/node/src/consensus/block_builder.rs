@@ -21,16 +21,16 @@ use crate::view::View;
 
 /// This many waiting transactions trigger a block between ticks, which keeps the next tick's block
 /// small.
-const CROWD: usize = 2048;
+const EARLY_BLOCK_TRANSACTIONS: usize = 2048;
 
 /// The view that this replica leads, and the time at which it was first asked to propose.
 #[derive(Clone, Copy, Default)]
-pub struct Turn {
+pub struct LeaderSlot {
     pub view: View,
     pub since_ms: u64,
 }
 
-pub enum Draft {
+pub enum BuildResult {
     Ready(Block),
     /// No block is due before `due_ms`. If `is_idle`, a new transaction would make one due at once.
     NotBefore {
@@ -56,44 +56,51 @@ pub struct BlockBuilder<'a> {
 
 impl BlockBuilder<'_> {
     /// Builds a block on `branch` that carries the peers' recovery nonces, or says when one is due.
-    pub fn build(&self, branch: &Branch, greetings: Vec<u64>, turn: Turn, now_ms: u64) -> Draft {
+    pub fn build(
+        &self,
+        branch: &Branch,
+        nonces: Vec<u64>,
+        slot: LeaderSlot,
+        now_ms: u64,
+    ) -> BuildResult {
         let (parent, timing) = (branch.end, self.timing);
-        let (heartbeat_ms, most_bytes) = {
+        let (heartbeat_ms, max_bytes) = {
             let pacemaker = self.pacemaker.lock();
-            (pacemaker.due_ms(turn.since_ms), pacemaker.block_size().next())
+            (pacemaker.due_ms(slot.since_ms), pacemaker.block_size().next())
         };
-        let mut pool = self.mempool.lock();
+        let mut mempool = self.mempool.lock();
         let pending =
-            branch.blocks.iter().filter(|candidate| candidate.block.height > pool.executed());
-        let delivered = pending.clone().flat_map(|candidate| candidate.certified_runs());
+            branch.blocks.iter().filter(|candidate| candidate.block.height > mempool.executed());
+        let delivered = pending.clone().flat_map(|candidate| candidate.certified_batches());
         let delivered =
             Vec::from_iter(delivered.filter(|run| run.lane().destination == self.ledger));
         let pending: Vec<Arc<Block>> = pending.map(|candidate| candidate.block.clone()).collect();
 
         // A parent with a timestamp in the future must not delay the proposal.
-        let parent_ms = parent.time_ms.min(turn.since_ms);
-        let tick_ms = (pool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
+        let parent_ms = parent.time_ms.min(slot.since_ms);
+        let tick_ms =
+            (mempool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
         let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
 
-        let mut items = pool.select_submissions(&pending, &delivered, most_bytes);
+        let mut items = mempool.select_submissions(&pending, &delivered, max_bytes);
         let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
-        let is_heavy = pool.transactions.len() >= proposed + CROWD
+        let is_large_block = mempool.transactions.len() >= proposed + EARLY_BLOCK_TRANSACTIONS
             || items.iter().filter_map(Item::delivery).any(is_large);
-        let is_urgent = items.iter().any(is_urgent) || !greetings.is_empty();
+        let is_urgent = items.iter().any(is_urgent) || !nonces.is_empty();
         let early_ms = parent_ms + timing.spacing_ms;
-        let due_ms = if is_heavy || is_urgent { early_ms.min(tick_ms) } else { tick_ms };
+        let due_ms = if is_large_block || is_urgent { early_ms.min(tick_ms) } else { tick_ms };
         if now_ms < due_ms && !is_heartbeat {
-            return Draft::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
+            return BuildResult::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
         }
-        pool.select_transactions(&pending, now_ms, most_bytes, &mut items);
+        mempool.select_transactions(&pending, now_ms, max_bytes, &mut items);
         let is_uncut =
-            pending.last().map_or(pool.is_uncut(), |newest| !newest.checkpoint_requested);
-        if items.is_empty() && greetings.is_empty() && !(cut && is_uncut) && !is_heartbeat {
+            pending.last().map_or(mempool.is_uncut(), |newest| !newest.checkpoint_requested);
+        if items.is_empty() && nonces.is_empty() && !(cut && is_uncut) && !is_heartbeat {
             let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
-            return Draft::NotBefore { due_ms, is_idle: cut };
+            return BuildResult::NotBefore { due_ms, is_idle: cut };
         }
         // The clock is read again, so that no block is older than a transaction in it.
-        let (view, time_ms) = (turn.view, self.clock.time_ms().max(parent.time_ms));
+        let (view, time_ms) = (slot.view, self.clock.time_ms().max(parent.time_ms));
         let height = parent.height.next();
         let mut block = Block {
             parent: parent.digest,
@@ -101,11 +108,11 @@ impl BlockBuilder<'_> {
             view,
             time_ms,
             checkpoint_requested: cut,
-            recovery_nonces: greetings,
+            recovery_nonces: nonces,
             items,
         };
-        drop(pool);
+        drop(mempool);
         block_limits::truncate(&mut block);
-        Draft::Ready(block)
+        BuildResult::Ready(block)
     }
 }

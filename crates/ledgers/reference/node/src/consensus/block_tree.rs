@@ -11,69 +11,71 @@ use std::sync::Arc;
 use tidewater_protocol::{Digest, Height};
 
 use crate::execution::candidate::Candidate;
-use crate::progress::Link;
+use crate::progress::BlockRef;
 
 /// The limits on one peer's unconfirmed blocks. They let a replica that misses one block keep the
 /// blocks that follow it.
-const ON_TRIAL: usize = 16;
-const ON_TRIAL_BYTES: usize = 96 << 20;
+const MAX_UNCONFIRMED: usize = 16;
+const MAX_UNCONFIRMED_BYTES: usize = 96 << 20;
 
 /// The path from the root's child to some block, oldest first.
 pub struct Branch {
     pub blocks: Vec<Arc<Candidate>>,
-    pub end: Link,
+    pub end: BlockRef,
 }
 
 /// The digest of a block that must be fetched to complete a branch.
 pub struct Missing(pub Digest);
 
-struct Leaf {
+struct Entry {
     candidate: Arc<Candidate>,
     /// The sender and the arrival number, while the block is unconfirmed.
-    trial: Option<(u16, u64)>,
+    unconfirmed: Option<(u16, u64)>,
 }
 
 pub struct BlockTree {
-    root: Link,
-    blocks: BTreeMap<Digest, Leaf>,
+    root: BlockRef,
+    blocks: BTreeMap<Digest, Entry>,
     arrivals: u64,
 }
 
 impl BlockTree {
-    pub fn new(root: Link) -> Self {
+    pub fn new(root: BlockRef) -> Self {
         Self { root, blocks: BTreeMap::new(), arrivals: 0 }
     }
 
     pub fn get(&self, digest: &Digest) -> Option<&Arc<Candidate>> {
-        self.blocks.get(digest).map(|leaf| &leaf.candidate)
+        self.blocks.get(digest).map(|entry| &entry.candidate)
     }
 
     /// Adds a confirmed block: one that this replica built, stored or accepted, or that is decided.
-    pub fn plant(&mut self, candidate: Arc<Candidate>) {
+    pub fn insert(&mut self, candidate: Arc<Candidate>) {
         if candidate.block.height > self.root.height {
-            self.blocks.entry(candidate.digest).or_insert(Leaf { candidate, trial: None }).trial =
-                None;
+            self.blocks
+                .entry(candidate.digest)
+                .or_insert(Entry { candidate, unconfirmed: None })
+                .unconfirmed = None;
         }
     }
 
     /// Adds an unconfirmed block from `peer`, and evicts that peer's oldest ones if it is over its
     /// limits.
-    pub fn offer(&mut self, peer: u16, candidate: Arc<Candidate>) {
+    pub fn insert_unconfirmed(&mut self, peer: u16, candidate: Arc<Candidate>) {
         if candidate.block.height <= self.root.height {
             return;
         }
         self.arrivals += 1;
-        let trial = Some((peer, self.arrivals));
-        self.blocks.entry(candidate.digest).or_insert(Leaf { candidate, trial });
-        let from_peer = self.blocks.iter().filter_map(|(digest, leaf)| {
-            let (_, order) = leaf.trial.filter(|(sender, _)| *sender == peer)?;
-            Some((Reverse(order), *digest, leaf.candidate.bytes))
+        let unconfirmed = Some((peer, self.arrivals));
+        self.blocks.entry(candidate.digest).or_insert(Entry { candidate, unconfirmed });
+        let from_peer = self.blocks.iter().filter_map(|(digest, entry)| {
+            let (_, order) = entry.unconfirmed.filter(|(sender, _)| *sender == peer)?;
+            Some((Reverse(order), *digest, entry.candidate.bytes))
         });
         let (mut newest_first, mut total) = (Vec::from_iter(from_peer), 0);
         newest_first.sort_unstable();
         for (count, (_, digest, bytes)) in newest_first.into_iter().enumerate() {
             total += bytes;
-            if count >= ON_TRIAL || total > ON_TRIAL_BYTES {
+            if count >= MAX_UNCONFIRMED || total > MAX_UNCONFIRMED_BYTES {
                 self.blocks.remove(&digest);
             }
         }
@@ -81,9 +83,9 @@ impl BlockTree {
 
     /// The total size of the confirmed blocks up to `height`.
     pub fn bytes_through(&self, height: Height) -> usize {
-        let leaves = self.blocks.values().filter(|leaf| leaf.trial.is_none());
-        let below = leaves.filter(|leaf| leaf.candidate.block.height <= height);
-        below.map(|leaf| leaf.candidate.bytes).sum()
+        let entries = self.blocks.values().filter(|entry| entry.unconfirmed.is_none());
+        let below = entries.filter(|entry| entry.candidate.block.height <= height);
+        below.map(|entry| entry.candidate.bytes).sum()
     }
 
     /// Returns the branch that ends in the notarized block `end`, and marks its blocks as
@@ -92,18 +94,18 @@ impl BlockTree {
         let mut blocks = Vec::new();
         let mut digest = end;
         while digest != self.root.digest {
-            let leaf = self.blocks.get_mut(&digest).ok_or(Missing(digest))?;
-            leaf.trial = None;
-            digest = leaf.candidate.block.parent;
-            blocks.push(leaf.candidate.clone());
+            let entry = self.blocks.get_mut(&digest).ok_or(Missing(digest))?;
+            entry.unconfirmed = None;
+            digest = entry.candidate.block.parent;
+            blocks.push(entry.candidate.clone());
         }
-        let end = blocks.first().map_or(self.root, |newest| newest.link());
+        let end = blocks.first().map_or(self.root, |newest| newest.block_ref());
         blocks.reverse();
         Ok(Branch { blocks, end })
     }
 
-    pub fn advance(&mut self, root: Link) {
+    pub fn advance(&mut self, root: BlockRef) {
         self.root = root;
-        self.blocks.retain(|_, leaf| leaf.candidate.block.height > root.height);
+        self.blocks.retain(|_, entry| entry.candidate.block.height > root.height);
     }
 }

@@ -12,7 +12,7 @@ use crate::ledger::Ledger;
 use crate::progress::Wakeups;
 use crate::runtime::workers::Workers;
 
-pub struct Writer {
+pub struct BlockWriter {
     ledger: Arc<Ledger>,
     wakeups: Arc<Wakeups>,
     /// Held during a write. At most one other thread waits for it.
@@ -20,7 +20,7 @@ pub struct Writer {
     queued: Mutex<Vec<Arc<Candidate>>>,
 }
 
-impl Writer {
+impl BlockWriter {
     pub fn new(ledger: Arc<Ledger>, wakeups: Arc<Wakeups>) -> Self {
         Self { ledger, wakeups, writing: Mutex::default(), queued: Mutex::default() }
     }
@@ -38,7 +38,7 @@ impl Writer {
     fn write_queued(&self) {
         let _writing = self.writing.lock();
         let batch = std::mem::take(&mut *self.queued.lock());
-        match Candidate::keep_all(&batch, &self.ledger) {
+        match Candidate::persist_all(&batch, &self.ledger) {
             Ok(()) => self.wakeups.work.notify_one(),
             Err(error) => self.ledger.fail(error),
         }

@@ -13,22 +13,22 @@ use parking_lot::Mutex;
 use tidewater_protocol::{Digest, Height, VerifiedHeader};
 use tokio::sync::{mpsc, watch};
 
-use super::block_builder::{BlockBuilder, Draft, Turn};
+use super::block_builder::{BlockBuilder, BuildResult, LeaderSlot};
 use super::block_tree::{BlockTree, Branch, Missing};
-use super::block_writer::Writer;
+use super::block_writer::BlockWriter;
 use super::pacemaker::Pacemaker;
 use super::simplex::{Decision, EngineClock, Request};
 use crate::clock::LedgerClock;
 use crate::execution::candidate::{Candidate, era_after};
-use crate::execution::committer::Decided;
-use crate::execution::executor::{Basis, Job};
+use crate::execution::committer::DecidedBranch;
+use crate::execution::executor::{ExecutorJob, FinalityBasis};
 use crate::execution::waste_limit::WasteLimiter;
 use crate::ledger::Ledger;
 use crate::mempool::{Mempool, block_limits};
 use crate::p2p::message::{CompactBlock, Frame};
 use crate::p2p::peers::Peers;
-use crate::p2p::quota::{Lease, Share};
-use crate::progress::{Link, MAX_LAG, Progress, Wakeups};
+use crate::p2p::quota::{PeerQuota, Permit};
+use crate::progress::{BlockRef, MAX_LAG, Progress, Wakeups};
 use crate::runtime::workers::Workers;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::Timing;
@@ -43,9 +43,9 @@ const TICK_MS: u64 = 200;
 /// A message about a block, from the router.
 pub enum Arrival {
     /// A peer has proposed this block, or has sent it on request.
-    Offered(u16, Arc<Candidate>, Lease),
+    Offered(u16, Arc<Candidate>, Permit),
     /// A peer requests the block with this digest.
-    Wanted(Arc<Share>, Digest),
+    Wanted(Arc<PeerQuota>, Digest),
 }
 
 /// A block that catch-up has downloaded, with its finality proof.
@@ -70,56 +70,56 @@ pub struct Dependencies {
 pub struct ConsensusDriver<R> {
     context: R,
     deps: Dependencies,
-    jobs: mpsc::Sender<Job>,
+    jobs: mpsc::Sender<ExecutorJob>,
     tree: BlockTree,
-    writer: Arc<Writer>,
+    writer: Arc<BlockWriter>,
     /// The last block that was dispatched to the executor.
-    settled: Link,
+    dispatched: BlockRef,
     requests: Vec<Request>,
     /// The time at which each recent decision arrived, by view.
     learned_us: BTreeMap<View, u64>,
     /// The blocks whose signature checks and disk write have started.
-    begun: BTreeSet<(Height, Digest)>,
+    prepared: BTreeSet<(Height, Digest)>,
     /// For each missing block, the time of the next request and the number of requests so far.
     fetches: BTreeMap<Digest, (u64, usize)>,
     missing: BTreeSet<Digest>,
     wake_ms: u64,
-    turn: Turn,
+    slot: LeaderSlot,
     /// The block size limit that was last passed to the mempool.
     block_bytes: usize,
     /// Whether this replica leads the view, and would propose at once if a transaction arrived.
     is_idle: bool,
     /// Whether the driver is waiting for execution or sealing to catch up.
-    is_held_up: bool,
+    is_blocked: bool,
 }
 
 impl<R: Runtime> ConsensusDriver<R> {
     pub fn new(
         context: R,
         deps: Dependencies,
-        jobs: mpsc::Sender<Job>,
-        kept: Vec<Candidate>,
+        jobs: mpsc::Sender<ExecutorJob>,
+        stored: Vec<Candidate>,
     ) -> Self {
-        let settled = deps.progress.executed();
-        let mut tree = BlockTree::new(settled);
-        kept.into_iter().for_each(|candidate| tree.plant(Arc::new(candidate)));
+        let dispatched = deps.progress.executed();
+        let mut tree = BlockTree::new(dispatched);
+        stored.into_iter().for_each(|candidate| tree.insert(Arc::new(candidate)));
         Self {
             context,
-            writer: Arc::new(Writer::new(deps.ledger.clone(), deps.wakeups.clone())),
+            writer: Arc::new(BlockWriter::new(deps.ledger.clone(), deps.wakeups.clone())),
             deps,
             jobs,
             tree,
-            settled,
+            dispatched,
             requests: Vec::new(),
             learned_us: BTreeMap::new(),
-            begun: BTreeSet::new(),
+            prepared: BTreeSet::new(),
             fetches: BTreeMap::new(),
             missing: BTreeSet::new(),
             wake_ms: 0,
-            turn: Turn::default(),
+            slot: LeaderSlot::default(),
             block_bytes: block_limits::BLOCK_BYTES,
             is_idle: false,
-            is_held_up: false,
+            is_blocked: false,
         }
     }
 
@@ -145,11 +145,11 @@ impl<R: Runtime> ConsensusDriver<R> {
                 Some(arrival) = arrivals.recv(), if self.has_room() => self.on_arrival(arrival),
                 Some((candidate, proof)) = fetched.recv(), if self.has_room() => {
                     // The block may follow a snapshot that has just been restored.
-                    self.follow_executor();
-                    self.settle(&candidate, Basis::Proof(proof));
+                    self.sync_with_executor();
+                    self.dispatch(&candidate, FinalityBasis::Proof(proof));
                 }
                 () = wakeups.work.notified() => {}
-                () = wakeups.progress.notified(), if self.is_held_up => {}
+                () = wakeups.progress.notified(), if self.is_blocked => {}
                 () = wakeups.transaction.notified(), if self.is_idle => {}
                 () = self.context.sleep(pause) => {}
             }
@@ -158,13 +158,15 @@ impl<R: Runtime> ConsensusDriver<R> {
 
     fn on_arrival(&mut self, arrival: Arrival) {
         match arrival {
-            Arrival::Offered(peer, candidate, _lease) => self.tree.offer(peer, candidate),
-            Arrival::Wanted(share, digest) => {
+            Arrival::Offered(peer, candidate, _permit) => {
+                self.tree.insert_unconfirmed(peer, candidate)
+            }
+            Arrival::Wanted(quota, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
                     // Encoding a large block is slow, and a peer can request it repeatedly.
-                    let (peer, block) = (share.peer, Frame::Block(candidate.block.clone()));
+                    let (peer, block) = (quota.peer, Frame::Block(candidate.block.clone()));
                     let peers = self.deps.peers.clone();
-                    share.chores.start(&self.deps.workers, move || peers.send([peer], &block));
+                    quota.threads.start(&self.deps.workers, move || peers.send([peer], &block));
                 }
             }
         }
@@ -177,9 +179,9 @@ impl<R: Runtime> ConsensusDriver<R> {
         // A leader proposes more of a backlog only as its earlier proposals are executed.
         let has_backlog = self.tree.bytes_through(Height(u64::MAX))
             >= tidewater_server::pool::limits::BLOCK_WEIGHT;
-        let was_held_up = has_backlog || self.is_behind() || !self.has_room();
-        self.follow_executor();
-        self.follow_engine();
+        let was_blocked = has_backlog || self.is_behind() || !self.has_room();
+        self.sync_with_executor();
+        self.dispatch_decided();
         self.poll_pacemaker(now_ms);
         for request in std::mem::take(&mut self.requests) {
             let unanswered = self.answer(request, now_ms);
@@ -188,14 +190,14 @@ impl<R: Runtime> ConsensusDriver<R> {
         self.fetch(now_ms);
         // Downloaded blocks are written by the committer, which signals only through
         // `Wakeups::progress`.
-        let awaits_disk = self.requests.iter().any(|it| matches!(it, Request::Keep { .. }));
-        self.is_held_up = was_held_up || awaits_disk || self.is_behind() || !self.has_room();
+        let awaits_disk = self.requests.iter().any(|it| matches!(it, Request::Certify { .. }));
+        self.is_blocked = was_blocked || awaits_disk || self.is_behind() || !self.has_room();
         self.wake_ms.saturating_sub(now_ms).max(1)
     }
 
     /// Whether so many decided blocks await execution and sealing that this replica stops voting.
     fn is_behind(&self) -> bool {
-        self.settled.height.0 > self.deps.progress.sealed_height().0 + MAX_LAG
+        self.dispatched.height.0 > self.deps.progress.sealed_height().0 + MAX_LAG
     }
 
     /// Whether the next blocks are left to [`crate::sync::catch_up`], which downloads them with
@@ -203,12 +205,13 @@ impl<R: Runtime> ConsensusDriver<R> {
     /// its own request.
     fn is_far_behind(&self) -> bool {
         let ahead = self.deps.peers.vouched(|status| status.sealed).unwrap_or(Height(0));
-        ahead.0 > self.settled.height.0 + 4 * MAX_LAG
+        ahead.0 > self.dispatched.height.0 + 4 * MAX_LAG
     }
 
     /// Whether the executor's queue has room for another block, both in number and in bytes.
     fn has_room(&self) -> bool {
-        self.jobs.capacity() > 0 && self.tree.bytes_through(self.settled.height) < MAX_QUEUED_BYTES
+        self.jobs.capacity() > 0
+            && self.tree.bytes_through(self.dispatched.height) < MAX_QUEUED_BYTES
     }
 
     fn poll_pacemaker(&mut self, now_ms: u64) {
@@ -230,16 +233,16 @@ impl<R: Runtime> ConsensusDriver<R> {
         self.deps.pacemaker.lock().skipped().contains(&self.deps.peers.me())
     }
 
-    fn follow_executor(&mut self) {
+    fn sync_with_executor(&mut self) {
         let executed = self.deps.progress.executed();
         self.tree.advance(executed);
-        self.begun.retain(|(height, _)| *height > executed.height);
-        if executed.height > self.settled.height {
-            self.settled = executed;
+        self.prepared.retain(|(height, _)| *height > executed.height);
+        if executed.height > self.dispatched.height {
+            self.dispatched = executed;
         }
     }
 
-    fn follow_engine(&mut self) {
+    fn dispatch_decided(&mut self) {
         if self.learned_us.is_empty() {
             return;
         }
@@ -247,11 +250,11 @@ impl<R: Runtime> ConsensusDriver<R> {
         self.learned_us.entry(decision.view()).or_insert(unix_us(&self.context));
         let branch = if self.is_far_behind() { None } else { self.branch(decision.block()) };
         let blocks = branch.map_or_else(Vec::new, |branch| branch.blocks);
-        let decided = Arc::new(Decided { decision: decision.to_bytes(), blocks });
+        let decided = Arc::new(DecidedBranch { decision: decision.to_bytes(), blocks });
         for candidate in &decided.blocks {
-            self.settle(candidate, Basis::Decision(decided.clone()));
+            self.dispatch(candidate, FinalityBasis::Decision(decided.clone()));
         }
-        if self.settled.digest == decision.block() {
+        if self.dispatched.digest == decision.block() {
             self.learned_us.clear();
         }
         // Dropping a time makes its block appear to have been decided later. The newest times
@@ -262,28 +265,31 @@ impl<R: Runtime> ConsensusDriver<R> {
     }
 
     /// Dispatches a decided block to the executor, if it is the next one and the queue has room.
-    fn settle(&mut self, candidate: &Arc<Candidate>, basis: Basis) {
-        if !self.settled.is_parent_of(&candidate.block) || !self.has_room() {
+    fn dispatch(&mut self, candidate: &Arc<Candidate>, basis: FinalityBasis) {
+        if !self.dispatched.is_parent_of(&candidate.block) || !self.has_room() {
             return;
         }
         self.learned_us = self.learned_us.split_off(&candidate.block.view);
         let learned_us = self.learned_us.values().next().copied();
         let final_us = learned_us.unwrap_or_else(|| unix_us(&self.context));
         // Downloaded blocks are not written here, because the committer writes many with one sync.
-        self.begin(candidate, matches!(basis, Basis::Decision(_)));
-        if self.jobs.try_send(Job::Block { candidate: candidate.clone(), basis, final_us }).is_ok()
+        self.prepare(candidate, matches!(basis, FinalityBasis::Decision(_)));
+        if self
+            .jobs
+            .try_send(ExecutorJob::Block { candidate: candidate.clone(), basis, final_us })
+            .is_ok()
         {
-            self.settled = candidate.link();
+            self.dispatched = candidate.block_ref();
             self.deps.pacemaker.lock().on_notarized(&candidate.block);
-            self.deps.progress.on_dispatched(self.settled.height);
+            self.deps.progress.on_dispatched(self.dispatched.height);
         }
     }
 
     /// Starts the signature checks of a block, and its disk write if `writes`. Both overlap with
     /// voting.
-    fn begin(&mut self, candidate: &Arc<Candidate>, writes: bool) {
-        self.tree.plant(candidate.clone());
-        if !self.begun.insert((candidate.block.height, candidate.digest)) {
+    fn prepare(&mut self, candidate: &Arc<Candidate>, writes: bool) {
+        self.tree.insert(candidate.clone());
+        if !self.prepared.insert((candidate.block.height, candidate.digest)) {
             return;
         }
         if writes {
@@ -303,10 +309,10 @@ impl<R: Runtime> ConsensusDriver<R> {
     /// Answers a request from the engine, or returns it to be retried in a later step.
     fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
         let abstains_through = self.deps.progress.voting_limits().abstains_through;
-        let executed_in = self.deps.progress.executed_view();
+        let executed_view = self.deps.progress.executed_view();
         match request {
             Request::Propose { ref reply, .. } if reply.is_closed() => None,
-            Request::Verify { ref reply, .. } | Request::Keep { ref reply, .. }
+            Request::Verify { ref reply, .. } | Request::Certify { ref reply, .. }
                 if reply.is_closed() =>
             {
                 None
@@ -330,41 +336,43 @@ impl<R: Runtime> ConsensusDriver<R> {
             // After a restart the engine may be behind the executed blocks. Its block was then
             // either executed or can never be decided, and the engine cannot continue without an
             // answer.
-            Request::Keep { view, block, reply } => {
-                match view <= executed_in || self.is_kept(block) {
+            Request::Certify { view, block, reply } => {
+                match view <= executed_view || self.is_persisted(block) {
                     true => reply.send(true).ok().and(None),
-                    false => Some(Request::Keep { view, block, reply }),
+                    false => Some(Request::Certify { view, block, reply }),
                 }
             }
         }
     }
 
     fn propose(&mut self, view: View, parent: Digest, now_ms: u64) -> Option<Digest> {
-        if self.turn.view != view {
-            self.turn = Turn { view, since_ms: now_ms };
+        if self.slot.view != view {
+            self.slot = LeaderSlot { view, since_ms: now_ms };
         }
         let branch = self.branch(parent)?;
         let Dependencies { ledger, mempool, pacemaker, clock, timing, .. } = &self.deps;
         let builder = BlockBuilder { ledger: ledger.id(), mempool, pacemaker, clock, timing };
         let nonces = self.deps.progress.pending_nonces(self.deps.peers.others().count());
-        let mut block = match builder.build(&branch, nonces, self.turn, now_ms) {
-            Draft::Ready(block) => block,
-            Draft::NotBefore { due_ms, is_idle } => {
+        let mut block = match builder.build(&branch, nonces, self.slot, now_ms) {
+            BuildResult::Ready(block) => block,
+            BuildResult::NotBefore { due_ms, is_idle } => {
                 (self.wake_ms, self.is_idle) = (self.wake_ms.min(due_ms), is_idle);
                 return None;
             }
         };
+        let _span = tracing::debug_span!("propose", height = %block.height, view).entered();
+        tracing::debug!(items = block.items.len(), "built a block");
         self.deps.peers.before_proposing(&mut block, branch.end.time_ms);
         let candidate = Arc::new(Candidate::new(&self.deps.mempool, block).ok()?);
         if !self.is_in_a_safe_era(&branch, &candidate) {
             return None;
         }
         self.deps.peers.broadcast_proposal(&match CompactBlock::of(&candidate.block) {
-            Some(outline) => Frame::Outline(candidate.digest, outline.into()),
+            Some(compact) => Frame::Outline(candidate.digest, compact.into()),
             None => Frame::Block(candidate.block.clone()),
         });
         self.deps.pacemaker.lock().on_proposed(view, candidate.bytes, self.deps.clock.now());
-        self.begin(&candidate, true);
+        self.prepare(&candidate, true);
         Some(candidate.digest)
     }
 
@@ -373,6 +381,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         // A missing proposal is not requested. Either it arrives, or its view times out.
         let candidate = self.tree.get(&digest)?.clone();
         let block = &candidate.block;
+        // The block must be within the limits, from a leader within its waste limit, and for this view.
         let fits = block_limits::fits(block)
             && block.recovery_nonces.len() <= self.deps.peers.others().count();
         let is_admitted = self.deps.waste.lock().admits(view, self.deps.clock.now());
@@ -381,6 +390,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
         let branch = self.branch(parent)?;
         let parent = branch.end;
+        // The block must extend the notarized parent (protocol.md, section 4).
         if !parent.is_parent_of(block) || !self.is_in_a_safe_era(&branch, &candidate) {
             return Some(false);
         }
@@ -389,7 +399,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         if block.time_ms > parent.time_ms.max(now_ms + MAX_SKEW_MS) {
             return None;
         }
-        self.begin(&candidate, true);
+        self.prepare(&candidate, true);
         Some(true)
     }
 
@@ -403,11 +413,11 @@ impl<R: Runtime> ConsensusDriver<R> {
             || era_after(ledger, mempool, blocks) >= Some(progress.voting_limits().min_era)
     }
 
-    fn is_kept(&mut self, digest: Digest) -> bool {
+    fn is_persisted(&mut self, digest: Digest) -> bool {
         let Some(branch) = self.branch(digest) else { return false };
-        branch.blocks.iter().for_each(|candidate| self.begin(candidate, true));
+        branch.blocks.iter().for_each(|candidate| self.prepare(candidate, true));
         branch.blocks.last().inspect(|it| self.deps.pacemaker.lock().on_notarized(&it.block));
-        branch.blocks.iter().all(|candidate| candidate.is_kept())
+        branch.blocks.iter().all(|candidate| candidate.is_persisted())
     }
 
     /// Requests each missing notarized block from one peer after another. The block is usually in

@@ -19,13 +19,13 @@ use tidewater_protocol::{
 
 use crate::ledger::Ledger;
 use crate::mempool::{Mempool, block_limits};
-use crate::progress::Link;
-use crate::runtime::workers::spread;
+use crate::progress::BlockRef;
+use crate::runtime::workers::parallel_map;
 
 /// The fewest signatures that are worth a thread of their own.
-const SIGNATURES_A_THREAD: usize = 1024;
+const MIN_SIGNATURES_PER_THREAD: usize = 1024;
 /// The fewest bytes to hash that are worth a thread of their own.
-const BYTES_A_THREAD: usize = 256 << 10;
+const MIN_BYTES_PER_THREAD: usize = 256 << 10;
 
 pub struct Candidate {
     pub digest: Digest,
@@ -37,8 +37,8 @@ pub struct Candidate {
     is_certified: Vec<AtomicBool>,
     /// The transactions that an earlier execution skipped, if its events are known.
     skipped: Option<HashSet<Digest>>,
-    badly_signed: OnceLock<HashSet<Digest>>,
-    is_kept: AtomicBool,
+    invalid_signatures: OnceLock<HashSet<Digest>>,
+    is_persisted: AtomicBool,
 }
 
 impl Candidate {
@@ -48,17 +48,17 @@ impl Candidate {
         let mut proven = HashMap::new();
         let (mut unproven, mut is_certified) = (Vec::new(), Vec::new());
         for delivery in block.deliveries() {
-            let pooled = mempool.lock().submissions.proven(&delivery.id());
-            is_certified.push(AtomicBool::new(pooled.is_some()));
-            match pooled {
+            let in_mempool = mempool.lock().submissions.proven(&delivery.id());
+            is_certified.push(AtomicBool::new(in_mempool.is_some()));
+            match in_mempool {
                 Some(known) => drop(proven.insert(delivery.id(), known)),
                 None => unproven.push(delivery),
             }
         }
         let bytes: usize = unproven.iter().map(|d| d.batch.messages.packed().len()).sum();
-        let least = unproven.len().div_ceil(1 + bytes / BYTES_A_THREAD).max(1);
+        let least = unproven.len().div_ceil(1 + bytes / MIN_BYTES_PER_THREAD).max(1);
         for fresh in
-            spread(&unproven, least, |all| all.iter().map(|&d| d.clone().prove()).collect())
+            parallel_map(&unproven, least, |all| all.iter().map(|&d| d.clone().prove()).collect())
         {
             let fresh: ProvenDelivery = fresh?;
             proven.insert(fresh.delivery().id(), fresh);
@@ -75,18 +75,18 @@ impl Candidate {
             proven,
             is_certified,
             skipped: None,
-            badly_signed: OnceLock::new(),
-            is_kept: AtomicBool::new(false),
+            invalid_signatures: OnceLock::new(),
+            is_persisted: AtomicBool::new(false),
         })
     }
 
     /// Uses the events of an earlier execution, which the caller has authenticated, instead of
     /// checking transaction signatures. A transaction with an event was validly signed. Any other
     /// had no effect, which is also the result of an invalid signature.
-    pub fn with_entries(self, entries: &[LedgerEvent]) -> Self {
+    pub fn with_events(self, events: &[LedgerEvent]) -> Self {
         let mut skipped = HashSet::from_iter(transactions(&self.block).map(Transaction::id));
-        for entry in entries {
-            if let LedgerEvent::Transaction(TransactionEvent { id, .. }) = entry {
+        for event in events {
+            if let LedgerEvent::Transaction(TransactionEvent { id, .. }) = event {
                 skipped.remove(id);
             }
         }
@@ -94,33 +94,34 @@ impl Candidate {
         Self { skipped: Some(skipped), ..self }
     }
 
-    pub fn link(&self) -> Link {
-        Link { digest: self.digest, height: self.block.height, time_ms: self.block.time_ms }
+    pub fn block_ref(&self) -> BlockRef {
+        BlockRef { digest: self.digest, height: self.block.height, time_ms: self.block.time_ms }
     }
 
     /// Whether [`Self::new`] may take long enough to belong on a worker thread.
-    pub fn is_heavy(block: &Block) -> bool {
-        block.deliveries().map(|d| d.batch.messages.packed().len()).sum::<usize>() > BYTES_A_THREAD
+    pub fn is_slow_to_check(block: &Block) -> bool {
+        block.deliveries().map(|d| d.batch.messages.packed().len()).sum::<usize>()
+            > MIN_BYTES_PER_THREAD
     }
 
     /// Writes the blocks that are not yet on disk, with one sync.
-    pub fn keep_all(
+    pub fn persist_all(
         candidates: &[Arc<Self>],
         ledger: &Ledger,
     ) -> Result<(), tidewater_ledger_store::Error> {
         ledger
             .store
-            .keep_blocks(candidates.iter().filter(|it| !it.is_kept()).map(|it| &*it.block))?;
-        candidates.iter().for_each(|it| it.is_kept.store(true, Ordering::Release));
+            .keep_blocks(candidates.iter().filter(|it| !it.is_persisted()).map(|it| &*it.block))?;
+        candidates.iter().for_each(|it| it.is_persisted.store(true, Ordering::Release));
         Ok(())
     }
 
-    pub fn is_kept(&self) -> bool {
-        self.is_kept.load(Ordering::Acquire)
+    pub fn is_persisted(&self) -> bool {
+        self.is_persisted.load(Ordering::Acquire)
     }
 
     /// The batches of the deliveries whose certificates have been verified so far.
-    pub fn certified_runs(&self) -> impl Iterator<Item = &MessageBatch> {
+    pub fn certified_batches(&self) -> impl Iterator<Item = &MessageBatch> {
         let deliveries = self.block.deliveries().zip(&self.is_certified);
         deliveries.filter(|(_, it)| it.load(Ordering::Relaxed)).map(|(it, _)| &it.batch.messages)
     }
@@ -131,11 +132,11 @@ impl Candidate {
         ledger: &'a Ledger,
         mempool: &Mutex<Mempool>,
     ) -> impl TransactionVerifier + use<'a> {
-        let badly_signed = self.badly_signed.get_or_init(|| {
+        let invalid_signatures = self.invalid_signatures.get_or_init(|| {
             self.verify_certificates(ledger);
-            self.skipped.clone().unwrap_or_else(|| self.find_badly_signed(ledger, mempool))
+            self.skipped.clone().unwrap_or_else(|| self.find_invalid_signatures(ledger, mempool))
         });
-        Checked { ledger, proven: &self.proven, badly_signed }
+        PrecheckedVerifier { ledger, proven: &self.proven, invalid_signatures }
     }
 
     fn verify_certificates(&self, ledger: &Ledger) {
@@ -151,17 +152,22 @@ impl Candidate {
     }
 
     /// Batch-verifies the transactions that are not in the mempool, and returns the invalid ones.
-    fn find_badly_signed(&self, ledger: &Ledger, mempool: &Mutex<Mempool>) -> HashSet<Digest> {
+    fn find_invalid_signatures(
+        &self,
+        ledger: &Ledger,
+        mempool: &Mutex<Mempool>,
+    ) -> HashSet<Digest> {
         let ids = Vec::from_iter(transactions(&self.block).map(Transaction::id));
         let is_known = {
-            let pool = &mempool.lock().transactions;
-            Vec::from_iter(ids.iter().map(|id| pool.contains(id)))
+            let mempool = &mempool.lock().transactions;
+            Vec::from_iter(ids.iter().map(|id| mempool.contains(id)))
         };
         let unknown = transactions(&self.block).zip(is_known).filter(|(_, is_known)| !is_known);
         let unknown = Vec::from_iter(unknown.map(|(it, _)| it.clone()));
         let network = ledger.genesis().network;
-        let verdicts =
-            spread(&unknown, SIGNATURES_A_THREAD, |all| Transaction::verify_batch(network, all));
+        let verdicts = parallel_map(&unknown, MIN_SIGNATURES_PER_THREAD, |all| {
+            Transaction::verify_batch(network, all)
+        });
         let judged = unknown.iter().zip(verdicts);
         judged.filter(|(_, is_signed)| !is_signed).map(|(it, _)| it.id()).collect()
     }
@@ -174,29 +180,29 @@ pub fn era_after<'a>(
     mempool: &Mutex<Mempool>,
     branch: impl IntoIterator<Item = &'a Candidate>,
 ) -> Option<Era> {
-    let mut books = ledger.state.read().clone();
+    let mut state = ledger.state.read().clone();
     for candidate in branch {
-        if candidate.block.height > books.header().height {
-            Link::of_header(books.header()).is_parent_of(&candidate.block).then_some(())?;
-            books.execute(&candidate.block, &mut candidate.check(ledger, mempool));
+        if candidate.block.height > state.header().height {
+            BlockRef::of_header(state.header()).is_parent_of(&candidate.block).then_some(())?;
+            state.execute(&candidate.block, &mut candidate.check(ledger, mempool));
         }
     }
-    Some(books.header().era)
+    Some(state.header().era)
 }
 
-struct Checked<'a> {
+struct PrecheckedVerifier<'a> {
     ledger: &'a Ledger,
     proven: &'a HashMap<Digest, ProvenDelivery>,
-    badly_signed: &'a HashSet<Digest>,
+    invalid_signatures: &'a HashSet<Digest>,
 }
 
-impl TransactionVerifier for Checked<'_> {
+impl TransactionVerifier for PrecheckedVerifier<'_> {
     fn is_signed(&mut self, transaction: &Transaction, _: NetworkId) -> bool {
-        !self.badly_signed.contains(&transaction.id())
+        !self.invalid_signatures.contains(&transaction.id())
     }
 }
 
-impl Verifier for Checked<'_> {
+impl Verifier for PrecheckedVerifier<'_> {
     fn verify_certificate(
         &mut self,
         claim: &Certificate,

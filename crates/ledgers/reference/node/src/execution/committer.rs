@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::clock::LedgerClock;
 use crate::error::FatalError;
 use crate::execution::candidate::Candidate;
-use crate::execution::finality::{Durable, Input};
+use crate::execution::finality::{DurableBlock, SealerInput};
 use crate::execution::waste_limit::{WasteLimiter, wasted_bytes};
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
@@ -32,17 +32,17 @@ pub type Timings = Box<dyn Fn(Height, u64, u64) + Send + Sync>;
 
 /// An encoded decision, and the unexecuted blocks up to the one that it names.
 #[derive(Default)]
-pub struct Decided {
+pub struct DecidedBranch {
     pub decision: Bytes,
     pub blocks: Vec<Arc<Candidate>>,
 }
 
 /// A block that has been executed, but whose effects are not yet on disk.
 pub struct Uncommitted {
-    pub block: Durable,
+    pub block: DurableBlock,
     pub candidate: Arc<Candidate>,
     /// The newest decision at the time of execution.
-    pub decided: Arc<Decided>,
+    pub decided: Arc<DecidedBranch>,
     /// The ledger's rate limiter after this block.
     pub rate_limiter: RateLimiter,
     /// The time at which this replica learned that the block was decided.
@@ -66,7 +66,7 @@ pub struct Committer {
     /// See [`crate::timing::Timing::queue_ms`].
     pub queue_ms: u64,
     pub timings: Timings,
-    pub sealer: mpsc::Sender<Input>,
+    pub sealer: mpsc::Sender<SealerInput>,
 }
 
 impl Committer {
@@ -94,16 +94,19 @@ impl Committer {
         let Some(last) = batch.last() else { return Ok(()) };
         // A decision proves the batch only together with the blocks between them, so those are
         // stored too.
-        let (height, Decided { decision, blocks }) = (last.candidate.block.height, &*last.decided);
+        let (height, DecidedBranch { decision, blocks }) =
+            (last.candidate.block.height, &*last.decided);
         let later = blocks.iter().filter(|it| it.block.height > height);
         let candidates = batch.iter().map(|it| &it.candidate).chain(later);
-        self.ledger
-            .store
-            .keep_blocks(candidates.filter(|it| !it.is_kept()).map(|it| &*it.block))?;
-        self.ledger.store.commit_all(batch.iter().map(|it| &it.block.executed), decision)?;
+        tracing::debug_span!("commit", %height, blocks = batch.len()).in_scope(|| {
+            let store = &self.ledger.store;
+            store.keep_blocks(candidates.filter(|it| !it.is_persisted()).map(|it| &*it.block))?;
+            store.commit_all(batch.iter().map(|it| &it.block.executed), decision)?;
+            batch.iter().for_each(|it| log_events(&it.block.executed));
+            Ok::<_, FatalError>(())
+        })?;
         for Uncommitted { block, candidate, rate_limiter, final_us, .. } in batch {
-            announce_freezes(&block.executed);
-            self.hand_on(block, rate_limiter).await;
+            self.on_durable(block, rate_limiter).await;
             (self.timings)(candidate.block.height, final_us, self.clock.now().as_micros() as u64);
         }
         Ok(())
@@ -111,7 +114,7 @@ impl Committer {
 
     /// Signs the header of a durable block, updates the mempool, and passes the block to the
     /// sealer. The header must not be signed before its block is on disk (protocol.md, section 4).
-    pub async fn hand_on(&self, mut durable: Durable, rate_limiter: RateLimiter) {
+    pub async fn on_durable(&self, mut durable: DurableBlock, rate_limiter: RateLimiter) {
         let header = &durable.executed.header;
         if durable.proof.is_none() {
             let signature = *durable.signature.insert(header.sign(&self.key));
@@ -122,11 +125,11 @@ impl Committer {
         let budget = rate_limiter.budgets().budget(self.ledger.id());
         let ids = Vec::from_iter(durable.block.items.iter().map(Item::id));
         let _removed = {
-            let mut pool = self.mempool.lock();
-            pool.follow_rates(rate_limiter, header.time_ms);
-            pool.transactions.on_drained(durable.block.items.len(), queue, self.clock.now());
-            let removed = pool.on_executed(&durable.block, &ids, header, &durable.inbound);
-            pool.transactions.remove_rivals(&durable.executed.events);
+            let mut mempool = self.mempool.lock();
+            mempool.follow_rates(rate_limiter, header.time_ms);
+            mempool.transactions.on_drained(durable.block.items.len(), queue, self.clock.now());
+            let removed = mempool.on_executed(&durable.block, &ids, header, &durable.inbound);
+            mempool.transactions.remove_rivals(&durable.executed.events);
             removed
         };
         self.progress.on_executed(header, &durable.block);
@@ -138,17 +141,25 @@ impl Committer {
             let bytes = wasted_bytes(self.ledger.id(), block, &durable.executed.events, is_valid);
             self.waste.lock().charge(block.view, bytes, budget.bytes_per_s, self.clock.now());
         }
-        let _ = self.sealer.send(Input::Durable(Box::new(durable))).await;
+        let _ = self.sealer.send(SealerInput::Durable(Box::new(durable))).await;
     }
 }
 
-fn announce_freezes(executed: &ExecutedBlock) {
-    for entry in &executed.events {
-        if let LedgerEvent::LimitsChanged { source, number, change } = entry {
-            tracing::info!(%source, number, ?change, "the governors have changed a lane's limits");
-        }
-        if let LedgerEvent::Frozen { source } = entry {
-            tracing::warn!(%source, height = %executed.header.height, "evidence has frozen a lane");
+fn log_events(executed: &ExecutedBlock) {
+    let (ledger, height) = (executed.header.ledger, executed.header.height);
+    for event in &executed.events {
+        match event {
+            LedgerEvent::Applied(it) => {
+                let (source, sequences) = (it.source, it.sequences.start.0..it.sequences.end.0);
+                tracing::debug!(%height, lane = %format_args!("{source}/{ledger}"), ?sequences, "applied a delivery");
+            }
+            LedgerEvent::LimitsChanged { source, number, change } => {
+                tracing::info!(%source, number, ?change, "the governors have changed a lane's limits");
+            }
+            LedgerEvent::Frozen { source } => {
+                tracing::warn!(%source, %height, "evidence has frozen a lane")
+            }
+            _ => {}
         }
     }
 }

@@ -16,39 +16,39 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::error::FatalError;
 use crate::execution::candidate::Candidate;
-use crate::execution::committer::{Commit, Committer, Decided, Uncommitted};
-use crate::execution::finality::{Durable, Input};
+use crate::execution::committer::{Commit, Committer, DecidedBranch, Uncommitted};
+use crate::execution::finality::{DurableBlock, SealerInput};
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
-use crate::p2p::peers::{Asker, Peers};
-use crate::progress::{Link, Progress};
+use crate::p2p::peers::{Peers, StateSyncClient};
+use crate::progress::{BlockRef, Progress};
 use crate::runtime::Runtime;
-use crate::runtime::workers::spread;
+use crate::runtime::workers::parallel_map;
 use crate::view::View;
 
 /// The number of blocks that are loaded and checked in parallel during a replay.
 const REPLAYED_AT_ONCE: usize = 32;
 
-pub enum Job {
+pub enum ExecutorJob {
     /// Executes the next decided block.
-    Block { candidate: Arc<Candidate>, basis: Basis, final_us: u64 },
+    Block { candidate: Arc<Candidate>, basis: FinalityBasis, final_us: u64 },
     /// Runs a state sync, because the missing blocks are pruned or too many.
     Restore { done: oneshot::Sender<()> },
 }
 
 /// The proof that a block is final.
-pub enum Basis {
+pub enum FinalityBasis {
     /// Consensus decided the block or a descendant of it.
-    Decision(Arc<Decided>),
+    Decision(Arc<DecidedBranch>),
     /// A peer sent the block with its finality proof.
     Proof(VerifiedHeader),
 }
 
 /// Loads the ledger state from the newest snapshot, or from genesis if there is none.
-pub fn open_books(charter: &LedgerConfig, store: &Store) -> Result<LedgerState, FatalError> {
+pub fn load_state(config: &LedgerConfig, store: &Store) -> Result<LedgerState, FatalError> {
     Ok(match store.latest_snapshot()? {
-        Some((_, snapshot)) => LedgerState::restore(charter.clone(), snapshot)?,
-        None => LedgerState::new(charter.clone()),
+        Some((_, snapshot)) => LedgerState::restore(config.clone(), snapshot)?,
+        None => LedgerState::new(config.clone()),
     })
 }
 
@@ -81,18 +81,18 @@ impl Executor {
                 else {
                     return Err(FatalError::MissingBlock(height));
                 };
-                let candidate = Candidate::new(&self.mempool, block)?.with_entries(&record.entries);
+                let candidate = Candidate::new(&self.mempool, block)?.with_events(&record.entries);
                 drop(candidate.check(&self.ledger, &self.mempool));
                 Ok((
                     candidate,
                     record.finality.and_then(|it| it.verify(self.ledger.genesis()).ok()),
                 ))
             };
-            for loaded in spread(heights, 4, |share| share.iter().map(load).collect()) {
+            for loaded in parallel_map(heights, 4, |chunk| chunk.iter().map(load).collect()) {
                 let (candidate, proof) = loaded?;
                 let (durable, rate_limiter) = self.execute(&candidate, proof)?;
                 self.ledger.store.commit(&durable.executed)?;
-                self.committer.hand_on(durable, rate_limiter).await;
+                self.committer.on_durable(durable, rate_limiter).await;
             }
         }
         Ok(())
@@ -101,20 +101,20 @@ impl Executor {
     pub async fn run(
         self,
         context: impl Runtime,
-        mut jobs: mpsc::Receiver<Job>,
+        mut jobs: mpsc::Receiver<ExecutorJob>,
     ) -> Result<(), FatalError> {
-        let mut decided = Arc::<Decided>::default();
+        let mut decided = Arc::<DecidedBranch>::default();
         while let Some(job) = jobs.recv().await {
             match job {
-                Job::Block { candidate, basis, final_us } => {
+                ExecutorJob::Block { candidate, basis, final_us } => {
                     let proof = match basis {
-                        Basis::Decision(newest) => {
+                        FinalityBasis::Decision(newest) => {
                             decided = newest;
                             None
                         }
-                        Basis::Proof(proof) => Some(proof),
+                        FinalityBasis::Proof(proof) => Some(proof),
                     };
-                    let tip = Link::of_header(self.ledger.state.read().header());
+                    let tip = BlockRef::of_header(self.ledger.state.read().header());
                     if tip.is_parent_of(&candidate.block) {
                         let (block, rate_limiter) = self.execute(&candidate, proof)?;
                         let decided = decided.clone();
@@ -122,7 +122,7 @@ impl Executor {
                         self.send(Commit::Block(Box::new(it))).await;
                     }
                 }
-                Job::Restore { done } => {
+                ExecutorJob::Restore { done } => {
                     let (barrier, passed) = oneshot::channel();
                     self.send(Commit::Barrier(barrier)).await;
                     if passed.await.is_ok() {
@@ -146,26 +146,29 @@ impl Executor {
         &self,
         candidate: &Candidate,
         proof: Option<VerifiedHeader>,
-    ) -> Result<(Durable, RateLimiter), FatalError> {
+    ) -> Result<(DurableBlock, RateLimiter), FatalError> {
+        let _span = tracing::debug_span!("execute", height = %candidate.block.height).entered();
         let mut verifier = candidate.check(&self.ledger, &self.mempool);
-        let mut books = self.ledger.state.write();
+        let mut state = self.ledger.state.write();
         // Admission reads this copy while a large block holds the state lock. Otherwise it would
         // stall, and the next blocks of a backlog would not be filled.
-        let is_heavy = Candidate::is_heavy(&candidate.block);
-        *self.ledger.relay_state_snapshot.lock() = is_heavy.then(|| books.relay_state().clone());
-        let before = (books.relay_state().era(), books.relay_state().scheduled_recovery());
-        let executed: ExecutedBlock = books.execute(&candidate.block, &mut verifier);
+        let is_slow_to_check = Candidate::is_slow_to_check(&candidate.block);
+        *self.ledger.relay_state_snapshot.lock() =
+            is_slow_to_check.then(|| state.relay_state().clone());
+        let before = (state.relay_state().era(), state.relay_state().scheduled_recovery());
+        let executed: ExecutedBlock = state.execute(&candidate.block, &mut verifier);
         *self.ledger.relay_state_snapshot.lock() = None;
-        let books = parking_lot::RwLockWriteGuard::downgrade(books);
+        let state = parking_lot::RwLockWriteGuard::downgrade(state);
+        // A downloaded block must reproduce the header that a quorum signed (protocol.md, section 4).
         if proof.as_ref().is_some_and(|proof| *proof.header() != executed.header) {
             return Err(FatalError::Diverged(candidate.block.height));
         }
         let (inbound, scheduled_recovery) =
-            (inbound_lanes(books.host()), books.relay_state().scheduled_recovery());
-        announce_recovery(before, (executed.header.era, scheduled_recovery));
-        let snapshot = executed.snapshot_due.then(|| books.clone());
+            (inbound_lanes(state.host()), state.relay_state().scheduled_recovery());
+        log_recovery(before, (executed.header.era, scheduled_recovery));
+        let snapshot = executed.snapshot_due.then(|| state.clone());
         let block = candidate.block.clone();
-        let durable = Durable {
+        let durable = DurableBlock {
             block,
             executed,
             inbound,
@@ -174,30 +177,30 @@ impl Executor {
             proof,
             signature: None,
         };
-        Ok((durable, books.rate_limiter()))
+        Ok((durable, state.rate_limiter()))
     }
 
     async fn restore(&self, clock: &impl Runtime) -> Result<(), FatalError> {
-        let asker = Asker { clock, peers: &self.peers };
-        if state_sync::restore(&self.ledger.store, &asker, self.ledger.genesis(), self.peers.me())
+        let client = StateSyncClient { clock, peers: &self.peers };
+        if state_sync::restore(&self.ledger.store, &client, self.ledger.genesis(), self.peers.me())
             .await?
             .is_some()
         {
-            let books = open_books(&self.ledger.config, &self.ledger.store)?;
-            let header = books.header().clone();
+            let state = load_state(&self.ledger.config, &self.ledger.store)?;
+            let header = state.header().clone();
             tracing::info!(height = %header.height, "restored from the peers' snapshot");
-            let pool = Mempool::new(&books);
-            *self.ledger.state.write() = books;
-            *self.mempool.lock() = pool;
+            let mempool = Mempool::new(&state);
+            *self.ledger.state.write() = state;
+            *self.mempool.lock() = mempool;
             self.progress.on_snapshot_loaded(&header, view_at(&self.ledger.store, header.height)?);
-            let _ = self.committer.sealer.send(Input::Restored(header.height)).await;
+            let _ = self.committer.sealer.send(SealerInput::Restored(header.height)).await;
         }
         Ok(())
     }
 }
 
 /// Logs changes to the ledger's era and to its scheduled governance recovery.
-fn announce_recovery(
+fn log_recovery(
     before: (Era, Option<ScheduledRecovery>),
     (era, scheduled): (Era, Option<ScheduledRecovery>),
 ) {

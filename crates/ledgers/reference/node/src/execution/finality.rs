@@ -26,7 +26,7 @@ use crate::timing::TIMERS;
 const WINDOW: u64 = 1024;
 
 /// An executed block on its way to the sealer, which gets it only after its effects are on disk.
-pub struct Durable {
+pub struct DurableBlock {
     pub block: Arc<Block>,
     pub executed: ExecutedBlock,
     pub inbound: Vec<InboundLane>,
@@ -39,8 +39,8 @@ pub struct Durable {
     pub signature: Option<Signature>,
 }
 
-pub enum Input {
-    Durable(Box<Durable>),
+pub enum SealerInput {
+    Durable(Box<DurableBlock>),
     /// A state sync has replaced the ledger state with the snapshot at this height.
     Restored(Height),
     /// A peer's signature on the header at a height.
@@ -55,7 +55,7 @@ pub struct Sealer {
     peers: Peers,
     clock: LedgerClock,
     workers: Workers,
-    waiting: VecDeque<Durable>,
+    waiting: VecDeque<DurableBlock>,
     signatures: BTreeMap<Height, BTreeMap<u16, Signature>>,
 }
 
@@ -74,16 +74,16 @@ impl Sealer {
     pub async fn run(
         mut self,
         context: impl Runtime,
-        mut inputs: mpsc::Receiver<Input>,
+        mut inputs: mpsc::Receiver<SealerInput>,
     ) -> Result<(), FatalError> {
-        let mut repeat_at = context.current() + TIMERS.signature_retry;
+        let mut resend_at = context.current() + TIMERS.signature_retry;
         loop {
             tokio::select! {
                 biased;
-                () = context.sleep_until(repeat_at), if !self.waiting.is_empty() => {
+                () = context.sleep_until(resend_at), if !self.waiting.is_empty() => {
                     let asked = self.waiting.iter().take(16).chain(self.waiting.iter().skip(16).last());
-                    asked.for_each(|durable| self.repeat(durable));
-                    repeat_at = context.current() + TIMERS.signature_retry;
+                    asked.for_each(|durable| self.resend(durable));
+                    resend_at = context.current() + TIMERS.signature_retry;
                 }
                 input = inputs.recv() => {
                     let Some(input) = input else { return Ok(()) };
@@ -91,7 +91,7 @@ impl Sealer {
                     self.on_input(input);
                     self.seal()?;
                     if self.oldest() != oldest {
-                        repeat_at = context.current() + TIMERS.signature_retry;
+                        resend_at = context.current() + TIMERS.signature_retry;
                     }
                 }
             }
@@ -102,37 +102,38 @@ impl Sealer {
         self.waiting.front().map(|durable| durable.block.height)
     }
 
-    fn repeat(&self, durable: &Durable) {
+    fn resend(&self, durable: &DurableBlock) {
         if let Some(signature) = durable.signature {
             let height = durable.block.height;
             self.peers.broadcast(&Frame::Signature { height, signature, again: true });
         }
     }
 
-    fn on_input(&mut self, input: Input) {
+    fn on_input(&mut self, input: SealerInput) {
         match input {
-            Input::Durable(durable) => {
+            SealerInput::Durable(durable) => {
                 if let Some(signature) = durable.signature {
                     let signatures = self.signatures.entry(durable.block.height).or_default();
                     signatures.insert(self.peers.me(), signature);
                 }
                 self.waiting.push_back(*durable);
             }
-            Input::Restored(height) => {
+            SealerInput::Restored(height) => {
                 self.waiting.clear();
                 self.signatures.clear();
                 self.progress.on_restored(height);
             }
-            Input::Signature(peer, height, signature) => {
+            SealerInput::Signature(peer, height, signature) => {
                 let sealed = self.progress.sealed_height();
                 if height > sealed && height.0 <= sealed.0 + WINDOW {
                     self.signatures.entry(height).or_default().insert(peer, signature);
                 }
             }
-            Input::Proof(proof) => {
+            SealerInput::Proof(proof) => {
                 let mut waiting = self.waiting.iter_mut().filter(|d| d.proof.is_none());
                 if let Some(durable) = waiting.find(|d| d.executed.header == proof.header) {
-                    durable.proof = proof.verify(self.ledger.genesis()).ok();
+                    let log = |error: &_| tracing::debug!(%error, "a peer sent an invalid finality proof");
+                    durable.proof = proof.verify(self.ledger.genesis()).inspect_err(log).ok();
                 }
             }
         }
@@ -143,15 +144,17 @@ impl Sealer {
         while let Some(mut durable) = self.waiting.pop_front() {
             let is_live = durable.proof.is_none();
             let Some(finality) = durable.proof.take().or_else(|| self.assemble(&durable)) else {
-                if self.is_bygone(&durable) {
+                if self.may_skip_proof(&durable) {
                     continue;
                 }
                 self.waiting.push_front(durable);
                 break;
             };
-            let Durable { block, executed, inbound, scheduled_recovery, snapshot, .. } = durable;
+            let DurableBlock { block, executed, inbound, scheduled_recovery, snapshot, .. } =
+                durable;
             self.signatures = self.signatures.split_off(&Height(block.height.0 + 1));
             self.ledger.store.seal(finality.proof())?;
+            tracing::debug!(height = %block.height, "sealed a block");
             // A proof normally becomes durable with the next commit, but a quiet ledger may not
             // commit soon.
             if is_live && block.items.is_empty() {
@@ -164,8 +167,8 @@ impl Sealer {
                 inbound,
                 scheduled_recovery,
             });
-            if let Some(books) = snapshot {
-                self.save(books);
+            if let Some(state) = snapshot {
+                self.save(state);
             }
         }
         Ok(())
@@ -173,7 +176,7 @@ impl Sealer {
 
     /// Whether to skip a block's proof, which the peers may have pruned. This is allowed if the
     /// block is older than the retention period, and a later block's proof shows that it is final.
-    fn is_bygone(&self, durable: &Durable) -> bool {
+    fn may_skip_proof(&self, durable: &DurableBlock) -> bool {
         let horizon_ms = self.ledger.store.horizon_ms(self.clock.time_ms());
         durable.executed.header.time_ms <= horizon_ms
             && self.waiting.iter().any(|later| later.proof.is_some())
@@ -181,7 +184,7 @@ impl Sealer {
 
     /// Assembles a finality proof. It batch-verifies a quorum of signatures, and checks them one by
     /// one only if that fails.
-    fn assemble(&mut self, durable: &Durable) -> Option<VerifiedHeader> {
+    fn assemble(&mut self, durable: &DurableBlock) -> Option<VerifiedHeader> {
         let (header, genesis) = (&durable.executed.header, self.ledger.genesis());
         let signatures = self.signatures.get_mut(&header.height)?;
         let quorum = self.peers.quorum();
@@ -199,10 +202,10 @@ impl Sealer {
         })
     }
 
-    fn save(&self, books: LedgerState) {
+    fn save(&self, state: LedgerState) {
         let ledger = self.ledger.clone();
         self.workers.start(move || {
-            if let Err(error) = ledger.store.save_snapshot(books.header().height, books.snapshot())
+            if let Err(error) = ledger.store.save_snapshot(state.header().height, state.snapshot())
             {
                 ledger.fail(error);
             }

@@ -51,12 +51,12 @@ impl WasteLimiter {
 pub fn wasted_bytes(
     ledger: LedgerId,
     block: &Block,
-    entries: &[LedgerEvent],
+    events: &[LedgerEvent],
     is_valid: impl Fn(&Certificate) -> bool,
 ) -> usize {
-    let (mut executed, mut others) = (HashSet::with_capacity(entries.len()), Vec::new());
-    for entry in entries {
-        match entry {
+    let (mut executed, mut others) = (HashSet::with_capacity(events.len()), Vec::new());
+    for event in events {
+        match event {
             LedgerEvent::Transaction(TransactionEvent { id, .. }) => _ = executed.insert(*id),
             other => others.push(other),
         }
@@ -68,7 +68,7 @@ pub fn wasted_bytes(
         }
         Submission::Acknowledgement(certificate) if is_valid(certificate) => {
             let subject = (certificate.checkpoint.source, certificate.checkpoint.height);
-            let is_its = |entry: &mut &LedgerEvent| matches!(entry, LedgerEvent::Acknowledged { source, certified, .. } if (*source, *certified) == subject);
+            let is_its = |event: &mut &LedgerEvent| matches!(event, LedgerEvent::Acknowledged { source, certified, .. } if (*source, *certified) == subject);
             others.extract_if(.., is_its).next().map(|_| 0)
         }
         _ => None,
@@ -87,10 +87,10 @@ pub fn wasted_bytes(
 fn take_applied_bytes(
     ledger: LedgerId,
     delivery: &Delivery,
-    entries: &mut Vec<&LedgerEvent>,
+    events: &mut Vec<&LedgerEvent>,
 ) -> Option<usize> {
     let mut applied = None::<std::ops::Range<_>>;
-    entries.retain(|entry| match entry {
+    events.retain(|event| match event {
         LedgerEvent::Applied(it) if it.is_carried_by(delivery, ledger) => {
             applied.get_or_insert(it.sequences.clone()).end = it.sequences.end;
             false

@@ -38,12 +38,12 @@ pub fn admit(
     let (clock_ms, now_ms) = (clock.now().as_millis() as u64, clock.time_ms());
     let mut batch = Vec::from_iter(transactions.into_iter().enumerate());
     let mut passes = |position, check: Result<(), AdmissionError>| {
-        check.map_err(|why| declined.push((position, why))).is_ok()
+        check.map_err(|error| declined.push((position, error))).is_ok()
     };
     {
-        let books = ledger.state.read();
+        let state = ledger.state.read();
         batch.retain(|(at, it)| {
-            passes(*at, books.check_transaction(it).map_err(AdmissionError::TurnedAway))
+            passes(*at, state.check_transaction(it).map_err(AdmissionError::TurnedAway))
         });
     }
     let over_limit = |over: OverLimit| AdmissionError::TurnedAway(over.into());
@@ -62,8 +62,8 @@ pub fn admit(
     let (positions, batch): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let verdicts = Transaction::verify_batch(ledger.genesis().network, &batch);
 
-    let mut pool = mempool.lock();
-    let Mempool { transactions: held, rates, .. } = &mut *pool;
+    let mut guard = mempool.lock();
+    let Mempool { transactions: held, rates, .. } = &mut *guard;
     let (limiter, before) = (rates.admission(clock_ms), held.len());
     for ((at, transaction), is_signed) in positions.into_iter().zip(batch).zip(verdicts) {
         if passes(at, is_signed.then_some(()).ok_or(AdmissionError::BadSignature))

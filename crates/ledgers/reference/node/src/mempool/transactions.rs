@@ -21,23 +21,23 @@ use super::block_limits;
 
 /// A number of transactions and their total size.
 #[derive(Clone, Copy, Default)]
-struct Share {
+struct Usage {
     count: usize,
     bytes: usize,
 }
 
 /// The maximum capacity. One sponsor may use a quarter of the bytes and two thirds of the count,
 /// which matches what one client has in flight.
-const SHARE: Share = Share { count: 131_072, bytes: 96 << 20 };
+const MAX_CAPACITY: Usage = Usage { count: 131_072, bytes: 96 << 20 };
 /// The minimum capacity, in transactions.
-const LEAST_SHARE: usize = 16_384;
+const MIN_CAPACITY: usize = 16_384;
 /// The mempool holds at most this many blocks of the current block size limit.
-const BLOCKS: usize = 3;
+const MAX_BLOCKS: usize = 3;
 /// A sponsor that holds no more than this may use the last quarter, which takes 64 such sponsors to
 /// fill.
-const LITTLE: Share = Share { count: 64, bytes: 128 << 10 };
+const SMALL_USAGE: Usage = Usage { count: 64, bytes: 128 << 10 };
 /// A sponsor with equally few transactions, and at most this many bytes, may fill three quarters.
-const MODERATE_BYTES: usize = MAX_DATA + LITTLE.bytes;
+const MODERATE_BYTES: usize = MAX_DATA + SMALL_USAGE.bytes;
 
 /// An account, and one of its nonces.
 type Nonce = (AccountId, u64);
@@ -47,11 +47,11 @@ fn nonce(transaction: &Transaction) -> Nonce {
 }
 
 /// A position in the fair queue: the virtual finish time in bytes, then the arrival number.
-type Place = (u64, u64);
+type QueuePosition = (u64, u64);
 
 #[derive(Default)]
 struct Sender {
-    held: Share,
+    held: Usage,
     /// The virtual finish time of the sponsor's newest transaction.
     finish: u64,
 }
@@ -61,7 +61,7 @@ struct Waiting {
     /// The nonce and size are cached here, so that removal need not read the transaction.
     nonce: Nonce,
     size: usize,
-    place: Place,
+    position: QueuePosition,
     sponsor: AccountId,
     arrived_ms: u64,
 }
@@ -88,19 +88,19 @@ pub struct Transactions {
     /// The number of waiting transactions with each nonce.
     nonces: HashMap<Nonce, u32>,
     /// The fair queue of the transactions that are in none of the `pending` blocks.
-    queue: BTreeMap<Place, Transaction>,
+    queue: BTreeMap<QueuePosition, Transaction>,
     pending: Vec<Arc<Block>>,
     /// The sponsor of each account, after the last executed block.
     pub sponsors: Sponsors,
     /// The usage of each sponsor.
     senders: HashMap<AccountId, Sender>,
-    used: Share,
+    used: Usage,
 }
 
 impl Default for Transactions {
     fn default() -> Self {
         Self {
-            credit: Credit::new(LEAST_SHARE),
+            credit: Credit::new(MIN_CAPACITY),
             block_bytes: block_limits::BLOCK_BYTES,
             arrivals: 0,
             virtual_now: 0,
@@ -110,7 +110,7 @@ impl Default for Transactions {
             pending: Vec::new(),
             senders: HashMap::new(),
             sponsors: Sponsors::default(),
-            used: Share::default(),
+            used: Usage::default(),
         }
     }
 }
@@ -131,7 +131,7 @@ impl Transactions {
     }
 
     fn capacity(&self) -> usize {
-        self.credit.limit().min(SHARE.count)
+        self.credit.limit().min(MAX_CAPACITY.count)
     }
 
     /// The transactions that arrived before `time_ms`.
@@ -152,20 +152,20 @@ impl Transactions {
     /// Whether `transaction` fits in the part of the mempool that its sponsor may use.
     pub fn has_room_for(&self, transaction: &Transaction) -> bool {
         let (used, size) = (self.used, transaction.bytes().len());
-        let fits = |held: Share| {
+        let fits = |held: Usage| {
             // These limits are in twelfths of the capacity.
-            let (count, bytes) = match (held.count < LITTLE.count, held.bytes + size) {
-                (true, bytes) if bytes <= LITTLE.bytes => (12, 12),
+            let (count, bytes) = match (held.count < SMALL_USAGE.count, held.bytes + size) {
+                (true, bytes) if bytes <= SMALL_USAGE.bytes => (12, 12),
                 (true, ..=MODERATE_BYTES) => (9, 9),
                 _ => (8, 3),
             };
             used.count < self.capacity() * count / 12
-                && used.bytes + size <= SHARE.bytes * bytes / 12
-                && used.bytes < BLOCKS * self.block_bytes * bytes / 12
+                && used.bytes + size <= MAX_CAPACITY.bytes * bytes / 12
+                && used.bytes < MAX_BLOCKS * self.block_bytes * bytes / 12
         };
         let sender = || self.senders.get(&self.sponsors.of(transaction.account()));
         // The sponsor is looked up only if the transaction would not fit under the strictest limit.
-        fits(SHARE) || fits(sender().map(|it| it.held).unwrap_or_default())
+        fits(MAX_CAPACITY) || fits(sender().map(|it| it.held).unwrap_or_default())
     }
 
     /// Adds a transaction, and returns false if there is no room. A duplicate keeps its position.
@@ -185,10 +185,16 @@ impl Transactions {
         sender.finish = sender.finish.max(self.virtual_now) + size as u64;
         self.arrivals += 1;
         *self.nonces.entry(nonce(&transaction)).or_default() += 1;
-        let (id, place) = (transaction.id(), (sender.finish, self.arrivals));
-        self.queue.insert(place, transaction.clone());
-        let waiting =
-            Waiting { nonce: nonce(&transaction), size, transaction, place, sponsor, arrived_ms };
+        let (id, position) = (transaction.id(), (sender.finish, self.arrivals));
+        self.queue.insert(position, transaction.clone());
+        let waiting = Waiting {
+            nonce: nonce(&transaction),
+            size,
+            transaction,
+            position,
+            sponsor,
+            arrived_ms,
+        };
         self.waiting.insert(id, waiting);
         true
     }
@@ -211,15 +217,15 @@ impl Transactions {
             if sender.held.count == 0 {
                 self.senders.remove(&held.sponsor);
             }
-            self.virtual_now = self.virtual_now.max(held.place.0);
+            self.virtual_now = self.virtual_now.max(held.position.0);
         }
-        removed.iter().flatten().for_each(|held| _ = self.queue.remove(&held.place));
+        removed.iter().flatten().for_each(|held| _ = self.queue.remove(&held.position));
         Removed(removed)
     }
 
     /// Removes the transactions whose nonces the events of an executed block have used.
-    pub fn remove_rivals(&mut self, entries: &[LedgerEvent]) {
-        let used = entries.iter().filter_map(|entry| match entry {
+    pub fn remove_rivals(&mut self, events: &[LedgerEvent]) {
+        let used = events.iter().filter_map(|entry| match entry {
             LedgerEvent::Transaction(TransactionEvent { account, nonce, .. }) => {
                 Some((*account, *nonce))
             }
@@ -239,12 +245,13 @@ impl Transactions {
         let held = |item: &Item| self.waiting.get(&item.id());
         let abandoned = before.iter().filter(|block| lacks(pending, block));
         for waiting in abandoned.flat_map(|block| &block.items).filter_map(held) {
-            self.queue.insert(waiting.place, waiting.transaction.clone());
+            self.queue.insert(waiting.position, waiting.transaction.clone());
         }
         let added = pending.iter().filter(|block| lacks(&before, block));
         let ids = Vec::from_iter(added.flat_map(|block| &block.items).map(Item::id));
-        let places = Vec::from_iter(ids.iter().filter_map(|id| Some(self.waiting.get(id)?.place)));
-        places.iter().for_each(|place| _ = self.queue.remove(place));
+        let places =
+            Vec::from_iter(ids.iter().filter_map(|id| Some(self.waiting.get(id)?.position)));
+        places.iter().for_each(|position| _ = self.queue.remove(position));
     }
 
     /// Forgets a pending block without requeueing its transactions, which are about to be removed.
@@ -252,13 +259,13 @@ impl Transactions {
         self.pending.retain(|it| !std::ptr::eq(&**it, block));
     }
 
-    /// The first queued transactions that pass `admit` and fit both in a block and in `most_bytes`.
+    /// The first queued transactions that pass `admit` and fit both in a block and in `max_bytes`.
     pub fn select(
         &self,
-        most_bytes: usize,
+        max_bytes: usize,
         mut admit: impl FnMut(&Transaction) -> bool,
     ) -> impl Iterator<Item = Transaction> {
-        let (mut bytes, most) = (0, most_bytes.min(block_limits::TRANSACTION_BYTES));
+        let (mut bytes, most) = (0, max_bytes.min(block_limits::TRANSACTION_BYTES));
         let fits = move |transaction: &&Transaction| {
             let is_first = bytes == 0;
             bytes += transaction.bytes().len();
@@ -311,7 +318,7 @@ mod tests {
         for (nonce, size) in (0..40).map(|nonce| (nonce, 200_000 >> (nonce / 10))) {
             (0..50).for_each(|account| _ = pool.insert(deploy(account, nonce, size), 0));
         }
-        assert!(pool.used.bytes > SHARE.bytes * 9 / 20);
+        assert!(pool.used.bytes > MAX_CAPACITY.bytes * 9 / 20);
         let honest = deploy(50, 0, 200);
         assert!(pool.insert(honest.clone(), 0));
         assert_eq!(pool.select(usize::MAX, |_| true).next(), Some(honest));
@@ -320,7 +327,7 @@ mod tests {
     #[test]
     fn accounts_that_each_take_what_is_left_leave_room_for_a_payment() {
         let (mut pool, overhead) = (Transactions::default(), deploy(0, 0, 0).bytes().len());
-        let sizes = [1 << 20; (SHARE.bytes >> 20) - 1]
+        let sizes = [1 << 20; (MAX_CAPACITY.bytes >> 20) - 1]
             .into_iter()
             .chain((8..20).rev().map(|power| 1 << power));
         for (account, size) in (0..).zip(sizes) {
@@ -374,7 +381,7 @@ mod tests {
     }
 
     #[test]
-    fn a_draft_leaves_out_what_pending_blocks_hold_until_they_are_abandoned() {
+    fn a_proposal_omits_what_pending_blocks_hold_until_they_are_abandoned() {
         let (mut pool, all) = (Transactions::default(), [0, 1, 2].map(|it| deploy(0, it, 1)));
         all.iter().for_each(|it| _ = pool.insert(it.clone(), 0));
         let block =
@@ -390,12 +397,12 @@ mod tests {
     }
 
     #[test]
-    fn the_pool_takes_no_more_than_the_ledger_has_recently_executed() {
+    fn the_mempool_admits_no_more_than_the_ledger_has_recently_executed() {
         let (mut pool, ms) = (Transactions::default(), Duration::from_millis);
         (0..10).for_each(|block| pool.on_drained(5000, ms(200), ms(50 * block)));
         assert_eq!(pool.room(), 25_000);
         pool.on_drained(0, ms(200), ms(1000));
-        assert_eq!(pool.room(), LEAST_SHARE);
+        assert_eq!(pool.room(), MIN_CAPACITY);
     }
 
     #[test]
@@ -409,7 +416,7 @@ mod tests {
     }
 
     #[test]
-    fn when_blocks_shrink_the_pool_holds_only_a_few_of_them() {
+    fn when_blocks_shrink_the_mempool_holds_only_a_few_of_them() {
         let mut pool = Transactions { block_bytes: 100_000, ..Transactions::default() };
         (0..1000).for_each(|account| _ = pool.insert(deploy(account, 0, 1000), 0));
         assert!((300_000..302_000).contains(&pool.used.bytes));

@@ -19,20 +19,20 @@ use crate::mempool::{Mempool, block_limits};
 #[derive(Debug)]
 pub struct CompactBlock {
     rest: Block,
-    gaps: Vec<Gap>,
+    omitted: Vec<OmittedDelivery>,
 }
 
 /// A delivery without its messages, and its position among the block's items.
 #[derive(Debug)]
-struct Gap {
+struct OmittedDelivery {
     position: u32,
     certificate: Certificate,
     range: Range<Sequence>,
     proof: RangeProof,
 }
 
-canonical!(struct Gap { position, certificate, range, proof });
-canonical!(struct CompactBlock { rest, gaps <= BLOCK_SUBMISSIONS });
+canonical!(struct OmittedDelivery { position, certificate, range, proof });
+canonical!(struct CompactBlock { rest, omitted <= BLOCK_SUBMISSIONS });
 
 impl CompactBlock {
     /// The compact form of `block`, or `None` if it has no large delivery.
@@ -40,15 +40,15 @@ impl CompactBlock {
         let gap = |(position, item): (u32, &Item)| {
             let delivery = item.delivery().filter(|delivery| is_large(delivery))?;
             let (certificate, proof) = (delivery.certificate.clone(), delivery.batch.proof.clone());
-            Some(Gap { position, certificate, range: delivery.range(), proof })
+            Some(OmittedDelivery { position, certificate, range: delivery.range(), proof })
         };
-        let gaps: Vec<Gap> = (0..).zip(&block.items).filter_map(gap).collect();
-        if gaps.is_empty() {
+        let omitted: Vec<OmittedDelivery> = (0..).zip(&block.items).filter_map(gap).collect();
+        if omitted.is_empty() {
             return None;
         }
         let mut rest = block.clone();
         rest.items.retain(|item| !item.delivery().is_some_and(is_large));
-        Some(Self { rest, gaps })
+        Some(Self { rest, omitted })
     }
 
     /// Whether the items that are present are within the block limits.
@@ -57,12 +57,15 @@ impl CompactBlock {
     }
 
     /// Rebuilds the full block, if the mempool has all of the omitted messages.
-    pub(crate) fn fill(&self, pool: &Mempool) -> Option<Block> {
-        let run =
-            |gap: &Gap| pool.submissions.messages(gap.certificate.checkpoint.source, &gap.range);
-        let runs: Vec<_> = self.gaps.iter().map(run).collect::<Option<_>>()?;
+    pub(crate) fn fill(&self, mempool: &Mempool) -> Option<Block> {
+        let run = |gap: &OmittedDelivery| {
+            mempool.submissions.messages(gap.certificate.checkpoint.source, &gap.range)
+        };
+        let runs: Vec<_> = self.omitted.iter().map(run).collect::<Option<_>>()?;
         let mut block = self.rest.clone();
-        for (Gap { position, certificate, proof, .. }, run) in self.gaps.iter().zip(runs) {
+        for (OmittedDelivery { position, certificate, proof, .. }, run) in
+            self.omitted.iter().zip(runs)
+        {
             let excerpt = BatchWithProof { messages: run, proof: proof.clone() };
             let delivery =
                 Submission::Delivery(Delivery { certificate: certificate.clone(), batch: excerpt });

@@ -88,7 +88,7 @@ pub struct Status {
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status { sealed, snapshot, clock_ms, is_running, is_new, decision, your_vote });
-canonical!(enum Question { 0 => Status(greeting), 1 => Transfer(request) });
+canonical!(enum Question { 0 => Status(nonce), 1 => Transfer(request) });
 canonical!(enum Answer { 0 => Status(status), 1 => Transfer(response) });
 canonical!(enum Frame {
     0 => Engine(channel, message),
@@ -98,7 +98,7 @@ canonical!(enum Frame {
     5 => Proof(proof),
     6 => Ask(number, question),
     7 => Answer(number, answer),
-    8 => Outline(digest, outline),
+    8 => Outline(digest, compact),
 });
 
 impl Frame {

@@ -43,17 +43,17 @@ pub trait Links: Send + Sync + 'static {
 
 /// A peer's newest status, with its clock offset and round-trip time.
 #[derive(Clone)]
-pub struct Heard {
+pub struct PeerStatus {
     pub status: Status,
     pub ahead_ms: i64,
     pub round_trip: Duration,
 }
 
 #[derive(Default)]
-struct Memory {
-    next_question: u64,
-    awaited: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
-    heard: BTreeMap<u16, Heard>,
+struct PeerState {
+    next_request_id: u64,
+    pending: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
+    statuses: BTreeMap<u16, PeerStatus>,
     /// This replica's encoded proposal for the current view.
     proposal: Option<Bytes>,
 }
@@ -63,15 +63,15 @@ pub struct Peers {
     links: Arc<dyn Links>,
     me: u16,
     replicas: u16,
-    memory: Arc<Mutex<Memory>>,
+    state: Arc<Mutex<PeerState>>,
 }
 
 impl Peers {
-    /// Request ids start at the random `first_question`, so that a response to this replica's
+    /// Request ids start at the random `first_request_id`, so that a response to this replica's
     /// previous run is not mistaken for a new one.
-    pub fn new(links: Arc<dyn Links>, me: u16, replicas: u16, first_question: u64) -> Self {
-        let memory = Memory { next_question: first_question, ..Memory::default() };
-        Self { links, me, replicas, memory: Arc::new(Mutex::new(memory)) }
+    pub fn new(links: Arc<dyn Links>, me: u16, replicas: u16, first_request_id: u64) -> Self {
+        let state = PeerState { next_request_id: first_request_id, ..PeerState::default() };
+        Self { links, me, replicas, state: Arc::new(Mutex::new(state)) }
     }
 
     pub fn me(&self) -> u16 {
@@ -112,13 +112,13 @@ impl Peers {
         let bytes = frame.to_bytes();
         let class = if bytes.len() <= MAX_PASSENGER { Class::Passenger } else { frame.class() };
         self.others().for_each(|peer| self.links.send(peer, class, bytes.clone()));
-        self.memory.lock().proposal = Some(bytes);
+        self.state.lock().proposal = Some(bytes);
     }
 
     /// Withdraws this replica's unsent proposal if its view failed, so that it cannot delay the
     /// next one.
     pub fn on_view_end(&self, end: ViewEnd) {
-        let proposal = self.memory.lock().proposal.take();
+        let proposal = self.state.lock().proposal.take();
         if let (Some(proposal), ViewEnd::NoBlock) = (proposal, end) {
             self.links.withdraw(&proposal);
         }
@@ -129,45 +129,45 @@ impl Peers {
         clock: &impl Clock,
         peer: u16,
         question: Question,
-        patience: Duration,
+        timeout: Duration,
     ) -> Option<Answer> {
         let (reply, answer) = oneshot::channel();
         let number = {
-            let mut memory = self.memory.lock();
-            let number = memory.next_question.wrapping_add(1);
-            memory.next_question = number;
-            memory.awaited.retain(|_, reply| !reply.is_closed());
-            memory.awaited.insert((peer, number), reply);
+            let mut state = self.state.lock();
+            let number = state.next_request_id.wrapping_add(1);
+            state.next_request_id = number;
+            state.pending.retain(|_, reply| !reply.is_closed());
+            state.pending.insert((peer, number), reply);
             number
         };
         self.send([peer], &Frame::Ask(number, question));
-        clock.timeout(patience, answer).await.ok()?.ok()
+        clock.timeout(timeout, answer).await.ok()?.ok()
     }
 
     pub fn on_answer(&self, peer: u16, number: u64, answer: Answer) {
-        if let Some(reply) = self.memory.lock().awaited.remove(&(peer, number)) {
+        if let Some(reply) = self.state.lock().pending.remove(&(peer, number)) {
             let _ = reply.send(answer);
         }
     }
 
     /// Records a peer's status, or with `None` that the peer did not respond.
-    pub fn note(&self, peer: u16, heard: Option<Heard>) {
-        match heard {
-            Some(heard) => self.memory.lock().heard.insert(peer, heard),
-            None => self.memory.lock().heard.remove(&peer),
+    pub fn record_status(&self, peer: u16, status: Option<PeerStatus>) {
+        match status {
+            Some(status) => self.state.lock().statuses.insert(peer, status),
+            None => self.state.lock().statuses.remove(&peer),
         };
     }
 
     /// The newest status of each responsive peer.
     pub fn statuses(&self) -> Vec<(u16, Status)> {
-        self.memory.lock().heard.iter().map(|(&peer, heard)| (peer, heard.status.clone())).collect()
+        self.state.lock().statuses.iter().map(|(&peer, it)| (peer, it.status.clone())).collect()
     }
 
     /// The (f + 1)th greatest value among the peers' statuses, which at least one honest peer has
     /// reached.
     pub fn vouched<T: Ord>(&self, value: impl Fn(&Status) -> T) -> Option<T> {
         let mut values: Vec<T> =
-            self.memory.lock().heard.values().map(|h| value(&h.status)).collect();
+            self.state.lock().statuses.values().map(|h| value(&h.status)).collect();
         values.sort_unstable();
         values.into_iter().rev().nth(self.faults())
     }
@@ -175,7 +175,7 @@ impl Peers {
     /// The round-trip time to the slowest of the peers that are needed for a quorum, among those
     /// that respond.
     pub fn round_trip(&self) -> Duration {
-        let mut times = Vec::from_iter(self.memory.lock().heard.values().map(|h| h.round_trip));
+        let mut times = Vec::from_iter(self.state.lock().statuses.values().map(|h| h.round_trip));
         times.sort_unstable();
         times.into_iter().take(self.quorum() - 1).next_back().unwrap_or_default()
     }
@@ -184,19 +184,20 @@ impl Peers {
     /// as `own_ms` ahead. A replica with a wrong clock thus builds and accepts the same blocks as
     /// the others.
     pub fn ahead_ms(&self, own_ms: i64) -> i64 {
-        let ahead = self.memory.lock().heard.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
+        let ahead =
+            self.state.lock().statuses.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
         let median = median_offset_ms(ahead, self.replicas.into());
         median.filter(|median| median.abs_diff(own_ms) > NOISE_MS).unwrap_or(own_ms)
     }
 }
 
 /// The adapter through which the store's state sync sends requests to the peers.
-pub struct Asker<'a, C> {
+pub struct StateSyncClient<'a, C> {
     pub clock: &'a C,
     pub peers: &'a Peers,
 }
 
-impl<C: Clock> state_sync::Peers for Asker<'_, C> {
+impl<C: Clock> state_sync::Peers for StateSyncClient<'_, C> {
     async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
         let question = Question::Transfer(request);
         match self.peers.ask(self.clock, peer, question, TIMERS.transfer_timeout).await? {

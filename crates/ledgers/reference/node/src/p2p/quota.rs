@@ -13,51 +13,51 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::p2p::rate_limit::RateLimiter;
 use crate::runtime::workers::Workers;
 
-/// An amount taken from a [`Part`], which is returned when this is dropped.
-pub type Lease = OwnedSemaphorePermit;
+/// An amount taken from a [`Budget`], which is returned when this is dropped.
+pub type Permit = OwnedSemaphorePermit;
 
 /// A number of threads or of bytes.
-pub struct Part(Arc<Semaphore>);
+pub struct Budget(Arc<Semaphore>);
 
-impl Part {
+impl Budget {
     pub fn of(size: usize) -> Self {
         Self(Arc::new(Semaphore::new(size)))
     }
 
-    pub fn lease(&self, amount: usize) -> Option<Lease> {
+    pub fn try_acquire(&self, amount: usize) -> Option<Permit> {
         self.0.clone().try_acquire_many_owned(amount.try_into().ok()?).ok()
     }
 
     /// Runs `work` on a worker thread, or drops it if this budget of threads is used up.
     pub fn start(&self, workers: &Workers, work: impl FnOnce() + Send + 'static) {
-        if let Some(lease) = self.lease(1) {
+        if let Some(permit) = self.try_acquire(1) {
             workers.start(move || {
                 work();
-                drop(lease);
+                drop(permit);
             });
         }
     }
 }
 
-pub struct Share {
+pub struct PeerQuota {
     pub peer: u16,
-    pub toll: Mutex<RateLimiter>,
+    pub rate_limiter: Mutex<RateLimiter>,
     /// The threads that check the peer's blocks and serve its requests.
-    pub chores: Part,
+    pub threads: Budget,
     /// The bytes of messages that are being decoded on worker threads.
-    pub reading: Part,
+    pub decoding: Budget,
     /// The bytes of blocks that wait for the consensus driver.
-    pub blocks: Part,
+    pub blocks: Budget,
 }
 
-impl Share {
+impl PeerQuota {
     pub fn new(peer: u16) -> Self {
         Self {
             peer,
-            toll: Mutex::default(),
-            chores: Part::of(6),
-            reading: Part::of(MAX_FRAME),
-            blocks: Part::of(MAX_FRAME),
+            rate_limiter: Mutex::default(),
+            threads: Budget::of(6),
+            decoding: Budget::of(MAX_FRAME),
+            blocks: Budget::of(MAX_FRAME),
         }
     }
 }

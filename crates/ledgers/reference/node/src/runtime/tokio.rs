@@ -17,7 +17,7 @@ use rand_core::{TryCryptoRng, TryRng};
 use tokio::runtime::Builder;
 use tokio::sync::{oneshot, watch};
 
-struct Machine {
+struct Shared {
     tokio: tokio::runtime::Handle,
     started: (SystemTime, Instant),
     /// Signals the end of the tokio runtime to tasks on dedicated threads, which would not
@@ -34,26 +34,26 @@ enum Thread {
     Own,
 }
 
-pub struct Host {
-    machine: Arc<Machine>,
+pub struct TokioRuntime {
+    machine: Arc<Shared>,
     /// The tokio runtime on which this context's shared tasks run.
     tasks: tokio::runtime::Handle,
     thread: Thread,
 }
 
-impl Host {
+impl TokioRuntime {
     /// Must be called inside a tokio runtime.
     pub fn new() -> Self {
         let (tokio, started) =
             (tokio::runtime::Handle::current(), (SystemTime::now(), Instant::now()));
         let (alive, ended) = watch::channel(());
         tokio.spawn(async move { alive.closed().await });
-        let machine = Machine { tokio: tokio.clone(), started, ended, never: Signaler::new() };
+        let machine = Shared { tokio: tokio.clone(), started, ended, never: Signaler::new() };
         Self { machine: Arc::new(machine), tasks: tokio, thread: Thread::Shared }
     }
 }
 
-impl Supervisor for Host {
+impl Supervisor for TokioRuntime {
     fn name(&self) -> Name {
         Name::default()
     }
@@ -67,7 +67,7 @@ impl Supervisor for Host {
     }
 }
 
-impl Spawner for Host {
+impl Spawner for TokioRuntime {
     fn shared(self, blocking: bool) -> Self {
         Self { thread: if blocking { Thread::Blocking } else { Thread::Shared }, ..self }
     }
@@ -113,7 +113,7 @@ async fn until_ended(mut ended: watch::Receiver<()>, task: impl Future<Output = 
     select(pin!(ended.changed()), pin!(task)).await;
 }
 
-impl Metrics for Host {
+impl Metrics for TokioRuntime {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         _name: N,
@@ -128,7 +128,7 @@ impl Metrics for Host {
     }
 }
 
-impl Clock for Host {
+impl Clock for TokioRuntime {
     fn current(&self) -> SystemTime {
         self.machine.started.0 + self.machine.started.1.elapsed()
     }
@@ -142,7 +142,7 @@ impl Clock for Host {
     }
 }
 
-impl governor::clock::Clock for Host {
+impl governor::clock::Clock for TokioRuntime {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -150,9 +150,9 @@ impl governor::clock::Clock for Host {
     }
 }
 
-impl governor::clock::ReasonablyRealtime for Host {}
+impl governor::clock::ReasonablyRealtime for TokioRuntime {}
 
-impl TryRng for Host {
+impl TryRng for TokioRuntime {
     type Error = Infallible;
 
     fn try_next_u32(&mut self) -> Result<u32, Infallible> {
@@ -169,4 +169,4 @@ impl TryRng for Host {
     }
 }
 
-impl TryCryptoRng for Host {}
+impl TryCryptoRng for TokioRuntime {}

@@ -12,14 +12,14 @@ use crate::runtime::Runtime;
 const MAX_THREADS: usize = 8;
 
 /// A type-erased runtime, so that [`crate::Replica`] need not be generic.
-trait Host: Send + Sync {
+trait ErasedRuntime: Send + Sync {
     fn start(&self, work: Box<dyn FnOnce() + Send>);
     fn launch(&self, task: BoxFuture<'static, ()>);
     fn pause(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn now_us(&self) -> u64;
 }
 
-impl<R: Runtime> Host for R {
+impl<R: Runtime> ErasedRuntime for R {
     fn start(&self, work: Box<dyn FnOnce() + Send>) {
         self.child("worker").shared(true).spawn(|_| async { work() });
     }
@@ -38,7 +38,7 @@ impl<R: Runtime> Host for R {
 }
 
 #[derive(Clone)]
-pub struct Workers(Arc<dyn Host>);
+pub struct Workers(Arc<dyn ErasedRuntime>);
 
 impl Workers {
     pub fn new(context: impl Runtime) -> Self {
@@ -75,7 +75,7 @@ impl Workers {
 }
 
 /// A parallel map that preserves order. It uses several threads only if each gets `least` items.
-pub fn spread<T: Sync, U: Send>(
+pub fn parallel_map<T: Sync, U: Send>(
     items: &[T],
     least: usize,
     work: impl Fn(&[T]) -> Vec<U> + Sync,
@@ -85,8 +85,8 @@ pub fn spread<T: Sync, U: Send>(
         return work(items);
     }
     std::thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(threads));
-        let running: Vec<_> = shares.map(|share| scope.spawn(|| work(share))).collect();
+        let chunks = items.chunks(items.len().div_ceil(threads));
+        let running: Vec<_> = chunks.map(|chunk| scope.spawn(|| work(chunk))).collect();
         let results = running.into_iter().map(|thread| thread.join());
         results.flat_map(|result| result.unwrap_or_else(|e| std::panic::resume_unwind(e))).collect()
     })

@@ -15,13 +15,13 @@ use parking_lot::Mutex;
 use tidewater_ledger_state::events_head;
 
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
-use tidewater_protocol::Height;
+use tidewater_protocol::{Height, VerifyError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::download::Download;
 use crate::consensus::driver::Fetched;
 use crate::execution::candidate::Candidate;
-use crate::execution::executor::Job;
+use crate::execution::executor::ExecutorJob;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::p2p::message::{Answer, Question};
@@ -59,20 +59,20 @@ pub struct CatchUp<R> {
     pub progress: Arc<Progress>,
     pub peers: Peers,
     pub workers: Workers,
-    pub orderer: mpsc::Sender<Fetched>,
-    pub executor: mpsc::Sender<Job>,
+    pub driver: mpsc::Sender<Fetched>,
+    pub executor: mpsc::Sender<ExecutorJob>,
 }
 
 impl<R: Runtime> CatchUp<R> {
     pub async fn run(self) {
         let timeouts = &Timeouts::default();
         loop {
-            let before = self.settled();
+            let before = self.dispatched();
             self.context.sleep(self.poll_interval()).await;
             // While consensus keeps delivering blocks, a small lead is normal and needs no
             // download.
-            let lead = if self.settled() == before { 0 } else { MAX_LAG };
-            let is_behind = self.suppliers().any(|(_, sealed)| sealed.0 > self.settled().0 + lead);
+            let lead = if self.dispatched() == before { 0 } else { MAX_LAG };
+            let is_behind = self.sources().any(|(_, sealed)| sealed.0 > self.dispatched().0 + lead);
             // The download stops short of the snapshot if the blocks before it are too many or are
             // pruned.
             if is_behind && self.download(true, timeouts).await < self.snapshot() {
@@ -87,14 +87,14 @@ impl<R: Runtime> CatchUp<R> {
     }
 
     /// The height up to which no block needs to be downloaded.
-    fn settled(&self) -> Height {
+    fn dispatched(&self) -> Height {
         let executed = self.progress.executed().height;
         executed.max(self.progress.dispatched_height())
     }
 
     /// Each peer with the sealed height that it claims. The quarantined stores appear under this
     /// replica's index.
-    fn suppliers(&self) -> impl Iterator<Item = (u16, Height)> {
+    fn sources(&self) -> impl Iterator<Item = (u16, Height)> {
         let (peers, salvageable) = (&self.peers, self.ledger.store.salvageable());
         let own = salvageable.map(|it| (peers.me(), it.sealed));
         own.into_iter().chain(peers.statuses().into_iter().map(|(peer, it)| (peer, it.sealed)))
@@ -108,7 +108,7 @@ impl<R: Runtime> CatchUp<R> {
 
     async fn restore(&self) {
         let (done, finished) = oneshot::channel();
-        if self.executor.send(Job::Restore { done }).await.is_ok() {
+        if self.executor.send(ExecutorJob::Restore { done }).await.is_ok() {
             let _ = finished.await;
         }
     }
@@ -117,17 +117,17 @@ impl<R: Runtime> CatchUp<R> {
     /// order. It stops when no source has the next block or, if `may_skip`, when a state sync would
     /// be faster. Returns the height reached.
     async fn download(&self, may_skip: bool, timeouts: &Timeouts) -> Height {
-        let mut download = Download::new(self.settled().next().0, self.peers.faults());
+        let mut download = Download::new(self.dispatched().next().0, self.peers.faults());
         let mut answers = FuturesUnordered::new();
         loop {
-            download.skip_to(self.settled().next().0);
+            download.skip_to(self.dispatched().next().0);
             let snapshot = self.snapshot().0;
             let is_far = snapshot > download.next() + FAR_BEHIND_BLOCKS
                 || download.bytes_below(snapshot) > FAR_BEHIND_BYTES;
             if may_skip && is_far {
                 break;
             }
-            for (peer, sealed) in self.suppliers() {
+            for (peer, sealed) in self.sources() {
                 if let Some(heights) = download.request(peer, sealed.0) {
                     answers.push(
                         self.fetch(peer, heights, timeouts).map(move |blocks| (peer, blocks)),
@@ -139,8 +139,8 @@ impl<R: Runtime> CatchUp<R> {
             }
             tokio::select! {
                 biased;
-                Some((peer, blocks)) = answers.next() => download.on_answer(peer, blocks),
-                Ok(room) = self.orderer.reserve(), if download.is_ready() => {
+                Some((peer, blocks)) = answers.next() => download.on_response(peer, blocks),
+                Ok(room) = self.driver.reserve(), if download.is_ready() => {
                     room.send(download.pop().expect("the next block has arrived"));
                 }
                 () = self.context.sleep(self.poll_interval()) => {}
@@ -174,13 +174,23 @@ impl<R: Runtime> CatchUp<R> {
         };
         let Some(Response::Blocks(blocks)) = response else { return Vec::new() };
         let verify = move || {
-            heights
+            let rejected =
+                |error: &_| tracing::debug!(peer, %error, "a peer sent an invalid block");
+            let checked = heights
                 .zip(blocks)
-                .map_while(|(height, it)| check(&ledger, &mempool, Height(height), it))
-                .collect()
+                .map(|(height, it)| check(&ledger, &mempool, Height(height), it));
+            checked.map_while(|it| it.inspect_err(rejected).ok()).collect()
         };
         workers.run(verify).await
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum InvalidBlock {
+    #[error(transparent)]
+    Proof(#[from] VerifyError),
+    #[error("its finality proof is not for this block at height {0}")]
+    WrongHeader(Height),
 }
 
 /// Verifies that a downloaded block is this ledger's final block at `height` (protocol.md, section
@@ -189,15 +199,18 @@ fn check(
     ledger: &Ledger,
     mempool: &Mutex<Mempool>,
     height: Height,
-    past: HistoricBlock,
-) -> Option<(Fetched, usize)> {
-    let proof = past.finality.verify(ledger.genesis()).ok()?;
-    let mut candidate = Candidate::new(mempool, past.block).ok()?;
+    historic: HistoricBlock,
+) -> Result<(Fetched, usize), InvalidBlock> {
+    let proof = historic.finality.verify(ledger.genesis())?;
+    let mut candidate = Candidate::new(mempool, historic.block)?;
     let (header, bytes) = (proof.header(), candidate.bytes);
-    if header.entries == events_head(&past.entries) {
-        candidate = candidate.with_entries(&past.entries);
+    if header.entries == events_head(&historic.entries) {
+        candidate = candidate.with_events(&historic.entries);
     }
     let is_named =
         (header.ledger, header.height, header.block) == (ledger.id(), height, candidate.digest);
-    is_named.then(|| ((Arc::new(candidate), proof), bytes))
+    if !is_named {
+        return Err(InvalidBlock::WrongHeader(height));
+    }
+    Ok(((Arc::new(candidate), proof), bytes))
 }

@@ -16,7 +16,7 @@ use tidewater_ledger_store::state_sync::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
 /// While this many bytes are buffered, only the next block is requested.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// Blocks beyond this size in one response are dropped and requested again.
-const MAX_ANSWER_BYTES: usize = 3 * RESPONSE_BYTES;
+const MAX_RESPONSE_BYTES: usize = 3 * RESPONSE_BYTES;
 /// How many heights a request covers until the size of the blocks is known.
 const FIRST_SPAN: usize = 16;
 
@@ -64,9 +64,9 @@ impl<T> Download<T> {
         let may_have = |height: &u64| *height <= newest && *height < failed_at;
         let buffered_bytes: usize = self.buffered.values().map(|(_, bytes)| bytes).sum();
         let unrequested = (self.next..)
-            .find(|height| !self.buffered.contains_key(height) && self.askers(*height) == 0)
+            .find(|height| !self.buffered.contains_key(height) && self.requests_for(*height) == 0)
             .filter(|_| buffered_bytes < MAX_BUFFERED_BYTES);
-        let awaited = (!self.is_ready() && self.askers(self.next) < 2).then_some(self.next);
+        let awaited = (!self.is_ready() && self.requests_for(self.next) < 2).then_some(self.next);
         let start = unrequested.filter(may_have).or(awaited.filter(may_have))?;
 
         // The request covers half a response, so that blocks larger than the mean rarely truncate
@@ -80,13 +80,13 @@ impl<T> Download<T> {
     }
 
     /// Records the verified prefix of a peer's response, with the size of each block.
-    pub fn on_answer(&mut self, peer: u16, mut blocks: Vec<(T, usize)>) {
+    pub fn on_response(&mut self, peer: u16, mut blocks: Vec<(T, usize)>) {
         let Some(heights) = self.requests.remove(&peer) else { return };
         let mut total = 0;
         blocks.retain(|(_, bytes)| {
             let is_first = total == 0;
             total += bytes;
-            is_first || total <= MAX_ANSWER_BYTES
+            is_first || total <= MAX_RESPONSE_BYTES
         });
         match blocks.iter().map(|(_, bytes)| bytes).sum::<usize>().checked_div(blocks.len()) {
             Some(mean) => self.block_bytes = Some(mean),
@@ -118,7 +118,7 @@ impl<T> Download<T> {
         height.saturating_sub(self.next).saturating_mul(self.block_bytes.unwrap_or(0) as u64)
     }
 
-    fn askers(&self, height: u64) -> usize {
+    fn requests_for(&self, height: u64) -> usize {
         self.requests.values().filter(|heights| heights.contains(&height)).count()
     }
 }
@@ -142,7 +142,7 @@ mod tests {
             for ((peer, heights), most) in (0..).zip(requests).zip(answers) {
                 if let Some((heights, most)) = heights.zip(most) {
                     let held = heights.filter(|&height| height <= 500).take(most);
-                    download.on_answer(peer, held.map(|height| (height, block_bytes)).collect());
+                    download.on_response(peer, held.map(|height| (height, block_bytes)).collect());
                 }
             }
             most_bytes = most_bytes.max(download.buffered.len() * block_bytes);
@@ -172,9 +172,9 @@ mod tests {
     fn a_peer_that_lacks_a_later_block_is_still_asked_for_the_next() {
         let mut download = Download::<()>::new(1, 1);
         assert_eq!([0, 1].map(|peer| download.request(peer, 99)), [Some(1..17), Some(17..33)]);
-        [0, 1].into_iter().for_each(|peer| download.on_answer(peer, Vec::new()));
+        [0, 1].into_iter().for_each(|peer| download.on_response(peer, Vec::new()));
         assert_eq!([0, 1].map(|peer| download.request(peer, 99)), [None, Some(1..17)]);
-        download.on_answer(1, Vec::new());
+        download.on_response(1, Vec::new());
         assert!(download.request(1, 99).is_none() && download.is_over());
     }
 }

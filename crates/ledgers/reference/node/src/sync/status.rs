@@ -16,10 +16,10 @@ use tidewater_ledger_store::Salvageable;
 use tokio::sync::watch;
 
 use crate::clock::LedgerClock;
-use crate::consensus::simplex::{Cast, Decision};
+use crate::consensus::simplex::{Decision, VoteKind};
 use crate::ledger::Ledger;
 use crate::p2p::message::{Answer, Question, Status};
-use crate::p2p::peers::{Heard, Peers};
+use crate::p2p::peers::{PeerStatus, Peers};
 use crate::progress::Progress;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::TIMERS;
@@ -32,10 +32,10 @@ pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, 
     loop {
         tokio::select! {
             biased;
-            Some((asked_us, heard)) = asked.next() => {
+            Some((asked_us, status)) = asked.next() => {
                 if asked_us >= newest_us {
                     newest_us = asked_us;
-                    peers.note(peer, heard);
+                    peers.record_status(peer, status);
                 }
             }
             () = context.sleep_until(next) => {
@@ -52,7 +52,7 @@ async fn ask_status(
     peers: &Peers,
     progress: &Progress,
     peer: u16,
-) -> (u64, Option<Heard>) {
+) -> (u64, Option<PeerStatus>) {
     let (question, asked_us) = (Question::Status(progress.own_nonce()), unix_us(clock));
     let Some(Answer::Status(status)) =
         peers.ask(clock, peer, question, TIMERS.status_timeout).await
@@ -63,7 +63,7 @@ async fn ask_status(
     let then_ms = asked_us.midpoint(answered_us) / 1000;
     let ahead_ms = status.clock_ms.wrapping_sub(then_ms).cast_signed();
     let round_trip = Duration::from_micros(answered_us.saturating_sub(asked_us));
-    (asked_us, Some(Heard { status, ahead_ms, round_trip }))
+    (asked_us, Some(PeerStatus { status, ahead_ms, round_trip }))
 }
 
 /// A vote, ranked by the view that it proves the voter's log to have reached, then by its own view.
@@ -81,8 +81,8 @@ pub struct StatusResponder {
 
 impl StatusResponder {
     pub fn on_vote(&self, peer: u16, vote: &Bytes) {
-        if let Some(cast) = Cast::claimed_by(vote.clone())
-            && let (rank, mut votes) = ((cast.journalled(), cast.view()), self.votes.lock())
+        if let Some(kind) = VoteKind::claimed_by(vote.clone())
+            && let (rank, mut votes) = ((kind.logged_view(), kind.view()), self.votes.lock())
             && votes.get(&peer).is_none_or(|(best, _)| *best < rank)
         {
             votes.insert(peer, (rank, vote.clone()));

@@ -6,13 +6,13 @@ use tidewater_ledger_state::{Block, Item, Transaction};
 use tidewater_protocol::{Decode, Submission};
 use tidewater_server::Reputation;
 
-use crate::cluster::{HERE, Rig, THERE, play};
+use crate::cluster::{Cluster, HERE, THERE, run_test};
 
-const LIAR: u16 = 3;
+const BYZANTINE: u16 = 3;
 
 /// The number of messages that the ledger has sent, according to its newest sealed header.
-fn sent(rig: &Rig) -> u64 {
-    rig.replica(0).tip().borrow().as_ref().unwrap().finality.header().outbound[1].size
+fn sent(cluster: &Cluster) -> u64 {
+    cluster.replica(0).tip().borrow().as_ref().unwrap().finality.header().outbound[1].size
 }
 
 /// A copy of `transaction` with another nonce, which invalidates its signature.
@@ -24,39 +24,41 @@ fn forged(transaction: &Transaction, nonce: u64) -> Transaction {
 
 #[test]
 fn badly_signed_transactions_in_a_leaders_blocks_never_count_and_hold_up_nothing() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        let model = rig.transfer();
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        let model = cluster.transfer();
         // The forgeries have the nonces that the payer uses next.
         let forgeries = (3..63).map(|nonce| forged(&model, nonce)).chain([model.clone()]);
         let forgeries = Vec::from_iter(forgeries.map(Item::from));
-        rig.edit(LIAR, move |block, _| block.items = forgeries.clone());
+        cluster.edit(BYZANTINE, move |block, _| block.items = forgeries.clone());
         for _ in 0..4 {
-            rig.pay_through(0).await;
+            cluster.pay_through(0).await;
         }
-        rig.sleep(2000).await;
-        assert_eq!(sent(rig), 6);
-        assert!((0..4).all(|index| rig.replica(index).pending() == 0));
+        cluster.sleep(2000).await;
+        assert_eq!(sent(cluster), 6);
+        assert!((0..4).all(|index| cluster.replica(index).pending() == 0));
     });
 }
 
 /// The Byzantine replica keeps sending new recovery nonces. Its blocks hold no transaction, and
 /// request a checkpoint only if `cuts`.
-async fn a_payment_is_checkpointed_though_a_liar_leads(rig: &mut Rig, cuts: bool) {
-    rig.pay_through(0).await;
-    rig.edit(LIAR, move |block, _| (block.checkpoint_requested, block.items) = (cuts, Vec::new()));
-    rig.tamper(|from, _, frame| match frame {
-        Frame::Ask(_, Question::Status(None)) if from == LIAR => None,
+async fn a_payment_is_checkpointed_despite_a_byzantine_leader(cluster: &mut Cluster, cuts: bool) {
+    cluster.pay_through(0).await;
+    cluster.edit(BYZANTINE, move |block, _| {
+        (block.checkpoint_requested, block.items) = (cuts, Vec::new())
+    });
+    cluster.tamper(|from, _, frame| match frame {
+        Frame::Ask(_, Question::Status(None)) if from == BYZANTINE => None,
         _ => Some(frame),
     });
-    let mut sealed = rig.replica(0).sealed();
+    let mut sealed = cluster.replica(0).sealed();
     for greeting in 0..2000 {
-        rig.inject(LIAR, &Frame::Ask(0, Question::Status(Some(greeting))));
+        cluster.inject(BYZANTINE, &Frame::Ask(0, Question::Status(Some(greeting))));
         if greeting == 500 {
-            let transfer = rig.transfer();
-            rig.replica(0).submit(vec![transfer]).await;
+            let transfer = cluster.transfer();
+            cluster.replica(0).submit(vec![transfer]).await;
         }
-        rig.sleep(1).await;
+        cluster.sleep(1).await;
         while let Ok(tip) = sealed.try_recv() {
             let header = tip.finality.header();
             if header.is_checkpoint && header.outbound[1].size == 2 {
@@ -64,68 +66,72 @@ async fn a_payment_is_checkpointed_though_a_liar_leads(rig: &mut Rig, cuts: bool
             }
         }
     }
-    panic!("no checkpoint covers the payment, and {} messages are sent", sent(rig));
+    panic!("no checkpoint covers the payment, and {} messages are sent", sent(cluster));
 }
 
 #[test]
-fn a_liar_that_makes_every_cut_cannot_keep_transactions_out() {
-    play(async |rig| a_payment_is_checkpointed_though_a_liar_leads(rig, true).await);
+fn a_byzantine_leader_that_requests_every_checkpoint_cannot_censor_transactions() {
+    run_test(async |cluster| {
+        a_payment_is_checkpointed_despite_a_byzantine_leader(cluster, true).await
+    });
 }
 
 #[test]
-fn a_leader_that_never_cuts_cannot_stop_checkpoints() {
-    play(async |rig| a_payment_is_checkpointed_though_a_liar_leads(rig, false).await);
+fn a_leader_that_never_requests_a_checkpoint_cannot_stop_checkpoints() {
+    run_test(async |cluster| {
+        a_payment_is_checkpointed_despite_a_byzantine_leader(cluster, false).await
+    });
 }
 
 #[test]
 fn a_leader_that_holds_time_still_stops_no_inbound_lane() {
-    for liar in 0..4 {
-        play(async |rig| {
-            rig.pay_through(0).await;
-            rig.edit(liar, |block, parent_time_ms| block.time_ms = parent_time_ms);
-            rig.sleep(10 * rig.network.genesis.max_clock_skew_ms).await;
-            let mut source = rig.network.source(THERE);
+    for byzantine in 0..4 {
+        run_test(async |cluster| {
+            cluster.pay_through(0).await;
+            cluster.edit(byzantine, |block, parent_time_ms| block.time_ms = parent_time_ms);
+            cluster.sleep(10 * cluster.network.genesis.max_clock_skew_ms).await;
+            let mut source = cluster.network.source(THERE);
             source.send(HERE, b"not a body, so refused");
-            source.header.time_ms = rig.now_ms();
+            source.header.time_ms = cluster.now_ms();
             let checkpoint = source.cut().checkpoint();
             let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
             for index in 0..4 {
-                rig.replica(index).relay(delivery.clone(), &mut Reputation::Good).await;
+                cluster.replica(index).relay(delivery.clone(), &mut Reputation::Good).await;
             }
-            rig.sleep(1000).await;
-            assert_eq!(rig.replica(1).books().header().applied[1], 1);
+            cluster.sleep(1000).await;
+            assert_eq!(cluster.replica(1).books().header().applied[1], 1);
         });
     }
 }
 
 #[test]
-fn a_leader_that_leaves_greetings_out_keeps_no_restarted_replica_out() {
-    for liar in [0, 2, 3] {
-        play(async |rig| {
-            rig.pay_through(0).await;
-            rig.edit(liar, |block, _| block.recovery_nonces.clear());
-            rig.crash(1).await;
-            rig.start(1).await;
-            rig.sleep(1000).await;
-            assert!(rig.replica(1).tip().borrow().is_some());
+fn a_leader_that_omits_recovery_nonces_cannot_keep_a_replica_from_rejoining() {
+    for byzantine in [0, 2, 3] {
+        run_test(async |cluster| {
+            cluster.pay_through(0).await;
+            cluster.edit(byzantine, |block, _| block.recovery_nonces.clear());
+            cluster.crash(1).await;
+            cluster.start(1).await;
+            cluster.sleep(1000).await;
+            assert!(cluster.replica(1).tip().borrow().is_some());
         });
     }
 }
 
 #[test]
 fn a_block_whose_whole_encoding_is_too_large_gets_no_vote() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        let mut source = rig.network.source(THERE);
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        let mut source = cluster.network.source(THERE);
         (0..25).for_each(|_| _ = source.send(HERE, &[0; 1 << 20]));
         let checkpoint = source.cut().checkpoint();
         let deliveries = (0..25).map(|it| source.delivery(&checkpoint, HERE, it..it + 1));
         let items = Vec::from_iter(deliveries.map(|it| Item::from(Submission::Delivery(it))));
-        rig.edit(LIAR, move |block: &mut Block, _| block.items = items.clone());
-        let mut sealed = rig.replica(0).sealed();
+        cluster.edit(BYZANTINE, move |block: &mut Block, _| block.items = items.clone());
+        let mut sealed = cluster.replica(0).sealed();
         for _ in 0..8 {
-            assert_ne!(leader_of(sealed.recv().await.unwrap().block.view, 4), LIAR);
+            assert_ne!(leader_of(sealed.recv().await.unwrap().block.view, 4), BYZANTINE);
         }
-        rig.pay_through(0).await;
+        cluster.pay_through(0).await;
     });
 }

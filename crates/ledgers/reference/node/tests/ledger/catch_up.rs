@@ -6,76 +6,76 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_ledger_node::message::{Answer, Frame};
 use tidewater_ledger_store::state_sync::Response;
 
-use crate::cluster::{Rig, play};
+use crate::cluster::{Cluster, run_test};
 
 /// Keeps replica 3 down during a few payments, and returns the milliseconds that it takes to catch
 /// up.
-async fn return_ms(rig: &mut Rig) -> u64 {
-    rig.pay_through(0).await;
-    rig.crash(3).await;
+async fn return_ms(cluster: &mut Cluster) -> u64 {
+    cluster.pay_through(0).await;
+    cluster.crash(3).await;
     for _ in 0..8 {
-        rig.pay_through(0).await;
+        cluster.pay_through(0).await;
     }
-    rig.start(3).await;
-    let started_ms = rig.now_ms();
-    rig.pay_through(0).await;
-    rig.now_ms() - started_ms
+    cluster.start(3).await;
+    let started_ms = cluster.now_ms();
+    cluster.pay_through(0).await;
+    cluster.now_ms() - started_ms
 }
 
 #[test]
 fn a_peer_that_never_answers_for_blocks_does_not_delay_catching_up() {
     for silent in 0..3 {
-        play(async |rig| {
-            rig.tamper(move |from, _, frame| {
+        run_test(async |cluster| {
+            cluster.tamper(move |from, _, frame| {
                 let is_blocks = matches!(frame, Frame::Answer(_, Answer::Transfer(_)));
                 (from != silent || !is_blocks).then_some(frame)
             });
-            assert!(return_ms(rig).await <= 500);
+            assert!(return_ms(cluster).await <= 500);
         });
     }
 }
 
 #[test]
-fn entries_that_the_header_does_not_commit_to_make_no_transaction_be_skipped() {
-    play(async |rig| {
-        rig.tamper(|_, _, mut frame| {
+fn events_that_the_header_does_not_commit_to_cause_no_transaction_to_be_skipped() {
+    run_test(async |cluster| {
+        cluster.tamper(|_, _, mut frame| {
             if let Frame::Answer(_, Answer::Transfer(Response::Blocks(blocks))) = &mut frame {
                 blocks.iter_mut().for_each(|past| past.entries.clear());
             }
             Some(frame)
         });
-        assert!(return_ms(rig).await <= 500);
+        assert!(return_ms(cluster).await <= 500);
     });
 }
 
 #[test]
 fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        rig.crash(3).await;
-        rig.pay_through(0).await;
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        cluster.crash(3).await;
+        cluster.pay_through(0).await;
         // Replica 3 receives the proposals and the decisions, but cannot execute them yet.
-        let missed = rig.replica(0).store().committed();
-        rig.tamper(move |_, to, frame| {
+        let missed = cluster.replica(0).store().committed();
+        cluster.tamper(move |_, to, frame| {
             use Frame::{Answer as Answered, Block, Signature};
             let is_lost = matches!(frame, Answered(..) | Signature { .. })
                 || matches!(&frame, Block(block) if block.height <= missed);
             (to != 3 || !is_lost).then_some(frame)
         });
-        rig.start(3).await;
+        cluster.start(3).await;
         for _ in 0..90 {
-            let transfer = rig.transfer();
-            rig.replica(0).submit(vec![transfer.clone()]).await;
-            rig.replica(1).submit(vec![transfer]).await;
-            rig.sleep(40).await;
+            let transfer = cluster.transfer();
+            cluster.replica(0).submit(vec![transfer.clone()]).await;
+            cluster.replica(1).submit(vec![transfer]).await;
+            cluster.sleep(40).await;
         }
         let proofs = Arc::new(AtomicUsize::new(0));
         let sent = proofs.clone();
-        rig.tamper(move |_, _, frame| {
+        cluster.tamper(move |_, _, frame| {
             sent.fetch_add(matches!(frame, Frame::Proof(_)).into(), Relaxed);
             Some(frame)
         });
-        rig.pay_through(0).await;
+        cluster.pay_through(0).await;
         assert!(proofs.load(Relaxed) <= 3 * 48, "{proofs:?}");
     });
 }

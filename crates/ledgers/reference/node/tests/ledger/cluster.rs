@@ -37,7 +37,7 @@ type Edit = Box<dyn FnMut(u16, &mut Block, u64) + Send>;
 /// The latency in milliseconds from one replica to another.
 type Delay = Arc<Mutex<Option<fn(u16, u16) -> u64>>>;
 
-struct Wires {
+struct TestLinks {
     context: Context,
     delay: Delay,
     me: u16,
@@ -48,7 +48,7 @@ struct Wires {
     edit: Arc<Mutex<Option<Edit>>>,
 }
 
-impl Links for Wires {
+impl Links for TestLinks {
     fn before_proposing(&self, block: &mut Block, parent_time_ms: u64) {
         if let Some(edit) = &mut *self.edit.lock() {
             edit(self.me, block, parent_time_ms);
@@ -90,7 +90,7 @@ fn false_signature_like(frame: &Bytes) -> Option<Bytes> {
     Some(Frame::Signature { height, signature: Signature([0; 64]), again: false }.to_bytes())
 }
 
-pub struct Rig {
+pub struct Cluster {
     pub context: Context,
     pub network: Testnet,
     /// The offset added to the clocks that the replicas report to each other, and so to the
@@ -116,7 +116,7 @@ fn payer() -> SigningKey {
 }
 
 /// Runs a test on a cluster whose four replicas have started.
-pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
+pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
     let config = Config::default().with_timeout(Some(Duration::from_secs(600)));
     Runner::new(config).start(async |context| {
         let network = Testnet::new(4, 2);
@@ -125,7 +125,7 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
         charter.snapshots.blocks = 40;
         charter.state_quota = 16 << 20;
         let (fast_ms, is_flooded, inboxes, tamper, disks, running) = Default::default();
-        let mut rig = Rig {
+        let mut cluster = Cluster {
             context,
             network,
             fast_ms,
@@ -141,13 +141,13 @@ pub fn play(test: impl AsyncFnOnce(&mut Rig)) {
             nonce: 0,
         };
         for index in 0..4 {
-            rig.start(index).await;
+            cluster.start(index).await;
         }
-        test(&mut rig).await;
+        test(&mut cluster).await;
     });
 }
 
-impl Rig {
+impl Cluster {
     pub async fn start(&mut self, me: u16) {
         let index = usize::from(me);
         let mut options = Options::new(self.charter.genesis.network, HERE, 2);
@@ -159,8 +159,8 @@ impl Rig {
             charter: self.charter.clone(),
             key: replica_key(HERE, me),
             store: Store::open(disk, options).unwrap(),
-            journal: ConsensusWal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
-            links: Arc::new(Wires {
+            wal: ConsensusWal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
+            links: Arc::new(TestLinks {
                 context: self.context.child("links"),
                 delay: self.delay.clone(),
                 me,
@@ -175,18 +175,18 @@ impl Rig {
             timings: Box::new(|_, _, _| {}),
         };
         let (started, replica) = oneshot::channel();
-        let life = self.context.child("replica").spawn(|context| async move {
+        let handle = self.context.child("replica").spawn(|context| async move {
             let (replica, failure) = Replica::start(context, setup).unwrap();
             let _ = started.send(replica);
             panic!("{}", failure.await);
         });
-        self.running[index] = Some((replica.await.unwrap(), life));
+        self.running[index] = Some((replica.await.unwrap(), handle));
     }
 
     /// Simulates a power failure of one replica.
     pub async fn crash(&mut self, index: usize) {
-        let (_, life) = self.running[index].take().unwrap();
-        life.abort();
+        let (_, handle) = self.running[index].take().unwrap();
+        handle.abort();
         self.sleep(10).await;
         self.disks[index].iter().for_each(|disk| disk.crash(self.nonce));
     }
@@ -249,15 +249,15 @@ impl Rig {
     }
 
     /// Delivers a message from `liar` to one replica.
-    pub fn send(&self, liar: u16, to: usize, frame: &Frame) {
-        let _ = self.inboxes.lock()[to].as_ref().unwrap().try_send((liar, frame.to_bytes()));
+    pub fn send(&self, byzantine: u16, to: usize, frame: &Frame) {
+        let _ = self.inboxes.lock()[to].as_ref().unwrap().try_send((byzantine, frame.to_bytes()));
     }
 
     /// Delivers a message from `liar` to all other replicas.
-    pub fn inject(&self, liar: u16, frame: &Frame) {
+    pub fn inject(&self, byzantine: u16, frame: &Frame) {
         let inboxes = self.inboxes.lock();
-        for (_, inbox) in (0..).zip(&*inboxes).filter(|(peer, _)| *peer != liar) {
-            let _ = inbox.as_ref().unwrap().try_send((liar, frame.to_bytes()));
+        for (_, inbox) in (0..).zip(&*inboxes).filter(|(peer, _)| *peer != byzantine) {
+            let _ = inbox.as_ref().unwrap().try_send((byzantine, frame.to_bytes()));
         }
     }
 

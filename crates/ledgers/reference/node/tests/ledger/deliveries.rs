@@ -3,45 +3,48 @@
 use tidewater_protocol::{Delivery, Submission, VerifyError};
 use tidewater_server::{Reputation, SubmitResult};
 
-use crate::cluster::{HERE, Rig, THERE, play};
+use crate::cluster::{Cluster, HERE, THERE, run_test};
 
 #[test]
 fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
-    play(async |rig| {
-        let mut source = rig.network.source(THERE);
+    run_test(async |cluster| {
+        let mut source = cluster.network.source(THERE);
         for _ in 0..10 {
             source.send(HERE, b"not a body, so refused");
         }
         let checkpoint = source.cut().checkpoint();
-        let (replica, mut standing) = (rig.replica(0).clone(), Reputation::default());
+        let (replica, mut standing) = (cluster.replica(0).clone(), Reputation::default());
         let mut relay =
             async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
 
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Accepted);
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, SubmitResult::Redundant);
-        rig.sleep(2000).await;
+        cluster.sleep(2000).await;
         assert_eq!(replica.books().header().applied[1], 0);
 
         let mut forged = source.delivery(&checkpoint, HERE, 0..5);
         forged.certificate.checkpoint.height.0 += 1;
         assert_eq!(relay(forged).await, SubmitResult::Invalid(VerifyError::BadSignature));
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, SubmitResult::Accepted);
-        rig.sleep(2000).await;
-        assert_eq!(rig.replica(1).books().header().applied[1], 10);
+        cluster.sleep(2000).await;
+        assert_eq!(cluster.replica(1).books().header().applied[1], 10);
     });
 }
 
 #[test]
 fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
-    play(async |rig| {
-        let mut source = rig.network.source(THERE);
+    run_test(async |cluster| {
+        let mut source = cluster.network.source(THERE);
         source.send(HERE, b"not a body, so refused");
         let checkpoint = source.cut().checkpoint();
         let honest = source.delivery(&checkpoint, HERE, 0..1);
         let mut forged = honest.clone();
         forged.certificate.checkpoint.height.0 += 1;
         let relay = async |delivery| {
-            rig.replica(0).relay(Submission::Delivery(delivery), &mut Reputation::Penalized).await
+            cluster
+                .replica(0)
+                .relay(Submission::Delivery(delivery), &mut Reputation::Penalized)
+                .await
         };
         let verdicts = tokio::join!(relay(forged), relay(honest));
         assert_eq!(
@@ -53,37 +56,38 @@ fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
 
 #[test]
 fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_send() {
-    play(async |rig| {
-        let mut source = rig.network.source(THERE);
+    run_test(async |cluster| {
+        let mut source = cluster.network.source(THERE);
         source.applied[HERE.index()] = 1;
         let checkpoint = source.cut().checkpoint();
         let early = Submission::Acknowledgement(source.certify(&checkpoint));
         let mut standing = Reputation::Good;
-        let verdict = rig.replica(0).relay(early, &mut standing).await;
+        let verdict = cluster.replica(0).relay(early, &mut standing).await;
         assert_eq!(verdict, SubmitResult::Invalid(VerifyError::NeverSent { found: 1, sent: 0 }));
         assert_eq!(standing, Reputation::Good);
     });
 }
 
 #[test]
-fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_are_dead() {
-    play(async |rig| {
-        let mut source = rig.network.source(THERE);
-        rig.pay_through(0).await;
+fn a_delivery_sent_to_one_replica_is_applied_though_the_other_leaders_lack_it_or_are_dead() {
+    run_test(async |cluster| {
+        let mut source = cluster.network.source(THERE);
+        cluster.pay_through(0).await;
         for sequence in 0..12 {
             if sequence == 6 {
-                rig.crash(3).await;
+                cluster.crash(3).await;
             }
             source.send(HERE, b"not a body, so refused");
             let checkpoint = source.cut().checkpoint();
             let delivery = source.delivery(&checkpoint, HERE, sequence..sequence + 1);
-            let (door, standing) = (rig.replica(sequence as usize % 3), &mut Reputation::Good);
+            let (door, standing) = (cluster.replica(sequence as usize % 3), &mut Reputation::Good);
             assert_eq!(
                 door.relay(Submission::Delivery(delivery), standing).await,
                 SubmitResult::Accepted
             );
-            while (0..3).any(|index| rig.replica(index).books().header().applied[1] <= sequence) {
-                rig.sleep(30).await;
+            while (0..3).any(|index| cluster.replica(index).books().header().applied[1] <= sequence)
+            {
+                cluster.sleep(30).await;
             }
         }
     });
@@ -91,16 +95,16 @@ fn a_delivery_left_at_one_door_is_applied_though_the_other_leaders_lack_it_or_ar
 
 #[test]
 fn a_delivery_is_taken_even_if_no_block_is_ever_made() {
-    play(async |rig| {
-        let mut source = rig.network.source(THERE);
-        rig.pay_through(0).await;
-        rig.tamper(|_, _, _| None);
-        rig.sleep(2000).await;
+    run_test(async |cluster| {
+        let mut source = cluster.network.source(THERE);
+        cluster.pay_through(0).await;
+        cluster.tamper(|_, _, _| None);
+        cluster.sleep(2000).await;
         source.send(HERE, b"not a body, so refused");
         let checkpoint = source.cut().checkpoint();
         for index in 0..4 {
             let delivery = Submission::Delivery(source.delivery(&checkpoint, HERE, 0..1));
-            let verdict = rig.replica(index).relay(delivery, &mut Reputation::Good).await;
+            let verdict = cluster.replica(index).relay(delivery, &mut Reputation::Good).await;
             assert_eq!(verdict, SubmitResult::Accepted);
         }
     });
@@ -111,8 +115,8 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
     use tidewater_protocol::testing::vote;
     use tidewater_protocol::{Attestation, Checkpoint, ConflictKind, Evidence};
 
-    play(async |rig| {
-        let mut source = rig.network.source(THERE);
+    run_test(async |cluster| {
+        let mut source = cluster.network.source(THERE);
         let truth = source.cut().checkpoint();
         let pair = [Checkpoint { time_ms: 1, ..truth.clone() }, truth];
         let accuse = |[first, second]: [Attestation; 2]| {
@@ -122,7 +126,7 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
         let replayed = accuse(pair.each_ref().map(|it| vote(it, source.committee(), 3).into()));
         let freezing = accuse(pair.each_ref().map(|it| source.certify(it).into()));
 
-        let (replica, finished) = (rig.replica(0), parking_lot::Mutex::new(Vec::new()));
+        let (replica, finished) = (cluster.replica(0), parking_lot::Mutex::new(Vec::new()));
         let relay = async |submission: &Submission| {
             let verdict = replica.relay(submission.clone(), &mut Reputation::Unknown).await;
             assert!(matches!(verdict, SubmitResult::Accepted | SubmitResult::Redundant));
@@ -135,8 +139,8 @@ fn evidence_that_freezes_a_lane_does_not_wait_behind_replays_of_other_evidence()
 }
 
 /// Deliveries of one message each.
-fn singles(rig: &Rig, count: u64) -> Vec<Delivery> {
-    let mut source = rig.network.source(THERE);
+fn single_message_deliveries(cluster: &Cluster, count: u64) -> Vec<Delivery> {
+    let mut source = cluster.network.source(THERE);
     let single = |sequence| {
         source.send(HERE, b"not a body, so refused");
         let checkpoint = source.cut().checkpoint();
@@ -146,23 +150,23 @@ fn singles(rig: &Rig, count: u64) -> Vec<Delivery> {
 }
 
 /// The number of applied messages, as replica 1 sees it.
-fn applied(rig: &Rig) -> u64 {
-    rig.replica(1).books().header().applied[1]
+fn applied(cluster: &Cluster) -> u64 {
+    cluster.replica(1).books().header().applied[1]
 }
 
 #[test]
 fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        for bundle in singles(rig, 8).chunks(2) {
-            let mut sealed = rig.replica(1).sealed();
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        for bundle in single_message_deliveries(cluster, 8).chunks(2) {
+            let mut sealed = cluster.replica(1).sealed();
             let relay = async |index| {
-                let replica = rig.replica(index);
+                let replica = cluster.replica(index);
                 assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Reputation::Good).await, 2);
                 assert_eq!(replica.relay_bundle(bundle.to_vec(), &mut Reputation::Good).await, 0);
             };
             futures::future::join_all((0..4).map(relay)).await;
-            rig.sleep(40).await;
+            cluster.sleep(40).await;
             let blocks = std::iter::from_fn(|| sealed.try_recv().ok());
             let counts = blocks.map(|it| it.block.deliveries().count()).filter(|count| *count > 0);
             assert_eq!(Vec::from_iter(counts), [2]);
@@ -172,52 +176,64 @@ fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
 
 #[test]
 fn an_untimely_delivery_holds_up_no_other_in_its_bundle_and_a_false_one_ends_it() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        let (singles, standing) = (singles(rig, 2), &mut Reputation::Good);
-        let (mut early, mut forged) = (singles[1].clone(), singles[1].clone());
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        let (single_message_deliveries, standing) =
+            (single_message_deliveries(cluster, 2), &mut Reputation::Good);
+        let (mut early, mut forged) =
+            (single_message_deliveries[1].clone(), single_message_deliveries[1].clone());
         early.certificate.checkpoint.epoch.0 += 1;
         forged.certificate.checkpoint.height.0 += 1;
-        assert_eq!(rig.replica(0).relay_bundle(vec![early, singles[0].clone()], standing).await, 1);
+        assert_eq!(
+            cluster
+                .replica(0)
+                .relay_bundle(vec![early, single_message_deliveries[0].clone()], standing)
+                .await,
+            1
+        );
         assert_eq!(*standing, Reputation::Good);
         assert_eq!(
-            rig.replica(0).relay_bundle(vec![forged, singles[1].clone()], standing).await,
+            cluster
+                .replica(0)
+                .relay_bundle(vec![forged, single_message_deliveries[1].clone()], standing)
+                .await,
             0
         );
         assert_eq!(*standing, Reputation::Penalized);
     });
 }
 
-async fn upload_to_all_but_the_first(rig: &Rig, delivery: Delivery) {
+async fn upload_to_all_but_the_first(cluster: &Cluster, delivery: Delivery) {
     for index in 1..4 {
         let submission = Submission::Delivery(delivery.clone());
-        rig.replica(index).relay(submission, &mut Reputation::Good).await;
+        cluster.replica(index).relay(submission, &mut Reputation::Good).await;
     }
 }
 
 #[test]
 fn a_relayer_cannot_have_an_honest_leader_skipped_by_uploading_only_to_the_others() {
-    play(async |rig| {
-        rig.pay_through(0).await;
-        for delivery in singles(rig, 30) {
-            upload_to_all_but_the_first(rig, delivery).await;
-            rig.sleep(70).await;
+    run_test(async |cluster| {
+        cluster.pay_through(0).await;
+        for delivery in single_message_deliveries(cluster, 30) {
+            upload_to_all_but_the_first(cluster, delivery).await;
+            cluster.sleep(70).await;
         }
-        rig.sleep(2000).await;
-        assert_eq!((applied(rig), rig.replica(1).skipped_leaders()), (30, vec![]));
+        cluster.sleep(2000).await;
+        assert_eq!((applied(cluster), cluster.replica(1).skipped_leaders()), (30, vec![]));
     });
 }
 
 #[test]
 fn a_leader_that_leaves_deliveries_out_keeps_none_waiting() {
     // One of these replicas would have been the first to propose the delivery.
-    for liar in 1..4 {
-        play(async |rig| {
-            rig.pay_through(0).await;
-            rig.edit(liar, |block, _| block.items.clear());
-            upload_to_all_but_the_first(rig, singles(rig, 1).remove(0)).await;
-            rig.sleep(1000).await;
-            assert_eq!(applied(rig), 1, "liar {liar}");
+    for byzantine in 1..4 {
+        run_test(async |cluster| {
+            cluster.pay_through(0).await;
+            cluster.edit(byzantine, |block, _| block.items.clear());
+            upload_to_all_but_the_first(cluster, single_message_deliveries(cluster, 1).remove(0))
+                .await;
+            cluster.sleep(1000).await;
+            assert_eq!(applied(cluster), 1, "liar {byzantine}");
         });
     }
 }

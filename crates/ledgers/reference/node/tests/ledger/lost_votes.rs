@@ -10,7 +10,7 @@ use commonware_cryptography::sha256;
 use tidewater_ledger_node::Channel;
 use tidewater_ledger_node::message::Frame;
 
-use crate::cluster::play;
+use crate::cluster::run_test;
 
 /// After the last vote that a peer saw, the replica may have entered the next view, and notarized a
 /// block in the view after that, before its log was synced. Each peer is dead in turn, so every
@@ -18,23 +18,23 @@ use crate::cluster::play;
 #[test]
 fn a_replica_that_lost_its_votes_abstains_through_every_view_in_which_it_may_have_voted() {
     for dead in 0..3 {
-        play(async move |rig| {
+        run_test(async move |cluster| {
             let (cast, votes) = channel();
-            rig.tamper(move |from, _, frame| {
+            cluster.tamper(move |from, _, frame| {
                 if let (3, Frame::Engine(Channel::Votes, vote)) = (from, &frame) {
                     let vote = Vote::<Scheme, sha256::Digest>::decode(vote.clone()).unwrap();
                     let _ = cast.send((vote.view().get(), matches!(vote, Vote::Notarize(_))));
                 }
                 Some(frame)
             });
-            rig.pay_through(0).await;
-            rig.crash(3).await;
-            rig.crash(dead).await;
+            cluster.pay_through(0).await;
+            cluster.crash(3).await;
+            cluster.crash(dead).await;
             let last_seen = votes.try_iter().map(|(view, _)| view).max().unwrap();
 
-            rig.wipe(3);
-            rig.start(3).await;
-            rig.pay_through((dead + 1) % 3).await;
+            cluster.wipe(3);
+            cluster.start(3).await;
+            cluster.pay_through((dead + 1) % 3).await;
             let approved = votes.try_iter().filter(|(_, approves)| *approves).map(|it| it.0).min();
             assert!(approved > Some(last_seen + 2), "view {approved:?}, after {last_seen}");
         });

@@ -20,14 +20,14 @@ use tidewater_net::Contact;
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
 use tidewater_server::Validators;
 
-use crate::cluster::{Rig, play};
+use crate::cluster::{Cluster, run_test};
 
 const HOUR_MS: u64 = 3_600_000;
 
 /// Four validators, one of which claims a far later height and has a clock that is far ahead.
 pub struct Committee {
     clock: Context,
-    liar: VerifyingKey,
+    byzantine: VerifyingKey,
     state: Mutex<State>,
 }
 
@@ -49,7 +49,7 @@ impl Validators for Committee {
         let mut signed = proof.as_ref().map(|it| it.header().checkpoint());
         let mut clock_ms =
             self.clock.current().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-        if validator.identity == self.liar {
+        if validator.identity == self.byzantine {
             signed = signed.map(|it| Checkpoint { height: Height(u64::MAX), ..it });
             clock_ms += 100 * HOUR_MS;
         }
@@ -61,41 +61,41 @@ impl Validators for Committee {
 }
 
 /// Makes a payment, which the validators certify, and stops the ledger.
-async fn pay_and_stop(rig: &mut Rig) -> Arc<Committee> {
-    rig.pay_through(0).await;
-    let signed = rig.replica(0).tip().borrow().as_ref().map(|tip| tip.finality.clone());
+async fn pay_and_stop(cluster: &mut Cluster) -> Arc<Committee> {
+    cluster.pay_through(0).await;
+    let signed = cluster.replica(0).tip().borrow().as_ref().map(|tip| tip.finality.clone());
     for index in 0..4 {
-        rig.crash(index).await;
+        cluster.crash(index).await;
     }
-    let liar = rig.network.genesis.committee.members()[0].identity;
+    let byzantine = cluster.network.genesis.committee.members()[0].identity;
     let state = Mutex::new(State { signed, ..State::default() });
-    let committee = Committee { clock: rig.context.child("committee"), liar, state };
-    rig.committee.insert(Arc::new(committee)).clone()
+    let committee = Committee { clock: cluster.context.child("committee"), byzantine, state };
+    cluster.committee.insert(Arc::new(committee)).clone()
 }
 
-async fn start_all(rig: &mut Rig) {
+async fn start_all(cluster: &mut Cluster) {
     for index in 0..4 {
-        rig.start(index).await;
+        cluster.start(index).await;
     }
 }
 
 #[test]
 fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_the_newer_data() {
     for (is_wiped, lack_proofs) in [(false, false), (true, false), (false, true)] {
-        play(async |rig| {
-            pay_and_stop(rig).await;
-            let backups = [0, 1, 2, 3].map(|index| rig.backup(index));
-            start_all(rig).await;
-            pay_and_stop(rig).await.state.lock().lack_proofs = lack_proofs;
-            let newest = rig.backup(3);
+        run_test(async |cluster| {
+            pay_and_stop(cluster).await;
+            let backups = [0, 1, 2, 3].map(|index| cluster.backup(index));
+            start_all(cluster).await;
+            pay_and_stop(cluster).await.state.lock().lack_proofs = lack_proofs;
+            let newest = cluster.backup(3);
             for (index, backup) in backups.into_iter().enumerate() {
-                if is_wiped { rig.wipe(index) } else { rig.restore(index, backup) }
+                if is_wiped { cluster.wipe(index) } else { cluster.restore(index, backup) }
             }
-            start_all(rig).await;
-            rig.sleep(1000).await;
-            let committed = rig.replica(0).store().committed();
-            rig.sleep(20_000).await;
-            for replica in (0..4).map(|index| rig.replica(index)) {
+            start_all(cluster).await;
+            cluster.sleep(1000).await;
+            let committed = cluster.replica(0).store().committed();
+            cluster.sleep(20_000).await;
+            for replica in (0..4).map(|index| cluster.replica(index)) {
                 assert!(
                     replica.tip().borrow().is_none() && replica.store().committed() == committed
                 );
@@ -105,49 +105,49 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
                 );
             }
 
-            rig.crash(3).await;
-            rig.restore(3, newest);
-            rig.start(3).await;
-            rig.pay_through(3).await;
+            cluster.crash(3).await;
+            cluster.restore(3, newest);
+            cluster.start(3).await;
+            cluster.pay_through(3).await;
         });
     }
 }
 
 #[test]
 fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof_of() {
-    play(async |rig| {
-        pay_and_stop(rig).await;
-        let backups = [0, 1, 2].map(|index| rig.backup(index));
-        start_all(rig).await;
-        pay_and_stop(rig).await;
-        start_all(rig).await;
-        rig.pay_through(3).await;
-        rig.tamper(|_, to, frame| {
+    run_test(async |cluster| {
+        pay_and_stop(cluster).await;
+        let backups = [0, 1, 2].map(|index| cluster.backup(index));
+        start_all(cluster).await;
+        pay_and_stop(cluster).await;
+        start_all(cluster).await;
+        cluster.pay_through(3).await;
+        cluster.tamper(|_, to, frame| {
             let seals = matches!(frame, Frame::Signature { .. } | Frame::Proof(_));
             (to != 3 || !seals).then_some(frame)
         });
-        rig.sleep(500).await;
-        let store = rig.replica(3).store();
+        cluster.sleep(500).await;
+        let store = cluster.replica(3).store();
         let height = store.committed();
         assert!(store.finality(height).unwrap().here().is_none());
         let signed = store.header(height).unwrap().here();
         for index in 0..4 {
-            rig.crash(index).await;
+            cluster.crash(index).await;
         }
 
-        rig.tamper(|_, _, frame| Some(frame));
-        (0..).zip(backups).for_each(|(index, backup)| rig.restore(index, backup));
-        start_all(rig).await;
-        rig.pay_through(0).await;
-        assert_eq!(rig.replica(0).store().header(height).unwrap().here(), signed);
-        rig.pay_through(3).await;
+        cluster.tamper(|_, _, frame| Some(frame));
+        (0..).zip(backups).for_each(|(index, backup)| cluster.restore(index, backup));
+        start_all(cluster).await;
+        cluster.pay_through(0).await;
+        assert_eq!(cluster.replica(0).store().header(height).unwrap().here(), signed);
+        cluster.pay_through(3).await;
     });
 }
 
 /// Lets the replicas from `first` on vote for a while without learning of any decision. Returns the
 /// newest block that replica 0 has published by then.
-async fn hide_decisions_from(rig: &Rig, first: u16) -> VerifiedHeader {
-    rig.tamper(move |_, to, frame| {
+async fn hide_decisions_from(cluster: &Cluster, first: u16) -> VerifiedHeader {
+    cluster.tamper(move |_, to, frame| {
         let decides = match &frame {
             Frame::Engine(Channel::Votes, vote) => {
                 matches!(
@@ -160,82 +160,82 @@ async fn hide_decisions_from(rig: &Rig, first: u16) -> VerifiedHeader {
         };
         (to < first || !decides).then_some(frame)
     });
-    rig.sleep(250).await;
-    rig.replica(0).tip().borrow().as_ref().unwrap().finality.clone()
+    cluster.sleep(250).await;
+    cluster.replica(0).tip().borrow().as_ref().unwrap().finality.clone()
 }
 
 #[test]
 fn restored_replicas_keep_a_shown_block_even_if_the_intact_one_learnt_no_later_decision() {
-    play(async |rig| {
-        pay_and_stop(rig).await;
-        let backups = [0, 1, 2].map(|index| rig.backup(index));
-        start_all(rig).await;
-        rig.pay_through(3).await;
+    run_test(async |cluster| {
+        pay_and_stop(cluster).await;
+        let backups = [0, 1, 2].map(|index| cluster.backup(index));
+        start_all(cluster).await;
+        cluster.pay_through(3).await;
         // From here on, every finality proof holds replica 3's signature.
-        rig.crash(2).await;
-        rig.pay_through(3).await;
-        let shown = hide_decisions_from(rig, 3).await;
+        cluster.crash(2).await;
+        cluster.pay_through(3).await;
+        let shown = hide_decisions_from(cluster, 3).await;
         for index in [0, 1, 3] {
-            rig.crash(index).await;
+            cluster.crash(index).await;
         }
 
-        rig.tamper(|_, _, frame| Some(frame));
-        (0..).zip(backups).for_each(|(index, backup)| rig.restore(index, backup));
-        start_all(rig).await;
-        rig.pay_through(0).await;
-        let kept = rig.replica(0).store().header(shown.header().height).unwrap().here();
+        cluster.tamper(|_, _, frame| Some(frame));
+        (0..).zip(backups).for_each(|(index, backup)| cluster.restore(index, backup));
+        start_all(cluster).await;
+        cluster.pay_through(0).await;
+        let kept = cluster.replica(0).store().header(shown.header().height).unwrap().here();
         assert_eq!(kept.as_ref(), Some(shown.header()));
     });
 }
 
 #[test]
 fn a_ledger_restarts_without_the_only_replica_that_learnt_the_newest_decisions() {
-    play(async |rig| {
-        let committee = pay_and_stop(rig).await;
-        start_all(rig).await;
-        rig.pay_through(0).await;
-        let shown = hide_decisions_from(rig, 1).await;
+    run_test(async |cluster| {
+        let committee = pay_and_stop(cluster).await;
+        start_all(cluster).await;
+        cluster.pay_through(0).await;
+        let shown = hide_decisions_from(cluster, 1).await;
         committee.state.lock().signed = Some(shown);
         for index in 0..4 {
-            rig.crash(index).await;
+            cluster.crash(index).await;
         }
 
-        rig.tamper(|_, _, frame| Some(frame));
+        cluster.tamper(|_, _, frame| Some(frame));
         for index in 1..4 {
-            rig.start(index).await;
+            cluster.start(index).await;
         }
-        rig.sleep(10_000).await;
-        assert!(rig.replica(1).hold().is_none(), "{:?}", rig.replica(1).hold());
-        rig.pay_through(1).await;
+        cluster.sleep(10_000).await;
+        assert!(cluster.replica(1).hold().is_none(), "{:?}", cluster.replica(1).hold());
+        cluster.pay_through(1).await;
     });
 }
 
 #[test]
 fn a_single_replica_restarts_without_the_validators_even_if_its_ledger_needs_it() {
-    play(async |rig| {
-        let committee = pay_and_stop(rig).await;
-        start_all(rig).await;
-        rig.pay_through(0).await;
+    run_test(async |cluster| {
+        let committee = pay_and_stop(cluster).await;
+        start_all(cluster).await;
+        cluster.pay_through(0).await;
         committee.state.lock().are_down = true;
-        rig.crash(3).await;
-        rig.start(3).await;
-        rig.pay_through(3).await;
-        rig.crash(2).await;
-        rig.crash(3).await;
-        rig.start(3).await;
-        rig.pay_through(3).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        cluster.pay_through(3).await;
+        cluster.crash(2).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        cluster.pay_through(3).await;
     });
 }
 
 #[test]
 fn a_ledger_keeps_the_validators_time_when_all_its_replicas_agree_on_another() {
-    play(async |rig| {
-        pay_and_stop(rig).await;
-        rig.fast_ms.store(HOUR_MS, Relaxed);
-        start_all(rig).await;
-        rig.sleep(3000).await;
-        rig.pay_through(0).await;
-        let tip = rig.replica(0).tip().borrow().clone().unwrap();
-        assert!(tip.finality.header().time_ms.abs_diff(rig.now_ms()) < 2000);
+    run_test(async |cluster| {
+        pay_and_stop(cluster).await;
+        cluster.fast_ms.store(HOUR_MS, Relaxed);
+        start_all(cluster).await;
+        cluster.sleep(3000).await;
+        cluster.pay_through(0).await;
+        let tip = cluster.replica(0).tip().borrow().clone().unwrap();
+        assert!(tip.finality.header().time_ms.abs_diff(cluster.now_ms()) < 2000);
     });
 }

@@ -16,43 +16,43 @@ pub struct Contents {
 impl Contents {
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         let end = offset + bytes.len();
-        self.remember(offset, end);
+        self.save_undo(offset, end);
         self.bytes.resize(end.max(self.bytes.len()), 0);
         self.bytes[offset..end].copy_from_slice(bytes);
     }
 
-    pub fn remember(&mut self, start: usize, end: usize) {
+    pub fn save_undo(&mut self, start: usize, end: usize) {
         for sector in start / SECTOR..end.div_ceil(SECTOR) {
-            let held = self.bytes.chunks(SECTOR).nth(sector).unwrap_or_default();
-            self.undo.entry(sector).or_insert_with(|| held.to_vec());
+            let saved = self.bytes.chunks(SECTOR).nth(sector).unwrap_or_default();
+            self.undo.entry(sector).or_insert_with(|| saved.to_vec());
         }
     }
 
-    pub fn settle(&mut self) {
+    pub fn mark_durable(&mut self) {
         self.undo.clear();
         self.durable_size = self.bytes.len();
     }
 
-    pub fn tear(&mut self, dice: &mut Dice) {
+    pub fn lose_power(&mut self, rng: &mut SplitMix64) {
         let (old, new) = (self.durable_size, self.bytes.len());
-        let between = old.min(new) + dice.below(old.abs_diff(new) + 1);
-        self.bytes.resize([old, new, new, between][dice.below(4)], 0);
-        let lost_in_eight = [0, 1, 4, 8][dice.below(4)];
-        for (sector, mut held) in std::mem::take(&mut self.undo) {
+        let between = old.min(new) + rng.below(old.abs_diff(new) + 1);
+        self.bytes.resize([old, new, new, between][rng.below(4)], 0);
+        let lost_in_eight = [0, 1, 4, 8][rng.below(4)];
+        for (sector, mut saved) in std::mem::take(&mut self.undo) {
             let Some(bytes) = self.bytes.chunks_mut(SECTOR).nth(sector) else { continue };
-            if dice.below(8) < lost_in_eight || (sector + 1) * SECTOR > new && old > new {
-                held.resize(bytes.len(), 0);
-                bytes.copy_from_slice(&held);
+            if rng.below(8) < lost_in_eight || (sector + 1) * SECTOR > new && old > new {
+                saved.resize(bytes.len(), 0);
+                bytes.copy_from_slice(&saved);
             }
         }
-        self.settle();
+        self.mark_durable();
     }
 }
 
 /// SplitMix64, implemented here so that a seed always gives the same sequence.
-pub struct Dice(pub u64);
+pub struct SplitMix64(pub u64);
 
-impl Dice {
+impl SplitMix64 {
     pub fn next(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -43,9 +43,9 @@ impl Folder {
         Ok(Self { path: path.to_owned(), directory, _lock: lock })
     }
 
-    fn file(&self, name: &str, afresh: bool) -> io::Result<Arc<dyn File>> {
+    fn file(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let mut options = OpenOptions::new();
-        options.read(true).write(true).create(afresh).truncate(afresh);
+        options.read(true).write(true).create(create).truncate(create);
         Ok(Arc::new(options.open(self.path.join(name))?))
     }
 }

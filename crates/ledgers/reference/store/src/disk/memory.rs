@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::contents::{Contents, Dice};
+use super::contents::{Contents, SplitMix64};
 use super::{Disk, File};
 
 /// A fault to inject into an operation that changes the disk.
@@ -33,7 +33,7 @@ pub struct MemoryDisk(Arc<Mutex<State>>);
 struct State {
     names: BTreeMap<String, Inode>,
     durable_names: BTreeMap<String, Inode>,
-    renamings: Vec<Renaming>,
+    directory_changes: Vec<DirectoryChange>,
     operations: u64,
     fault: Option<(u64, Fault)>,
     down: bool,
@@ -44,7 +44,7 @@ struct State {
 type Inode = Arc<Mutex<Contents>>;
 
 /// An unsynced directory change: the entry that is removed, and the entry that is added.
-type Renaming = (Option<String>, Option<(String, Inode)>);
+type DirectoryChange = (Option<String>, Option<(String, Inode)>);
 
 impl MemoryDisk {
     /// An empty disk.
@@ -73,15 +73,15 @@ impl MemoryDisk {
     /// Simulates a power failure. The seed decides which unsynced writes survive.
     pub fn crash(&self, seed: u64) {
         self.restart();
-        let (state, mut dice) = (&mut *self.0.lock(), Dice(seed));
-        for (goes, comes) in std::mem::take(&mut state.renamings) {
-            if dice.below(2) == 0 {
-                goes.map(|name| state.durable_names.remove(&name));
-                state.durable_names.extend(comes);
+        let (state, mut rng) = (&mut *self.0.lock(), SplitMix64(seed));
+        for (removed, added) in std::mem::take(&mut state.directory_changes) {
+            if rng.below(2) == 0 {
+                removed.map(|name| state.durable_names.remove(&name));
+                state.durable_names.extend(added);
             }
         }
         state.names = state.durable_names.clone();
-        state.names.values().for_each(|inode| inode.lock().tear(&mut dice));
+        state.names.values().for_each(|inode| inode.lock().lose_power(&mut rng));
     }
 
     /// A file's contents, synced or not.
@@ -96,7 +96,7 @@ impl MemoryDisk {
         state.durable_names.insert(name.to_owned(), inode.clone());
         let mut contents = inode.lock();
         change(&mut contents.bytes);
-        contents.settle();
+        contents.mark_durable();
     }
 
     /// A new disk that durably holds the current contents of this one.
@@ -149,7 +149,7 @@ impl Disk for MemoryDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let (mut state, inode) = (self.changing()?, Inode::default());
         state.names.insert(name.to_owned(), inode.clone());
-        state.renamings.push((None, Some((name.to_owned(), inode.clone()))));
+        state.directory_changes.push((None, Some((name.to_owned(), inode.clone()))));
         Ok(self.handle(inode, state.boot))
     }
 
@@ -157,20 +157,20 @@ impl Disk for MemoryDisk {
         let mut state = self.changing()?;
         let inode = state.names.remove(from).ok_or(ErrorKind::NotFound)?;
         state.names.insert(to.to_owned(), inode.clone());
-        state.renamings.push((Some(from.to_owned()), Some((to.to_owned(), inode))));
+        state.directory_changes.push((Some(from.to_owned()), Some((to.to_owned(), inode))));
         Ok(())
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut state = self.changing()?;
         state.names.remove(name).ok_or(ErrorKind::NotFound)?;
-        state.renamings.push((Some(name.to_owned()), None));
+        state.directory_changes.push((Some(name.to_owned()), None));
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
         let mut state = self.changing()?;
-        state.renamings.clear();
+        state.directory_changes.clear();
         state.durable_names = state.names.clone();
         Ok(())
     }
@@ -178,7 +178,7 @@ impl Disk for MemoryDisk {
     fn pause(&self, _: Duration) {}
 
     fn salt(&self) -> u64 {
-        Dice(self.operations()).next()
+        SplitMix64(self.operations()).next()
     }
 }
 
@@ -228,12 +228,12 @@ impl File for Handle {
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut contents = self.changing()?;
         let end = contents.bytes.len();
-        contents.remember(size as usize, end);
+        contents.save_undo(size as usize, end);
         contents.bytes.truncate(size as usize);
         Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.changing().map(|mut contents| contents.settle())
+        self.changing().map(|mut contents| contents.mark_durable())
     }
 }

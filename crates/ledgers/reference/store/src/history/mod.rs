@@ -4,12 +4,12 @@
 //! whose index had not been written yet, however long the history is.
 
 mod index;
-mod lookup;
+mod key;
 mod open;
 mod rows;
 mod segment;
+mod view;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,26 +17,26 @@ use parking_lot::{Mutex, RwLock};
 use tidewater_ledger_state::{Block, ExecutedBlock};
 use tidewater_protocol::{Height, SignedHeader};
 
-pub use self::index::Key;
-pub use self::lookup::View;
 use self::segment::{Commit, Index, Segment, SegmentWriter};
-pub use self::segment::{Outcomes, Stored};
-use crate::blocks::Place;
+pub use self::segment::{Outcomes, StoredCommit};
+pub use self::view::HistoryView;
+use crate::block_log::BlockLocation;
 use crate::log::Log;
 use crate::volume::Volume;
 use crate::{Error, Lookup, Options, Result};
+pub use key::Key;
 
 /// Indexes are normally written in the background. If this many are still in memory, a commit
 /// writes them.
-const MOST_UNFILED: usize = 4;
+const MAX_INDEXES_IN_MEMORY: usize = 4;
 
 pub struct History {
     volume: Volume,
     options: Options,
     active: Mutex<Option<Active>>,
     /// The lock that is held while anything but the newest segment changes.
-    upkeep: Mutex<()>,
-    view: RwLock<View>,
+    maintenance: Mutex<()>,
+    view: RwLock<HistoryView>,
 }
 
 struct Active {
@@ -46,7 +46,7 @@ struct Active {
 }
 
 /// A sealed block from a peer, after verification.
-pub struct Fetched {
+pub struct VerifiedBlock {
     pub finality: SignedHeader,
     pub block: Block,
     pub outcomes: Outcomes,
@@ -54,12 +54,16 @@ pub struct Fetched {
 }
 
 impl History {
-    pub fn view(&self) -> View {
+    pub fn view(&self) -> HistoryView {
         self.view.read().clone()
     }
 
     /// Commits the next heights with one sync. The caller has checked their order.
-    pub fn append(&self, batch: &[(&ExecutedBlock, Place)], decision: &Bytes) -> Result<()> {
+    pub fn append(
+        &self,
+        batch: &[(&ExecutedBlock, BlockLocation)],
+        decision: &Bytes,
+    ) -> Result<()> {
         let (Some((first, _)), Some((last, _))) = (batch.first(), batch.last()) else {
             return Ok(());
         };
@@ -76,28 +80,33 @@ impl History {
             }
         };
         let first_unsealed = self.view.read().first_unsealed;
-        let mut pen = SegmentWriter { log: &mut active.log, rows: Vec::new() };
-        for &(executed, place) in batch {
+        let mut writer = SegmentWriter { log: &mut active.log, rows: Vec::new() };
+        for &(executed, location) in batch {
             let ExecutedBlock { header, events: entries, notices, acknowledged, .. } = executed;
-            let (header, acknowledged, kept) = (header.clone(), acknowledged.clone(), Some(place));
+            let (header, acknowledged, location) =
+                (header.clone(), acknowledged.clone(), Some(location));
             let decision = decision.clone();
             let mut commit =
-                Commit { header, acknowledged, first_unsealed, kept, outcomes: 0, decision };
-            pen.commit(&mut commit, entries, notices);
+                Commit { header, acknowledged, first_unsealed, location, outcomes: 0, decision };
+            writer.commit(&mut commit, entries, notices);
         }
-        pen.log.sync()?;
-        active.segment.extend(pen.rows);
+        writer.log.sync()?;
+        active.segment.extend(writer.rows);
 
         let mut view = self.view.write();
         view.committed = last.header.height;
         view.tip = Some(last.header.digest());
         if is_new {
             Arc::make_mut(&mut view.segments).push(active.segment.clone());
-            let lagging =
-                view.segments.iter().rev().nth(MOST_UNFILED).is_some_and(|s| !s.is_filed());
+            let lagging = view
+                .segments
+                .iter()
+                .rev()
+                .nth(MAX_INDEXES_IN_MEMORY)
+                .is_some_and(|s| !s.is_index_on_disk());
             drop(view);
             if lagging {
-                self.file_indexes()?;
+                self.write_indexes()?;
             }
         }
         Ok(())
@@ -125,11 +134,11 @@ impl History {
             (Lookup::NotYet, _) => return Err(Error::OutOfOrder { height, missing: "its commit" }),
             _ => return Ok(()),
         };
-        let mut pen = SegmentWriter { log: &mut active.log, rows: Vec::new() };
-        pen.seal(height, finality.signatures.clone());
-        pen.log.flush()?;
-        active.segment.extend(pen.rows);
-        self.pass_seals()
+        let mut writer = SegmentWriter { log: &mut active.log, rows: Vec::new() };
+        writer.seal(height, finality.signatures.clone());
+        writer.log.flush()?;
+        active.segment.extend(writer.rows);
+        self.advance_first_unsealed()
     }
 
     /// Makes the seals since the last commit durable.
@@ -138,7 +147,7 @@ impl History {
     }
 
     /// Advances `first_unsealed` past the heights that are sealed or pruned.
-    fn pass_seals(&self) -> Result<()> {
+    fn advance_first_unsealed(&self) -> Result<()> {
         let reached = self.volume.read(|| {
             let view = self.view();
             let mut next = view.first_unsealed.max(view.oldest());
@@ -154,49 +163,58 @@ impl History {
 
     /// Writes a complete segment from `heights`, oldest first, without adding it to any open
     /// history.
-    pub fn write_segment(volume: &Volume, heights: &[Fetched]) -> Result<Option<Arc<Segment>>> {
+    pub fn write_segment(
+        volume: &Volume,
+        heights: &[VerifiedBlock],
+    ) -> Result<Option<Arc<Segment>>> {
         let Some(oldest) = heights.first() else { return Ok(None) };
         let index = Index::Memory(Default::default());
         let segment = Segment::new(volume, oldest.finality.header.height, index);
-        let mut pen =
+        let mut writer =
             SegmentWriter { log: &mut Log::draft(volume, &segment.name)?, rows: Vec::new() };
-        for Fetched { finality, block, outcomes, acknowledged } in heights {
+        for VerifiedBlock { finality, block, outcomes, acknowledged } in heights {
             let (header, acknowledged) = (finality.header.clone(), acknowledged.clone());
             let (first_unsealed, decision) = (header.height, Bytes::new());
-            let mut commit =
-                Commit { header, acknowledged, first_unsealed, kept: None, outcomes: 0, decision };
-            pen.commit(&mut commit, &outcomes.entries, &outcomes.notices);
-            pen.block(block);
-            pen.seal(finality.header.height, finality.signatures.clone());
-            pen.log.sync_if_burdened()?;
+            let mut commit = Commit {
+                header,
+                acknowledged,
+                first_unsealed,
+                location: None,
+                outcomes: 0,
+                decision,
+            };
+            writer.commit(&mut commit, &outcomes.entries, &outcomes.notices);
+            writer.block(block);
+            writer.seal(finality.header.height, finality.signatures.clone());
+            writer.log.sync_if_burdened()?;
         }
-        pen.log.sync()?;
-        segment.extend(pen.rows);
+        writer.log.sync()?;
+        segment.extend(writer.rows);
         Ok(Some(Arc::new(segment)))
     }
 
     /// Prepends older heights, and returns false if they no longer adjoin the oldest stored height.
-    pub fn prepend(&self, heights: &[Fetched]) -> Result<bool> {
-        let _upkeep = self.upkeep.lock();
+    pub fn prepend(&self, heights: &[VerifiedBlock]) -> Result<bool> {
+        let _maintenance = self.maintenance.lock();
         let end = self.view().oldest();
         if heights.last().is_some_and(|last| last.finality.header.height.0 + 1 == end.0)
             && let Some(segment) = Self::write_segment(&self.volume, heights)?
         {
-            segment.file_index(end)?;
+            segment.write_index(end)?;
             Arc::make_mut(&mut self.view.write().segments).insert(0, segment);
             return Ok(true);
         }
         Ok(false)
     }
 
-    pub fn file_indexes(&self) -> Result<()> {
-        let _upkeep = self.upkeep.lock();
-        self.view().segments.windows(2).try_for_each(|pair| pair[0].file_index(pair[1].first))
+    pub fn write_indexes(&self) -> Result<()> {
+        let _maintenance = self.maintenance.lock();
+        self.view().segments.windows(2).try_for_each(|pair| pair[0].write_index(pair[1].first))
     }
 
     /// Removes the segments that are entirely below `needed` and no newer than `horizon_ms`.
     pub fn prune(&self, needed: Height, horizon_ms: u64) -> Result<()> {
-        let _upkeep = self.upkeep.lock();
+        let _maintenance = self.maintenance.lock();
         for pair in self.view().segments.windows(2) {
             let (old, next) = (&pair[0], &pair[1]);
             if next.first > needed || next.stored(next.first)?.commit.header.time_ms > horizon_ms {
@@ -204,18 +222,8 @@ impl History {
             }
             Arc::make_mut(&mut self.view.write().segments).remove(0);
             old.remove(next.first)?;
-            self.pass_seals()?;
+            self.advance_first_unsealed()?;
         }
         Ok(())
     }
-}
-
-/// A binary search for the first number in `range` for which `before` is false.
-fn partition_point(range: Range<u64>, before: impl Fn(u64) -> Result<bool>) -> Result<u64> {
-    let Range { mut start, mut end } = range;
-    while start < end {
-        let middle = start.midpoint(end);
-        if before(middle)? { start = middle + 1 } else { end = middle }
-    }
-    Ok(start)
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::Height;
 
-use super::segment::{Commit, Index, Landmark, Scan, Segment};
-use super::{Active, History, Key, View};
+use super::segment::{Commit, Index, IndexedRecord, Scan, Segment};
+use super::{Active, History, HistoryView, Key};
 use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Options, Result};
@@ -27,7 +27,7 @@ impl History {
             if end != pair[1] {
                 return Err(Error::corrupt(&segment.name, "the segment after it is missing"));
             }
-            segment.file_index(Height(end))?;
+            segment.write_index(Height(end))?;
             segments.push(Arc::new(segment));
         }
         // An index is written only once a later segment is durable, and is removed before its own
@@ -37,13 +37,13 @@ impl History {
             return Err(Error::corrupt(&name, "history that it follows or precedes is missing"));
         }
 
-        let mut view = View::default();
+        let mut view = HistoryView::default();
         let mut active = None;
         if let Some(&first) = firsts.last() {
             let (recovered, newest) = recover(&volume, Height(first))?;
             segments.push(recovered.segment.clone());
             active = Some(recovered);
-            view = View {
+            view = HistoryView {
                 segments: Arc::new(segments),
                 committed: newest.header.height,
                 tip: Some(newest.header.digest()),
@@ -51,24 +51,24 @@ impl History {
             };
         }
         let (active, view) = (Mutex::new(active), RwLock::new(view));
-        let history = Self { volume, options, active, upkeep: Mutex::new(()), view };
-        history.pass_seals()?;
+        let history = Self { volume, options, active, maintenance: Mutex::new(()), view };
+        history.advance_first_unsealed()?;
         Ok(history)
     }
 
     /// Opens a damaged history for reading by height. It ignores index files, and the result may
     /// have gaps.
     pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
-        let (mut view, mut segments) = (View::default(), Vec::new());
+        let (mut view, mut segments) = (HistoryView::default(), Vec::new());
         for first in volume.list::<1>(Kind::History)?.concat() {
             let (file, mut rows) =
                 (volume.open(&volume.name(Kind::History, &[first]))?, Vec::new());
-            Log::salvage(&file, |offset, payload| match Landmark::read(&file, payload) {
-                Some(Landmark::Commit(height)) => {
+            Log::salvage(&file, |offset, payload| match IndexedRecord::read(&file, payload) {
+                Some(IndexedRecord::Commit(height)) => {
                     view.committed = view.committed.max(height);
                     rows.push((Key::commit(height), offset));
                 }
-                Some(Landmark::Seal(height)) => {
+                Some(IndexedRecord::Seal(height)) => {
                     view.first_unsealed = view.first_unsealed.max(height.next());
                     rows.push((Key::seal(height), offset));
                 }
@@ -78,8 +78,8 @@ impl History {
             segment.extend(rows);
             segments.push(Arc::new(segment));
         }
-        let view = RwLock::new(View { segments: Arc::new(segments), ..view });
-        Ok(Self { volume, options, active: Mutex::default(), upkeep: Mutex::default(), view })
+        let view = RwLock::new(HistoryView { segments: Arc::new(segments), ..view });
+        Ok(Self { volume, options, active: Mutex::default(), maintenance: Mutex::default(), view })
     }
 }
 

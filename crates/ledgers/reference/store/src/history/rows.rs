@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::index::Key;
+use super::key::Key;
 
 pub type Row = (Key, u64);
 
@@ -46,7 +46,7 @@ impl Rows {
 /// cheaply.
 fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
     rows.sort_by_key(|(key, _)| *key);
-    rows.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 = later.1).is_some());
+    rows.dedup_by(|later, earlier| (later.0 == earlier.0).then(|| earlier.1 = later.1).is_some());
     rows
 }
 

@@ -11,9 +11,10 @@ use parking_lot::RwLock;
 use tidewater_ledger_state::{AccountId, Block, LedgerEvent, TransactionEvent};
 use tidewater_protocol::{Encode, Header, Height, MessageId, Signature, canonical};
 
-use super::index::{self, Key};
+use super::index;
+use super::key::Key;
 use super::rows::{Row, Rows};
-use crate::blocks::Place;
+use crate::block_log::BlockLocation;
 use crate::frame::Frames;
 use crate::log::Log;
 use crate::volume::{Kind, Volume};
@@ -35,14 +36,14 @@ pub struct Commit {
     /// All heights below this one were sealed when the commit was written.
     pub first_unsealed: Height,
     /// The block's location in the block log, or `None` if it came from a peer with its outcomes.
-    pub kept: Option<Place>,
-    /// The offset of the outcomes. A block that was not kept follows the commit.
+    pub location: Option<BlockLocation>,
+    /// The offset of the outcomes. A block without a location follows the commit record.
     pub outcomes: u64,
     /// The consensus engine's proof that this block or a descendant is final. It may be empty.
     pub decision: Bytes,
 }
 
-canonical!(struct Commit { header, acknowledged, first_unsealed, kept, outcomes, decision });
+canonical!(struct Commit { header, acknowledged, first_unsealed, location, outcomes, decision });
 
 pub struct Outcomes {
     pub entries: Vec<LedgerEvent>,
@@ -139,12 +140,12 @@ impl Scan {
 }
 
 /// A record that is indexed by its height.
-pub enum Landmark {
+pub enum IndexedRecord {
     Commit(Height),
     Seal(Height),
 }
 
-impl Landmark {
+impl IndexedRecord {
     pub fn read(file: &Frames, payload: Bytes) -> Option<Self> {
         let value = payload.slice(1..);
         match payload[0] {
@@ -179,12 +180,12 @@ impl Segment {
         }
     }
 
-    pub fn is_filed(&self) -> bool {
+    pub fn is_index_on_disk(&self) -> bool {
         matches!(*self.index.read(), Index::File(_))
     }
 
     /// Writes the index of a finished segment, whose heights end before `end`, to its file.
-    pub fn file_index(&self, end: Height) -> Result<()> {
+    pub fn write_index(&self, end: Height) -> Result<()> {
         let name = self.volume.name(Kind::Index, &[self.first.0, end.0]);
         match &*self.index.read() {
             Index::Memory(rows) => index::write(&self.volume, &name, &rows.all())?,
@@ -217,24 +218,28 @@ impl Segment {
         Ok(Some(signatures))
     }
 
-    pub fn stored(&self, height: Height) -> Result<Stored> {
+    pub fn stored(&self, height: Height) -> Result<StoredCommit> {
         let lost = || Error::corrupt(&self.name, format!("height {height} is missing"));
         let offset = self.find(Key::commit(height))?.ok_or_else(lost)?;
         let file = self.volume.open(&self.name)?;
         let (payload, next) = file.payload(offset)?;
         let commit: Commit = file.decode(payload.slice(1..))?;
-        if commit.header.height == height { Ok(Stored { commit, file, next }) } else { Err(lost()) }
+        if commit.header.height == height {
+            Ok(StoredCommit { commit, file, next })
+        } else {
+            Err(lost())
+        }
     }
 }
 
 /// A commit record that has been read, with access to the other records of its height.
-pub struct Stored {
+pub struct StoredCommit {
     pub commit: Commit,
     file: Frames,
     next: u64,
 }
 
-impl Stored {
+impl StoredCommit {
     pub fn outcomes(&self) -> Result<Outcomes> {
         Ok(self.file.get::<(u8, Outcomes)>(self.commit.outcomes)?.1)
     }

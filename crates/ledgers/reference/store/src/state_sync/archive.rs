@@ -28,14 +28,14 @@ pub async fn backfill_archive(
         if store.current().lanes[destination.index()].is_archived_back_to(old_ms) {
             continue;
         }
-        let suppliers = PeerSet::new(store, peers, genesis, me);
+        let sources = PeerSet::new(store, peers, genesis, me);
         while let Lookup::Found(mut chunk) =
             store.ask_lane(destination, |lane| lane.archive_start().map(Lookup::Found))?
         {
             // Small responses are merged, so that no peer can fill the directory with small files.
             let mut pruned_ms = None;
             while chunk.pages().count() < CHUNK_PAGES as usize
-                && let Some(older) = fetch(&suppliers, destination, &chunk).await
+                && let Some(older) = fetch(&sources, destination, &chunk).await
             {
                 pruned_ms = pruned_ms.max(Some(older.pruned_ms));
                 chunk.subtrees.splice(..0, older.subtrees);
@@ -54,7 +54,7 @@ pub async fn backfill_archive(
 
 /// A verified chunk that ends where `newer` begins.
 async fn fetch(
-    suppliers: &PeerSet<'_, impl Peers>,
+    sources: &PeerSet<'_, impl Peers>,
     destination: LedgerId,
     newer: &ArchiveChunk,
 ) -> Option<ArchiveChunk> {
@@ -63,7 +63,7 @@ async fn fetch(
         Response::Archive(chunk) if leads_to(&chunk, &newer.before) => Some(chunk),
         _ => None,
     };
-    suppliers.fetch(Request::Archive { destination, end }, verify).await
+    sources.fetch(Request::Archive { destination, end }, verify).await
 }
 
 fn leads_to(chunk: &ArchiveChunk, tree: &Frontier) -> bool {

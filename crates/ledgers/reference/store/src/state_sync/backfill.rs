@@ -9,7 +9,7 @@ use tidewater_protocol::{Encode, Genesis, Header, Height};
 use super::message::RESPONSE_HEIGHTS;
 use super::peer_set::PeerSet;
 use super::{Peers, Request, Response};
-use crate::history::Fetched;
+use crate::history::VerifiedBlock;
 use crate::{Lookup, Result, Store};
 
 /// Extends the history backwards until it covers the retention period, or no peer of replica `me`
@@ -24,11 +24,11 @@ pub async fn backfill(
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
     let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
-    let suppliers = PeerSet::new(store, peers, genesis, me);
+    let sources = PeerSet::new(store, peers, genesis, me);
     while let Lookup::Found(mut oldest) = store.header(store.oldest())? {
         let (mut segment, mut bytes) = (Vec::new(), 0);
         while !is_enough(&oldest) && bytes < store.options.segment_bytes {
-            let Some(heights) = below(&suppliers, &oldest, genesis).await else { break };
+            let Some(heights) = fetch_below(&sources, &oldest, genesis).await else { break };
             for fetched in heights {
                 bytes +=
                     (&fetched.finality, &fetched.block, &fetched.outcomes).to_bytes().len() as u64;
@@ -49,20 +49,20 @@ pub async fn backfill(
 }
 
 /// Fetches and verifies one or more of the blocks just below the header `above`, newest first.
-async fn below(
-    suppliers: &PeerSet<'_, impl Peers>,
+async fn fetch_below(
+    sources: &PeerSet<'_, impl Peers>,
     above: &Header,
     genesis: &Genesis,
-) -> Option<Vec<Fetched>> {
+) -> Option<Vec<VerifiedBlock>> {
     let verify = |response| {
         let Response::History(heights) = response else { return None };
         let mut awaited = above.parent;
-        let verified = heights.into_iter().take(RESPONSE_HEIGHTS).map(|past| {
-            let fetched = past.verify(&awaited, genesis)?;
+        let verified = heights.into_iter().take(RESPONSE_HEIGHTS).map(|block| {
+            let fetched = block.verify(&awaited, genesis)?;
             awaited = fetched.finality.header.parent;
             Some(fetched)
         });
         verified.collect::<Option<Vec<_>>>().filter(|heights| !heights.is_empty())
     };
-    suppliers.fetch(Request::History { from: Height(above.height.0 - 1) }, verify).await
+    sources.fetch(Request::History { from: Height(above.height.0 - 1) }, verify).await
 }

@@ -4,7 +4,7 @@
 use tidewater_ledger_state::{AccountId, Applied, Block, Body, LedgerEvent, events_head};
 use tidewater_protocol::{Delivery, Digest, Genesis, MessageId, SignedHeader, canonical};
 
-use crate::history::{Fetched, Outcomes};
+use crate::history::{Outcomes, VerifiedBlock};
 
 /// A sealed block and its events, as sent by a peer and not yet verified.
 #[derive(Clone, Debug)]
@@ -23,17 +23,17 @@ impl HistoricBlock {
     /// Verifies the block, its events and its finality proof against a trusted header digest
     /// (protocol.md, section 4). No header commits to the notices, so they are derived from the
     /// messages.
-    pub(super) fn verify(self, trusted: &Digest, genesis: &Genesis) -> Option<Fetched> {
+    pub(super) fn verify(self, trusted: &Digest, genesis: &Genesis) -> Option<VerifiedBlock> {
         let Self { finality, entries, block } = self;
         let proves = |delivery: &Delivery| {
             delivery.batch.verify_under(&delivery.certificate.checkpoint).is_ok()
         };
-        let is_true = finality.header.digest() == *trusted
+        let is_valid = finality.header.digest() == *trusted
             && finality.header.block == block.digest()
             && finality.header.entries == events_head(&entries)
             && finality.verify(genesis).is_ok()
             && block.deliveries().all(proves);
-        if !is_true {
+        if !is_valid {
             return None;
         }
         let mut notices = Vec::new();
@@ -45,7 +45,12 @@ impl HistoricBlock {
             }
         }
         let acknowledged = vec![0; finality.header.outbound.len()];
-        Some(Fetched { finality, block, outcomes: Outcomes { entries, notices }, acknowledged })
+        Some(VerifiedBlock {
+            finality,
+            block,
+            outcomes: Outcomes { entries, notices },
+            acknowledged,
+        })
     }
 }
 

@@ -13,7 +13,7 @@ use tidewater_protocol::{Genesis, faults};
 
 use super::{Manifest, Request, Response, serve_quarantined};
 use crate::Store;
-use crate::snapshots::KEPT;
+use crate::snapshots::SNAPSHOTS_KEPT;
 
 /// The transport to a ledger's other replicas.
 pub trait Peers {
@@ -27,35 +27,35 @@ pub trait Peers {
 pub(super) struct PeerSet<'a, P> {
     store: &'a Store,
     peers: &'a P,
-    turns: Mutex<VecDeque<u16>>,
+    rotation: Mutex<VecDeque<u16>>,
     /// The total response time of each peer.
-    taken: Mutex<BTreeMap<u16, Duration>>,
-    liars: usize,
+    time_used: Mutex<BTreeMap<u16, Duration>>,
+    faults: usize,
 }
 
 impl<'a, P: Peers> PeerSet<'a, P> {
     pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
         let replicas = genesis.ledger(store.options.ledger).map_or(1, |keys| keys.replicas.len());
-        let turns = Mutex::new((0..replicas as u16).filter(|&peer| peer != me).collect());
-        Self { store, peers, turns, taken: Mutex::default(), liars: faults(replicas) }
+        let rotation = Mutex::new((0..replicas as u16).filter(|&peer| peer != me).collect());
+        Self { store, peers, rotation, time_used: Mutex::default(), faults: faults(replicas) }
     }
 
     /// The newest manifest that f + 1 peers offer, or that a quarantined store holds. Peers that do
     /// not respond are dropped from the set.
-    pub async fn vouched_manifest(&mut self) -> Option<Manifest> {
-        let asked = std::mem::take(self.turns.get_mut());
+    pub async fn trusted_manifest(&mut self) -> Option<Manifest> {
+        let asked = std::mem::take(self.rotation.get_mut());
         let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
         let mut offers = Vec::new();
         for (answer, peer) in answers.await.into_iter().zip(asked) {
             if let Some(Response::Manifests(manifests)) = answer
-                && manifests.len() <= KEPT + 1
+                && manifests.len() <= SNAPSHOTS_KEPT + 1
             {
-                self.turns.get_mut().push_back(peer);
+                self.rotation.get_mut().push_back(peer);
                 offers.push(manifests);
             }
         }
-        let is_vouched = |manifest: &&Manifest| {
-            offers.iter().filter(|offer| offer.contains(manifest)).count() > self.liars
+        let is_confirmed = |manifest: &&Manifest| {
+            offers.iter().filter(|offer| offer.contains(manifest)).count() > self.faults
         };
         let own = match serve_quarantined(self.store, &Request::Manifests) {
             Response::Manifests(own) => own,
@@ -64,7 +64,7 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         offers
             .iter()
             .flatten()
-            .filter(is_vouched)
+            .filter(is_confirmed)
             .chain(&own)
             .max_by_key(|manifest| manifest.height)
             .cloned()
@@ -82,27 +82,29 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         }
         let mut asked = Vec::new();
         loop {
-            let peer = self.next_turn(&asked)?;
+            let peer = self.next_peer(&asked)?;
             asked.push(peer);
             let asked_at = self.peers.now();
             let response = self.peers.ask(peer, request.clone()).await;
-            *self.taken.lock().entry(peer).or_default() +=
+            *self.time_used.lock().entry(peer).or_default() +=
                 self.peers.now().saturating_sub(asked_at);
+            let is_timeout = response.is_none();
             if matches!(response, Some(Response::Damaged)) {
                 continue;
             } else if let Some(verified) = response.and_then(&verify) {
                 return Some(verified);
             }
-            self.turns.lock().retain(|&other| other != peer);
+            tracing::debug!(peer, ?request, is_timeout, "a peer gave no valid state sync response");
+            self.rotation.lock().retain(|&other| other != peer);
         }
     }
 
     /// The peer that has used the least time, among those not in `asked`. Ties rotate.
-    fn next_turn(&self, asked: &[u16]) -> Option<u16> {
-        let (mut turns, taken) = (self.turns.lock(), self.taken.lock());
-        let unasked = turns.iter().enumerate().filter(|(_, peer)| !asked.contains(peer));
+    fn next_peer(&self, asked: &[u16]) -> Option<u16> {
+        let (mut rotation, time_used) = (self.rotation.lock(), self.time_used.lock());
+        let unasked = rotation.iter().enumerate().filter(|(_, peer)| !asked.contains(peer));
         let (place, _) =
-            unasked.min_by_key(|(_, peer)| taken.get(peer).copied().unwrap_or_default())?;
-        turns.remove(place).inspect(|&peer| turns.push_back(peer))
+            unasked.min_by_key(|(_, peer)| time_used.get(peer).copied().unwrap_or_default())?;
+        rotation.remove(place).inspect(|&peer| rotation.push_back(peer))
     }
 }

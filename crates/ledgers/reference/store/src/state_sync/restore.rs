@@ -14,9 +14,9 @@ use tidewater_protocol::{Sequence, TreeHead};
 use super::message::RESPONSE_BYTES;
 use super::peer_set::PeerSet;
 use super::{Manifest, Peers, Request, Response};
-use crate::history::{Fetched, History};
+use crate::history::{History, VerifiedBlock};
 use crate::outbox::{self, Boundaries, LaneLog, Mark};
-use crate::snapshots::{Pace, Snapshots, check_version};
+use crate::snapshots::{Snapshots, WriteSpeed, check_version};
 use crate::volume::Volume;
 use crate::{Result, Store};
 
@@ -37,61 +37,61 @@ pub async fn restore(
 ) -> Result<Option<Height>> {
     let _restoring = store.restoring.lock().await;
     let source = store.options.ledger;
-    let mut suppliers = PeerSet::new(store, peers, genesis, me);
-    let manifest = suppliers.vouched_manifest().await;
+    let mut sources = PeerSet::new(store, peers, genesis, me);
+    let manifest = sources.trusted_manifest().await;
     let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
         return Ok(None);
     };
-    let Some(tip) = tip(&suppliers, &manifest, genesis).await else { return Ok(None) };
-    let Some(books) = books(&suppliers, &manifest).await else { return Ok(None) };
-    check_version(&books)?;
+    let Some(tip) = fetch_tip(&sources, &manifest, genesis).await else { return Ok(None) };
+    let Some(state) = fetch_state(&sources, &manifest).await else { return Ok(None) };
+    check_version(&state)?;
 
     let volume = store.next_generation()?;
     let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
-    let refills = Vec::from_iter(lanes.zip(0..).map(|((head, &acknowledged), destination)| {
+    let restores = Vec::from_iter(lanes.zip(0..).map(|((head, &acknowledged), destination)| {
         let lane = Lane { source, destination: LedgerId(destination) };
-        refill(&suppliers, store, &volume, lane, acknowledged, head)
+        restore_lane(&sources, store, &volume, lane, acknowledged, head)
     }));
-    let marks: Vec<_> = stream::iter(refills).buffered(IN_PARALLEL).try_collect().await?;
+    let marks: Vec<_> = stream::iter(restores).buffered(IN_PARALLEL).try_collect().await?;
     let Some(marks) = marks.into_iter().collect::<Option<Vec<_>>>() else {
         return store.next_generation().map(|_| None);
     };
     History::write_segment(&volume, &[tip])?;
-    Snapshots::open(volume.clone())?.save(&manifest, &books, &marks, Pace::Hurried)?;
+    Snapshots::open(volume.clone())?.save(&manifest, &state, &marks, WriteSpeed::Full)?;
     store.install(volume)
 }
 
-async fn tip(
-    suppliers: &PeerSet<'_, impl Peers>,
+async fn fetch_tip(
+    sources: &PeerSet<'_, impl Peers>,
     manifest: &Manifest,
     genesis: &Genesis,
-) -> Option<Fetched> {
+) -> Option<VerifiedBlock> {
     let verify = |response| match response {
         Response::History(heights) => heights.into_iter().next()?.verify(&manifest.header, genesis),
         _ => None,
     };
-    let tip = suppliers.fetch(Request::History { from: manifest.height }, verify).await?;
-    Some(Fetched { acknowledged: manifest.acknowledged.clone(), ..tip })
+    let tip = sources.fetch(Request::History { from: manifest.height }, verify).await?;
+    Some(VerifiedBlock { acknowledged: manifest.acknowledged.clone(), ..tip })
 }
 
-async fn books(suppliers: &PeerSet<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
+async fn fetch_state(sources: &PeerSet<'_, impl Peers>, manifest: &Manifest) -> Option<Vec<u8>> {
     let fetches = Vec::from_iter(manifest.chunks.iter().zip(0..).map(|(digest, index)| {
         let verify = move |response| match response {
             Response::Chunk(chunk) if Digest::of(&chunk) == *digest => Some(chunk),
             _ => None,
         };
-        suppliers.fetch(Request::Chunk { height: manifest.height, index }, verify)
+        sources.fetch(Request::Chunk { height: manifest.height, index }, verify)
     }));
-    let (mut chunks, mut books) = (stream::iter(fetches).buffered(IN_PARALLEL), Vec::new());
+    let (mut chunks, mut state) = (stream::iter(fetches).buffered(IN_PARALLEL), Vec::new());
     while let Some(chunk) = chunks.next().await {
-        books.extend_from_slice(&chunk?);
+        state.extend_from_slice(&chunk?);
     }
-    Some(books)
+    Some(state)
 }
 
 /// Fetches and syncs the unacknowledged messages of one lane.
-async fn refill(
-    suppliers: &PeerSet<'_, impl Peers>,
+async fn restore_lane(
+    sources: &PeerSet<'_, impl Peers>,
     store: &Store,
     volume: &Volume,
     lane: Lane,
@@ -101,7 +101,7 @@ async fn refill(
     let mut next = outbox::first_needed(acknowledged, head.size);
     let (mut log, mut mark) = (None, Mark::at(lane, Frontier::new()));
     while next < head.size {
-        let Some((before, excerpt)) = excerpt(suppliers, lane, next, head).await else {
+        let Some((before, excerpt)) = fetch_messages(sources, lane, next, head).await else {
             return Ok(None);
         };
         let log = match &mut log {
@@ -119,8 +119,8 @@ async fn refill(
 
 /// Fetches and verifies messages from `first` on, and returns them with the tree's frontier before
 /// them.
-async fn excerpt(
-    suppliers: &PeerSet<'_, impl Peers>,
+async fn fetch_messages(
+    sources: &PeerSet<'_, impl Peers>,
     lane: Lane,
     first: u64,
     head: &TreeHead,
@@ -136,5 +136,5 @@ async fn excerpt(
         (fits && excerpt.verify(head).is_ok()).then_some((excerpt.proof.frontier(first)?, excerpt))
     };
     let range = Sequence(first)..Sequence(head.size);
-    suppliers.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
+    sources.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
 }

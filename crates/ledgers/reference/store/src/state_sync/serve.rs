@@ -5,7 +5,7 @@ use tidewater_protocol::{Encode, Height};
 
 use super::message::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
 use super::{HistoricBlock, Manifest, Request, Response};
-use crate::snapshots::KEPT;
+use crate::snapshots::SNAPSHOTS_KEPT;
 use crate::{Lookup, Result, Store};
 
 /// Answers a request. An error means a local storage failure, and a request cannot cause one.
@@ -39,7 +39,7 @@ fn newest_manifests(store: &Store, mut manifests: Vec<Manifest>) -> Response {
     }
     manifests.sort_by_key(|manifest| manifest.height);
     manifests.dedup();
-    Response::Manifests(manifests.split_off(manifests.len().saturating_sub(KEPT + 1)))
+    Response::Manifests(manifests.split_off(manifests.len().saturating_sub(SNAPSHOTS_KEPT + 1)))
 }
 
 fn answer(store: &Store, request: &Request) -> Result<Response> {
@@ -75,10 +75,11 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
                     }))
                 })
             };
-            gather(heights.start.0..heights.end.0, sealed)?.map(Response::Blocks)
+            read_prefix(heights.start.0..heights.end.0, sealed)?.map(Response::Blocks)
         }
         Request::History { from } => {
-            gather((0..=from.0).rev(), |height| past(store, height))?.map(Response::History)
+            read_prefix((0..=from.0).rev(), |height| read_historic_block(store, height))?
+                .map(Response::History)
         }
         Request::Archive { destination, end } => {
             store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
@@ -91,7 +92,7 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
     })
 }
 
-fn past(store: &Store, height: Height) -> Result<Lookup<HistoricBlock>> {
+fn read_historic_block(store: &Store, height: Height) -> Result<Lookup<HistoricBlock>> {
     store.record(height)?.and_then(|record| {
         let (Some(finality), entries) = (record.finality, record.entries) else {
             return Ok(Lookup::NotYet);
@@ -102,23 +103,23 @@ fn past(store: &Store, height: Height) -> Result<Lookup<HistoricBlock>> {
 
 /// Reads the longest prefix of `heights` that is stored and fits in a response. If the first height
 /// is absent, returns the reason.
-fn gather<T: Encode>(
+fn read_prefix<T: Encode>(
     heights: impl Iterator<Item = u64>,
     read: impl Fn(Height) -> Result<Lookup<T>>,
 ) -> Result<Lookup<Vec<T>>> {
-    let (mut gathered, mut bytes) = (Vec::new(), 0);
+    let (mut prefix, mut bytes) = (Vec::new(), 0);
     for height in heights.take(RESPONSE_HEIGHTS) {
         match read(Height(height)) {
             Ok(Lookup::Found(one)) => {
                 bytes += one.to_bytes().len();
-                gathered.push(one);
+                prefix.push(one);
             }
-            absent if gathered.is_empty() => return Ok(absent?.map(|one| vec![one])),
+            absent if prefix.is_empty() => return Ok(absent?.map(|one| vec![one])),
             _ => break,
         }
         if bytes >= RESPONSE_BYTES {
             break;
         }
     }
-    Ok(Lookup::Found(gathered))
+    Ok(Lookup::Found(prefix))
 }

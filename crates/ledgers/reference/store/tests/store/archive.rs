@@ -6,8 +6,8 @@ use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::Sequence;
 
 use crate::chain::*;
-use crate::peers::Conduct::*;
-use crate::peers::Three;
+use crate::peers::Behaviour::*;
+use crate::peers::ThreePeers;
 
 /// A time at which the whole test chain is beyond the retention period.
 const LATER_MS: u64 = 100_000;
@@ -42,7 +42,7 @@ fn every_checkpoint_is_proved_consistent_with_every_later_one_after_pruning_and_
 }
 
 #[test]
-fn the_nodes_for_proofs_go_after_their_own_retention() {
+fn the_nodes_for_proofs_are_pruned_after_their_own_retention() {
     // The store is reopened, because the pages of so short a lane would otherwise all stay in
     // memory.
     let store = start(&played(HEIGHTS).0).unwrap();
@@ -54,16 +54,16 @@ fn the_nodes_for_proofs_go_after_their_own_retention() {
 }
 
 #[test]
-fn the_proofs_outlive_the_loss_of_every_disk_in_turn_though_a_peer_lies() {
-    let (_, mut veteran) = played(HEIGHTS);
-    veteran.prune(LATER_MS, &[]).unwrap();
-    for liar in [Boaster, Tamperer(1), Tamperer(2), Silent] {
+fn the_proofs_survive_the_loss_of_every_disk_in_turn_despite_a_byzantine_peer() {
+    let (_, mut pruned_store) = played(HEIGHTS);
+    pruned_store.prune(LATER_MS, &[]).unwrap();
+    for liar in [InflatesClaims, FlipsBits(1), FlipsBits(2), Silent] {
         let (_, store) = played(0);
-        let peers = Three::new(&veteran, [liar, Honest, Honest]);
+        let peers = ThreePeers::new(&pruned_store, [liar, Honest, Honest]);
         block_on(restore(&store, &peers, &GENESIS, 0)).unwrap().unwrap();
         assert!(!proves(&store, 1, HEIGHTS));
         block_on(backfill_archive(&store, &peers, &GENESIS, 0, LATER_MS)).unwrap();
         assert_proves_all_without_the_first_message(&store);
-        veteran = store;
+        pruned_store = store;
     }
 }

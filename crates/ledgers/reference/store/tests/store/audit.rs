@@ -11,8 +11,8 @@ pub fn audit(store: &Store) -> Result<()> {
     let committed = store.committed().0;
     assert_eq!(store.first_unsealed(), Height(committed + 1));
     assert_eq!(store.header(Height(committed + 1))?, Lookup::NotYet);
-    if let Some((height, books)) = store.latest_snapshot()? {
-        assert_eq!(Some(books), step(height.0).snapshot);
+    if let Some((height, state)) = store.latest_snapshot()? {
+        assert_eq!(Some(state), step(height.0).snapshot);
     }
     (1..=committed).try_for_each(|height| history(store, height))?;
     (0..ACCOUNTS).try_for_each(|account| notices(store, AccountId(account)))?;

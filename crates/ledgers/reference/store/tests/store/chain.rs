@@ -73,7 +73,7 @@ pub fn play(store: &Store, to: u64) -> Result<()> {
         store.keep_block(block)?;
         store.commit(executed)?;
         store.seal(finality)?;
-        snapshot.iter().try_for_each(|books| store.save_snapshot(block.height, books.clone()))?;
+        snapshot.iter().try_for_each(|state| store.save_snapshot(block.height, state.clone()))?;
         store.prune(0, &[])?;
     }
     Ok(())
@@ -92,7 +92,7 @@ fn payer() -> SigningKey {
 }
 
 struct Ledger {
-    books: LedgerState,
+    state: LedgerState,
     trees: Vec<MemoryTree>,
     sent: Vec<MessageBatch>,
 }
@@ -100,12 +100,12 @@ struct Ledger {
 impl Ledger {
     fn new(id: LedgerId) -> Self {
         let keys = payer().verifying_key().0.repeat(ACCOUNTS as usize).into();
-        let books = LedgerState::new(LedgerConfig::new(GENESIS.clone(), id, keys));
-        Self { books, trees: (0..3).map(|_| MemoryTree::new()).collect(), sent: Vec::new() }
+        let state = LedgerState::new(LedgerConfig::new(GENESIS.clone(), id, keys));
+        Self { state, trees: (0..3).map(|_| MemoryTree::new()).collect(), sent: Vec::new() }
     }
 
     fn step(&mut self, sends: &[(LedgerId, u64)], inbound: Option<Delivery>) -> Step {
-        let last = self.books.header();
+        let last = self.state.header();
         let height = last.height.next();
         // Account 3 is a contract, which refuses notices.
         let order = |destination, n: u64| {
@@ -135,14 +135,14 @@ impl Ledger {
             ..Block::default()
         };
 
-        let executed = self.books.execute(&block, &mut UncachedVerifier);
+        let executed = self.state.execute(&block, &mut UncachedVerifier);
         for run in &executed.sent {
             run.leaf_hashes()
                 .for_each(|leaf| self.trees[run.lane().destination.index()].append(leaf));
         }
         self.sent = executed.sent.clone();
         let finality = finalize(&executed.header);
-        let snapshot = height.0.is_multiple_of(10).then(|| self.books.snapshot());
+        let snapshot = height.0.is_multiple_of(10).then(|| self.state.snapshot());
         Step { block, executed, finality, snapshot }
     }
 
@@ -150,7 +150,7 @@ impl Ledger {
     fn delivery(&self, to: LedgerId) -> Option<Delivery> {
         let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];
-        let certificate = certify(&self.books.header().checkpoint(), &GENESIS.committee);
+        let certificate = certify(&self.state.header().checkpoint(), &GENESIS.committee);
         Some(Delivery { certificate, batch: BatchWithProof::build(tree, run, tree.size())? })
     }
 }

@@ -11,13 +11,13 @@ const LAST: u64 = 32;
 
 /// The heights that the store has reported as durable.
 #[derive(Default)]
-struct Promised {
+struct Confirmed {
     kept: u64,
     committed: u64,
     snapshot: Option<Height>,
 }
 
-impl Promised {
+impl Confirmed {
     fn work(&mut self, store: &Store) -> Result<()> {
         for height in store.committed().0 + 1..=LAST {
             let Step { block, executed, finality, snapshot } = step(height);
@@ -26,8 +26,8 @@ impl Promised {
             store.commit(executed)?;
             self.committed = height;
             store.seal(finality)?;
-            if let Some(books) = snapshot {
-                store.save_snapshot(block.height, books.clone())?;
+            if let Some(state) = snapshot {
+                store.save_snapshot(block.height, state.clone())?;
                 self.snapshot = Some(block.height);
             }
             if height % 4 == 0 {
@@ -52,9 +52,9 @@ impl Promised {
     }
 }
 
-fn at_every_step(fault: Fault, aftermath: impl Fn(u64, &MemoryDisk, &mut Promised)) {
+fn at_every_step(fault: Fault, aftermath: impl Fn(u64, &MemoryDisk, &mut Confirmed)) {
     for at in 0.. {
-        let (disk, mut promised) = (MemoryDisk::new(), Promised::default());
+        let (disk, mut promised) = (MemoryDisk::new(), Confirmed::default());
         disk.fail_after(at, fault);
         if let Ok(store) = start(&disk) {
             let Err(error) = promised.work(&store) else { return assert!(disk.operations() <= at) };

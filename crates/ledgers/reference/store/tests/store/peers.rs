@@ -8,33 +8,33 @@ use tidewater_ledger_store::state_sync::{Peers, Request, Response, serve};
 use tidewater_protocol::{Decode, Digest, Encode, Height, MessageBatch, Submission};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Conduct {
+pub enum Behaviour {
     Honest,
     Silent,
     /// Offers a snapshot of the maximum height and length, and returns empty lists.
-    Boaster,
+    InflatesClaims,
     /// Flips one bit of each response, at a different position each time.
-    Tamperer(usize),
+    FlipsBits(usize),
     /// Serves valid messages, but only one at a time.
-    Nibbler,
+    SendsOneAtATime,
     /// Changes the bodies in deliveries, which a block's digest does not cover.
-    BodySnatcher,
+    AltersBodies,
     /// Omits the events of applied messages.
-    Censor,
+    OmitsEvents,
 }
 
-pub struct Three<'a> {
-    pub peers: [(&'a Store, Conduct); 3],
+pub struct ThreePeers<'a> {
+    pub peers: [(&'a Store, Behaviour); 3],
     pub asked: Cell<usize>,
 }
 
-impl<'a> Three<'a> {
-    pub fn new(store: &'a Store, conduct: [Conduct; 3]) -> Self {
+impl<'a> ThreePeers<'a> {
+    pub fn new(store: &'a Store, conduct: [Behaviour; 3]) -> Self {
         Self { peers: conduct.map(|conduct| (store, conduct)), asked: Cell::new(0) }
     }
 }
 
-impl Peers for Three<'_> {
+impl Peers for ThreePeers<'_> {
     fn now(&self) -> std::time::Duration {
         std::time::Duration::ZERO
     }
@@ -45,33 +45,33 @@ impl Peers for Three<'_> {
         let request = Request::from_bytes(request.to_bytes()).unwrap();
         let mut response = serve(store, &request).unwrap();
         match (conduct, &mut response, request) {
-            (Conduct::Silent, ..) => return None,
-            (Conduct::Boaster, Response::Manifests(manifests), _) => {
+            (Behaviour::Silent, ..) => return None,
+            (Behaviour::InflatesClaims, Response::Manifests(manifests), _) => {
                 manifests.truncate(1);
                 (manifests[0].height, manifests[0].length) = (Height(u64::MAX), u64::MAX);
                 manifests[0].chunks = vec![Digest::default(); 100_000];
                 manifests.push(manifests[0].clone());
             }
-            (Conduct::Boaster, ..) => response = Response::History(Vec::new()),
+            (Behaviour::InflatesClaims, ..) => response = Response::History(Vec::new()),
             (
-                Conduct::Nibbler,
+                Behaviour::SendsOneAtATime,
                 Response::Excerpt(excerpt),
                 Request::Excerpt { destination, range },
             ) => {
                 *excerpt =
                     store.excerpt(destination, range.clone(), range.end.0, 1).unwrap().here()?;
             }
-            (Conduct::BodySnatcher, Response::History(heights), _) => {
-                heights.iter_mut().flat_map(|past| &mut past.block.items).for_each(snatch);
+            (Behaviour::AltersBodies, Response::History(heights), _) => {
+                heights.iter_mut().flat_map(|past| &mut past.block.items).for_each(alter_bodies);
             }
-            (Conduct::Censor, Response::History(heights), _) => {
+            (Behaviour::OmitsEvents, Response::History(heights), _) => {
                 let is_shown = |entry: &LedgerEvent| !matches!(entry, LedgerEvent::Applied(_));
                 heights.iter_mut().for_each(|past| past.entries.retain(is_shown));
             }
             _ => {}
         }
         let mut bytes = response.to_bytes().to_vec();
-        if let Conduct::Tamperer(seed) = conduct {
+        if let Behaviour::FlipsBits(seed) = conduct {
             let at = (seed * 7919 + self.asked.get() * 131) % bytes.len();
             bytes[at] ^= 1 << (seed % 8);
         }
@@ -79,7 +79,7 @@ impl Peers for Three<'_> {
     }
 }
 
-fn snatch(item: &mut Item) {
+fn alter_bodies(item: &mut Item) {
     if let Item::Submission(submission) = item
         && let Submission::Delivery(delivery) = &mut **submission
     {

@@ -29,7 +29,7 @@ fn recent_blocks_are_found_by_digest_after_a_restart_whichever_file_they_are_in(
 }
 
 #[test]
-fn a_real_folder_keeps_it_too_and_admits_one_process() {
+fn a_real_directory_persists_the_store_and_admits_one_process() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("data/store");
     let open = || Store::open(Arc::new(Folder::open(&path)?), options());
@@ -53,7 +53,7 @@ fn another_networks_or_ledgers_folder_is_refused_untouched() {
 }
 
 #[test]
-fn blocks_that_never_became_final_wait_until_their_height_is_settled() {
+fn blocks_that_never_became_final_are_kept_until_their_height_is_committed() {
     let (disk, store) = played(5);
     let rivals: Vec<_> = (1..40).map(|view| Block { view, ..step(6).block.clone() }).collect();
     rivals.iter().for_each(|rival| store.keep_block(rival).unwrap());
@@ -67,7 +67,7 @@ fn blocks_that_never_became_final_wait_until_their_height_is_settled() {
 }
 
 #[test]
-fn a_block_and_a_commit_cost_one_write_and_one_sync_each_and_a_second_keep_none() {
+fn a_block_and_a_commit_cost_one_write_and_one_sync_each_and_a_duplicate_none() {
     let disk = MemoryDisk::new();
     let roomy = Options::new(GENESIS.network, LedgerId(0), 3);
     let store = Store::open(Arc::new(disk.clone()), roomy).unwrap();

@@ -12,7 +12,7 @@ use tidewater_protocol::{
 use crate::chain::*;
 
 #[test]
-fn an_excerpt_keeps_to_its_bytes_and_no_range_upsets_it() {
+fn a_read_of_messages_respects_its_byte_limit_and_accepts_any_range() {
     let (disk, _) = played(HEIGHTS);
     disk.restart();
     let (store, tip) = (start(&disk).unwrap(), head(HEIGHTS, PARTNER));

@@ -12,7 +12,7 @@ fn holds_first_message(store: &Store, to: tidewater_protocol::LedgerId) -> bool 
 }
 
 #[test]
-fn nothing_goes_before_its_time() {
+fn nothing_is_pruned_within_the_retention_period() {
     let (_, store) = played(HEIGHTS);
     store.prune(RETENTION_MS + 999, &[]).unwrap();
     assert!(store.oldest() == Height(1) && holds_first_message(&store, PARTNER));

@@ -9,17 +9,17 @@ use tidewater_protocol::Height;
 
 use crate::audit::audit;
 use crate::chain::*;
-use crate::peers::Conduct::*;
-use crate::peers::Three;
+use crate::peers::Behaviour::*;
+use crate::peers::ThreePeers;
 
 /// A store at height 55, with snapshots at 40 and 50, and history pruned below about 20.
-fn veteran() -> Store {
+fn pruned_store() -> Store {
     let (_, store) = played(55);
     store.prune(RETENTION_MS + 22_000, &[]).unwrap();
     store
 }
 
-fn recover(store: &Store, peers: &Three) -> Result<Option<Height>> {
+fn recover(store: &Store, peers: &ThreePeers) -> Result<Option<Height>> {
     let restored = block_on(restore(store, peers, &GENESIS, 0))?;
     audit(store)?;
     block_on(backfill(store, peers, &GENESIS, 0, 0))?;
@@ -28,15 +28,15 @@ fn recover(store: &Store, peers: &Three) -> Result<Option<Height>> {
 
 #[test]
 fn one_bad_peer_in_any_place_neither_stops_nor_misleads_a_restore() {
-    let veteran = veteran();
-    let villains = [Honest, Silent, Boaster, Nibbler, BodySnatcher, Censor];
-    for villain in villains.into_iter().chain((0..24).map(Tamperer)) {
+    let pruned_store = pruned_store();
+    let villains = [Honest, Silent, InflatesClaims, SendsOneAtATime, AltersBodies, OmitsEvents];
+    for villain in villains.into_iter().chain((0..24).map(FlipsBits)) {
         for place in 0..3 {
             let mut conduct = [Honest; 3];
             conduct[place] = villain;
-            let ((_, store), peers) = (played(0), Three::new(&veteran, conduct));
+            let ((_, store), peers) = (played(0), ThreePeers::new(&pruned_store, conduct));
             assert_eq!(recover(&store, &peers).unwrap(), Some(Height(50)), "{conduct:?}");
-            assert_eq!(store.oldest(), veteran.oldest());
+            assert_eq!(store.oldest(), pruned_store.oldest());
             assert!(peers.asked.get() < 20);
             play(&store, HEIGHTS).and_then(|()| audit(&store)).unwrap();
         }
@@ -44,35 +44,38 @@ fn one_bad_peer_in_any_place_neither_stops_nor_misleads_a_restore() {
 }
 
 #[test]
-fn one_peers_word_is_not_enough_and_no_store_goes_backwards() {
-    let veteran = veteran();
+fn a_snapshot_from_one_peer_is_not_trusted_and_no_store_goes_backwards() {
+    let pruned_store = pruned_store();
     let (_, store) = played(5);
-    assert_eq!(recover(&store, &Three::new(&veteran, [Honest, Boaster, Silent])).unwrap(), None);
+    assert_eq!(
+        recover(&store, &ThreePeers::new(&pruned_store, [Honest, InflatesClaims, Silent])).unwrap(),
+        None
+    );
     assert_eq!(store.committed(), Height(5));
     let (_, store) = played(52);
-    assert_eq!(recover(&store, &Three::new(&veteran, [Honest; 3])).unwrap(), None);
+    assert_eq!(recover(&store, &ThreePeers::new(&pruned_store, [Honest; 3])).unwrap(), None);
 }
 
 #[test]
-fn peers_that_only_nibble_are_given_up_on() {
-    let (veteran, (_, store)) = (veteran(), played(0));
-    let peers = Three::new(&veteran, [Nibbler; 3]);
+fn peers_that_send_one_message_at_a_time_are_dropped() {
+    let (pruned_store, (_, store)) = (pruned_store(), played(0));
+    let peers = ThreePeers::new(&pruned_store, [SendsOneAtATime; 3]);
     assert_eq!(recover(&store, &peers).unwrap(), None);
     assert!(peers.asked.get() < 10);
 }
 
 #[test]
 fn peers_a_snapshot_apart_agree_on_the_one_they_share() {
-    let (behind, ahead, (_, store)) = (veteran(), played(HEIGHTS).1, played(0));
+    let (behind, ahead, (_, store)) = (pruned_store(), played(HEIGHTS).1, played(0));
     let peers = [(&behind, Honest), (&ahead, Honest), (&ahead, Silent)];
-    assert_eq!(recover(&store, &Three { peers, asked: 0.into() }).unwrap(), Some(Height(50)));
+    assert_eq!(recover(&store, &ThreePeers { peers, asked: 0.into() }).unwrap(), Some(Height(50)));
 }
 
 #[test]
 fn a_restore_keeps_unsettled_blocks_and_clears_the_old_state_away() {
-    let (veteran, (disk, store)) = (veteran(), played(15));
+    let (pruned_store, (disk, store)) = (pruned_store(), played(15));
     store.keep_block(&step(51).block).unwrap();
-    recover(&store, &Three::new(&veteran, [Honest; 3])).unwrap();
+    recover(&store, &ThreePeers::new(&pruned_store, [Honest; 3])).unwrap();
     (0..30).for_each(|_| store.prune(0, &[]).unwrap());
     assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("history-1-")));
     disk.crash(0);
@@ -83,8 +86,8 @@ fn a_restore_keeps_unsettled_blocks_and_clears_the_old_state_away() {
 
 #[test]
 fn a_crash_at_any_step_of_a_restore_leaves_the_old_state_or_the_new() {
-    let (veteran, (old, _)) = (veteran(), played(15));
-    let peers = Three::new(&veteran, [Honest; 3]);
+    let (pruned_store, (old, _)) = (pruned_store(), played(15));
+    let peers = ThreePeers::new(&pruned_store, [Honest; 3]);
     for (at, seed) in (0..).flat_map(|at| [(at, at), (at, !at)]) {
         let disk = old.copy();
         let store = start(&disk).unwrap();
@@ -97,7 +100,7 @@ fn a_crash_at_any_step_of_a_restore_leaves_the_old_state_or_the_new() {
         assert!(matches!(store.committed().0, 15 | 50));
         audit(&store).unwrap();
         recover(&store, &peers).unwrap();
-        assert_eq!((store.committed(), store.oldest()), (Height(50), veteran.oldest()));
+        assert_eq!((store.committed(), store.oldest()), (Height(50), pruned_store.oldest()));
         audit(&store).unwrap();
     }
 }
@@ -109,7 +112,7 @@ fn receipts_and_notices_survive_the_loss_of_every_disk_in_turn() {
         replicas.remove(0);
         let peers = [0, 1, 2].map(|n| (&replicas[n], Honest));
         let (_, store) = played(0);
-        recover(&store, &Three { peers, asked: 0.into() }).unwrap();
+        recover(&store, &ThreePeers { peers, asked: 0.into() }).unwrap();
         play(&store, 55).unwrap();
         replicas.push(store);
     }
@@ -121,8 +124,8 @@ fn receipts_and_notices_survive_the_loss_of_every_disk_in_turn() {
 
 #[test]
 fn backfill_asks_nothing_once_it_has_reached_the_retention() {
-    let (veteran, (_, store)) = (veteran(), played(0));
-    let peers = Three::new(&veteran, [Honest; 3]);
+    let (pruned_store, (_, store)) = (pruned_store(), played(0));
+    let peers = ThreePeers::new(&pruned_store, [Honest; 3]);
     block_on(restore(&store, &peers, &GENESIS, 0)).unwrap();
     let asked = peers.asked.get();
     let oldest = block_on(backfill(&store, &peers, &GENESIS, 0, 50_000 + RETENTION_MS));
@@ -131,9 +134,9 @@ fn backfill_asks_nothing_once_it_has_reached_the_retention() {
 
 #[test]
 fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
-    let veteran = veteran();
-    veteran.keep_block(&step(56).block).and(veteran.commit(&step(56).executed)).unwrap();
-    let ask = |request| serve(&veteran, &request).unwrap();
+    let pruned_store = pruned_store();
+    pruned_store.keep_block(&step(56).block).and(pruned_store.commit(&step(56).executed)).unwrap();
+    let ask = |request| serve(&pruned_store, &request).unwrap();
     let ask_blocks = |start, end| ask(Request::Blocks { heights: Height(start)..Height(end) });
     assert!(matches!(ask_blocks(53, 55), Response::Blocks(blocks) if blocks.len() == 2));
     let Response::Blocks(blocks) = ask_blocks(53, u64::MAX) else { panic!() };
@@ -153,11 +156,11 @@ fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
 fn a_snapshot_of_many_chunks_is_read_and_transferred_whole() {
     for length in [0, 512 << 10, (512 << 10) + 1] {
         let ((disk, store), (_, empty)) = (played(5), played(0));
-        let books: Bytes = (0..length).map(|n: u32| (n % 251) as u8 ^ SNAPSHOT_VERSION).collect();
-        store.save_snapshot(Height(5), books.clone()).unwrap();
+        let state: Bytes = (0..length).map(|n: u32| (n % 251) as u8 ^ SNAPSHOT_VERSION).collect();
+        store.save_snapshot(Height(5), state.clone()).unwrap();
         disk.crash(0);
         let store = start(&disk).unwrap();
-        block_on(restore(&empty, &Three::new(&store, [Honest; 3]), &GENESIS, 0)).unwrap();
-        assert!(empty.latest_snapshot().unwrap() == Some((Height(5), books)));
+        block_on(restore(&empty, &ThreePeers::new(&store, [Honest; 3]), &GENESIS, 0)).unwrap();
+        assert!(empty.latest_snapshot().unwrap() == Some((Height(5), state)));
     }
 }

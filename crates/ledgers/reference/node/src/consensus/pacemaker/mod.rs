@@ -47,9 +47,9 @@ pub struct Pacemaker {
     due: Duration,
     /// The time at which the current view times out.
     deadline: Duration,
-    has_given_up: bool,
+    has_timed_out: bool,
     /// The newest view that each replica has voted to skip, by the engine's participant index.
-    given_up: Vec<View>,
+    skip_votes: Vec<View>,
     /// For each leader, how long its last view lasted beyond the time at which its block was due.
     view_times: Vec<Duration>,
     /// The leaders whose views are skipped, oldest failure first.
@@ -77,8 +77,8 @@ impl Pacemaker {
             parent: Parent::default(),
             due: Duration::ZERO,
             deadline: Duration::MAX,
-            has_given_up: false,
-            given_up: vec![0; replicas],
+            has_timed_out: false,
+            skip_votes: vec![0; replicas],
             view_times: vec![Duration::ZERO; replicas],
             skipped: VecDeque::new(),
             period: 0,
@@ -107,7 +107,7 @@ impl Pacemaker {
 
     /// How long a view may last beyond the time at which its block is due.
     pub fn timeout(&self) -> Duration {
-        let timeout = self.timing.min_view_timeout + TIMEOUT_FACTOR * self.usual_view_time();
+        let timeout = self.timing.min_view_timeout + TIMEOUT_FACTOR * self.recent_view_time();
         timeout.min(self.timing.max_view_timeout)
     }
 
@@ -116,12 +116,12 @@ impl Pacemaker {
     /// An attacker can add this wait to every view. It therefore grows more slowly than the view
     /// time on which it is based, or each round of views would lengthen the next.
     pub fn fetch_delay(&self) -> Duration {
-        (self.timeout() / 2).min(2 * self.timing.min_view_timeout + self.usual_view_time() / 2)
+        (self.timeout() / 2).min(2 * self.timing.min_view_timeout + self.recent_view_time() / 2)
     }
 
     /// The recent view time, ignoring the f slowest leaders. A faulty leader can also slow its
     /// successor's view, so the result is capped near the view time of the f + 1 fastest leaders.
-    fn usual_view_time(&self) -> Duration {
+    fn recent_view_time(&self) -> Duration {
         let (mut times, faults) = (self.view_times.clone(), faults(self.view_times.len()));
         times.sort_unstable();
         // A view can appear shorter by this much, if its block was proposed before it was due.
@@ -146,7 +146,7 @@ impl Pacemaker {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.entered_at, now));
         self.base_round_trip = round_trip.min(self.base_round_trip + elapsed / 32);
         let uncongested = self.timing.block_time / 4 + 3 * self.base_round_trip;
-        self.congested_time = if self.usual_view_time() > uncongested && !self.parent.is_empty {
+        self.congested_time = if self.recent_view_time() > uncongested && !self.parent.is_empty {
             (self.congested_time + elapsed.min(self.timeout())).min(self.timing.overload_window)
         } else {
             self.congested_time.saturating_sub(elapsed)
@@ -224,24 +224,24 @@ impl Pacemaker {
         self.due = now + Duration::from_millis(self.due_ms(now_ms).saturating_sub(now_ms));
         self.deadline =
             if self.skipped.contains(&self.leader()) { now } else { self.due + self.timeout() };
-        self.has_given_up = false;
-        self.follow_others(now);
+        self.has_timed_out = false;
+        self.join_skip_votes(now);
         true
     }
 
     /// Records a vote to skip `view`, and returns whether this replica must now skip it too.
-    pub fn on_given_up(&mut self, voter: usize, view: View, now: Duration) -> bool {
-        if let Some(newest) = self.given_up.get_mut(voter) {
+    pub fn on_skip_vote(&mut self, voter: usize, view: View, now: Duration) -> bool {
+        if let Some(newest) = self.skip_votes.get_mut(voter) {
             *newest = view.max(*newest);
         }
-        self.follow_others(now)
+        self.join_skip_votes(now)
     }
 
     /// Times the view out if f + 1 replicas have voted to skip it. Its block cannot be finalized
     /// without them, and at least one of them is honest.
-    fn follow_others(&mut self, now: Duration) -> bool {
-        let votes = self.given_up.iter().filter(|view| **view == self.view).count();
-        let follows = !self.has_given_up && votes > faults(self.given_up.len());
+    fn join_skip_votes(&mut self, now: Duration) -> bool {
+        let votes = self.skip_votes.iter().filter(|view| **view == self.view).count();
+        let follows = !self.has_timed_out && votes > faults(self.skip_votes.len());
         if follows {
             self.deadline = now;
         }
@@ -252,7 +252,7 @@ impl Pacemaker {
     pub fn poll(&mut self, now: Duration) -> bool {
         let is_over = now >= self.deadline;
         if is_over {
-            self.has_given_up = true;
+            self.has_timed_out = true;
             // The timeout is repeated later, in case the engine had not yet set its own timer.
             self.deadline = now + self.timeout().max(self.timing.vote_retry);
         }

@@ -63,7 +63,7 @@ fn no_more_leaders_are_skipped_than_may_be_faulty() {
 }
 
 #[test]
-fn a_leader_that_is_as_slow_as_it_dares_gains_no_time() {
+fn a_leader_that_proposes_just_before_the_timeout_gains_no_time() {
     let mut views = Views::new();
     for _ in 0..100 {
         let dared = views.pacemaker.timeout() - MS;
@@ -142,10 +142,10 @@ fn distance_alone_does_not_keep_blocks_small() {
 }
 
 #[test]
-fn a_view_that_two_replicas_have_given_up_is_given_up_at_once_and_one_is_not_enough() {
+fn two_skip_votes_time_a_view_out_at_once_and_one_does_not() {
     let Views { mut pacemaker, now, .. } = Views::new();
-    assert!(!pacemaker.on_given_up(2, 1, now) && !pacemaker.on_given_up(2, 1, now));
+    assert!(!pacemaker.on_skip_vote(2, 1, now) && !pacemaker.on_skip_vote(2, 1, now));
     assert!(!pacemaker.poll(now));
-    assert!(pacemaker.on_given_up(3, 1, now) && pacemaker.poll(now));
-    assert!(!pacemaker.on_given_up(0, 1, now) && !pacemaker.poll(now));
+    assert!(pacemaker.on_skip_vote(3, 1, now) && pacemaker.poll(now));
+    assert!(!pacemaker.on_skip_vote(0, 1, now) && !pacemaker.poll(now));
 }

@@ -29,7 +29,7 @@ pub enum Request {
     /// The engine asks whether to cast a notarize vote for this block.
     Verify { view: View, parent: Digest, block: Digest, reply: oneshot::Sender<bool> },
     /// This block is notarized. The reply, sent once it is on disk, releases the finalize vote.
-    Keep { view: View, block: Digest, reply: oneshot::Sender<bool> },
+    Certify { view: View, block: Digest, reply: oneshot::Sender<bool> },
 }
 
 /// The reply channel for the digest of a proposed block.
@@ -72,11 +72,11 @@ impl Application {
     /// Publishes a decision, unless a later one, which implies it, is already known.
     pub fn decide(&self, decision: Decision) {
         self.decisions.send_if_modified(|newest| {
-            let is_news = newest.as_ref().is_none_or(|known| known.view() < decision.view());
-            if is_news {
+            let is_newer = newest.as_ref().is_none_or(|known| known.view() < decision.view());
+            if is_newer {
                 *newest = Some(decision);
             }
-            is_news
+            is_newer
         });
     }
 
@@ -111,8 +111,12 @@ impl Automaton for Application {
 
 impl CertifiableAutomaton for Application {
     async fn certify(&mut self, round: Round, block: sha256::Digest) -> oneshot::Receiver<bool> {
-        self.ask(|reply| Request::Keep { view: round.view().get(), block: Digest(block.0), reply })
-            .await
+        self.ask(|reply| Request::Certify {
+            view: round.view().get(),
+            block: Digest(block.0),
+            reply,
+        })
+        .await
     }
 }
 
@@ -130,7 +134,7 @@ impl Relay for Application {
 
 /// Receives the engine's activity reports, and updates the pacemaker and the newest decision.
 #[derive(Clone)]
-pub struct Reports {
+pub struct ActivityReporter {
     pub application: Application,
     pub pacemaker: Arc<Mutex<Pacemaker>>,
     pub wakeups: Arc<Wakeups>,
@@ -138,7 +142,7 @@ pub struct Reports {
     pub clock: LedgerClock,
 }
 
-impl Reports {
+impl ActivityReporter {
     fn on_view_end(&self, view: View, end: ViewEnd) {
         let (now, now_ms) = (self.clock.now(), self.clock.time_ms());
         let round_trip = self.peers.round_trip();
@@ -153,7 +157,7 @@ impl Reports {
     }
 }
 
-impl Reporter for Reports {
+impl Reporter for ActivityReporter {
     type Activity = Activity<Scheme, sha256::Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
@@ -167,7 +171,7 @@ impl Reporter for Reports {
             }
             Activity::Nullify(vote) => {
                 let (voter, now) = (usize::from(vote.signer()), self.clock.now());
-                if self.pacemaker.lock().on_given_up(voter, view, now) {
+                if self.pacemaker.lock().on_skip_vote(voter, view, now) {
                     self.wakeups.work.notify_one();
                 }
             }

@@ -22,16 +22,16 @@ use super::wal::{ConsensusWal, Outgoing};
 use crate::p2p::message::{Channel, Frame};
 use crate::p2p::peers::Peers;
 
-const BACKLOG: NonZeroUsize = NZUsize!(1024);
+const QUEUE_CAPACITY: NonZeroUsize = NZUsize!(1024);
 
 type Messages = mpsc::Receiver<(u16, Bytes)>;
 
 /// One channel's inbound queue, with its receiver until a listener takes that.
-struct Inlet(mpsc::Sender<(u16, Bytes)>, Option<Messages>);
+struct InboundQueue(mpsc::Sender<(u16, Bytes)>, Option<Messages>);
 
-impl Default for Inlet {
+impl Default for InboundQueue {
     fn default() -> Self {
-        let (sender, messages) = mpsc::channel(BACKLOG.get());
+        let (sender, messages) = mpsc::channel(QUEUE_CAPACITY.get());
         Self(sender, Some(messages))
     }
 }
@@ -39,15 +39,15 @@ impl Default for Inlet {
 /// The inbound queues of the three channels. Messages are buffered until a channel has a listener,
 /// so a leader that starts just before its peers does not lose its first view.
 #[derive(Clone, Default)]
-pub struct Inlets(Arc<Mutex<[Inlet; 3]>>);
+pub struct InboundQueues(Arc<Mutex<[InboundQueue; 3]>>);
 
-impl Inlets {
+impl InboundQueues {
     /// Returns the receiver for `channel`, and disconnects the previous listener.
     pub fn listen(&self, channel: Channel) -> Messages {
-        let inlet = &mut self.0.lock()[channel as usize];
-        inlet.1.take().unwrap_or_else(|| {
-            let (sender, messages) = mpsc::channel(BACKLOG.get());
-            inlet.0 = sender;
+        let queue = &mut self.0.lock()[channel as usize];
+        queue.1.take().unwrap_or_else(|| {
+            let (sender, messages) = mpsc::channel(QUEUE_CAPACITY.get());
+            queue.0 = sender;
             messages
         })
     }
@@ -59,55 +59,58 @@ impl Inlets {
 
 pub(super) fn open(
     channel: Channel,
-    seats: &SigningScheme,
+    scheme: &SigningScheme,
     peers: Peers,
-    journal: ConsensusWal,
-    inlets: &Inlets,
+    wal: ConsensusWal,
+    inbound: &InboundQueues,
 ) -> (Sender, Receiver) {
-    let sender = Sender { channel, seats: seats.clone(), peers, journal };
-    (sender, Receiver { seats: seats.clone(), messages: inlets.listen(channel) })
+    let sender = Sender { channel, scheme: scheme.clone(), peers, wal };
+    (sender, Receiver { scheme: scheme.clone(), messages: inbound.listen(channel) })
 }
 
 #[derive(Clone)]
 pub(super) struct Sender {
     channel: Channel,
-    seats: SigningScheme,
+    scheme: SigningScheme,
     peers: Peers,
-    journal: ConsensusWal,
+    wal: ConsensusWal,
 }
 
-pub(super) struct Addressed<'a> {
+pub(super) struct AddressedSender<'a> {
     sender: &'a Sender,
     to: Vec<u16>,
 }
 
 impl LimitedSender for Sender {
     type PublicKey = PublicKey;
-    type Checked<'a> = Addressed<'a>;
+    type Checked<'a> = AddressedSender<'a>;
 
-    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Addressed<'_>, SystemTime> {
+    fn check(
+        &mut self,
+        recipients: Recipients<PublicKey>,
+    ) -> Result<AddressedSender<'_>, SystemTime> {
         let to = match recipients {
             Recipients::All => self.peers.others().collect(),
-            Recipients::Some(keys) => keys.iter().filter_map(|k| self.seats.replica(k)).collect(),
-            Recipients::One(key) => self.seats.replica(&key).into_iter().collect(),
+            Recipients::Some(keys) => keys.iter().filter_map(|k| self.scheme.replica(k)).collect(),
+            Recipients::One(key) => self.scheme.replica(&key).into_iter().collect(),
         };
-        Ok(Addressed { sender: self, to })
+        Ok(AddressedSender { sender: self, to })
     }
 }
 
-impl CheckedSender for Addressed<'_> {
+impl CheckedSender for AddressedSender<'_> {
     type PublicKey = PublicKey;
 
     fn recipients(&self) -> Vec<PublicKey> {
-        self.to.iter().filter_map(|&replica| self.sender.seats.key(replica).cloned()).collect()
+        self.to.iter().filter_map(|&replica| self.sender.scheme.key(replica).cloned()).collect()
     }
 
     /// Blocks the engine while a vote is synced to the write-ahead log. The engine could otherwise
     /// act on a certificate that contains a vote which is not durable.
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Sender { channel, peers, journal, .. } = self.sender;
+        let Sender { channel, peers, wal, .. } = self.sender;
         let message = Bytes::from(message.into().coalesce());
-        if journal.lets_out(Outgoing::of(*channel, &message)) {
+        if wal.prepare_to_send(Outgoing::of(*channel, &message)) {
             peers.send(self.to, &Frame::Engine(*channel, message));
         }
         Unreliable::new(Feedback::Ok)
@@ -115,7 +118,7 @@ impl CheckedSender for Addressed<'_> {
 }
 
 pub(super) struct Receiver {
-    seats: SigningScheme,
+    scheme: SigningScheme,
     messages: mpsc::Receiver<(u16, Bytes)>,
 }
 
@@ -131,7 +134,7 @@ impl commonware_p2p::Receiver for Receiver {
 
     async fn recv(&mut self) -> io::Result<(PublicKey, IoBuf)> {
         while let Some((from, message)) = self.messages.recv().await {
-            if let Some(key) = self.seats.key(from) {
+            if let Some(key) = self.scheme.key(from) {
                 return Ok((key.clone(), message.into()));
             }
         }
@@ -139,7 +142,7 @@ impl commonware_p2p::Receiver for Receiver {
     }
 
     fn capacity(&self) -> NonZeroUsize {
-        BACKLOG
+        QUEUE_CAPACITY
     }
 }
 
@@ -152,7 +155,7 @@ impl Blocker for NeverBlock {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        tracing::warn!(%peer, "a replica broke the engine's rules");
+        tracing::warn!(%peer, "a replica violated the consensus protocol");
         Feedback::Ok
     }
 

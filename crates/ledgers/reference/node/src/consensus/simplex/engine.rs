@@ -11,8 +11,8 @@ use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_utils::{NZDuration, NZUsize};
 use tidewater_protocol::Digest;
 
-use super::application::Reports;
-use super::channels::{self, Inlets};
+use super::application::ActivityReporter;
+use super::channels::{self, InboundQueues};
 use super::clock::EngineClock;
 use super::leaders::Leaders;
 use super::signing_scheme::{Decision, SigningScheme};
@@ -31,26 +31,26 @@ pub enum Start {
 
 /// All that the engine needs, held until this replica may vote.
 pub struct Engine {
-    pub seats: SigningScheme,
+    pub scheme: SigningScheme,
     pub wal: ConsensusWal,
-    pub inlets: Inlets,
+    pub inbound: InboundQueues,
     pub clock: EngineClock,
-    pub reports: Reports,
+    pub reporter: ActivityReporter,
     pub timing: Timing,
 }
 
 impl Engine {
     /// Starts voting, until the handle is aborted or the calling task ends. Syncs block the thread.
     pub fn start(self, context: impl Runtime, start: Start) -> Handle<()> {
-        let Self { seats, wal, inlets, clock, reports, timing } = self;
-        let peers = reports.peers.clone();
+        let Self { scheme, wal, inbound, clock, reporter, timing } = self;
+        let peers = reporter.peers.clone();
         let config = simplex::Config {
-            scheme: seats.scheme().clone(),
-            elector: Leaders::new(&seats),
+            scheme: scheme.scheme().clone(),
+            elector: Leaders::new(&scheme),
             blocker: channels::NeverBlock,
-            automaton: reports.application.clone(),
-            relay: reports.application.clone(),
-            reporter: reports,
+            automaton: reporter.application.clone(),
+            relay: reporter.application.clone(),
+            reporter,
             track_historical_votes: false,
             strategy: Sequential,
             partition: "votes".into(),
@@ -82,7 +82,7 @@ impl Engine {
         };
         let [votes, certificates, repairs] =
             [Channel::Votes, Channel::Certificates, Channel::Repairs]
-                .map(|it| channels::open(it, &seats, peers.clone(), wal.clone(), &inlets));
+                .map(|it| channels::open(it, &scheme, peers.clone(), wal.clone(), &inbound));
         let context = WalContext::new(context, wal, clock);
         simplex::Engine::new(context, config).start(votes, certificates, repairs)
     }

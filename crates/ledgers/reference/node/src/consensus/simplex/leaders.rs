@@ -16,8 +16,8 @@ use crate::view::leader_of;
 pub(super) struct Leaders(Arc<[Participant]>);
 
 impl Leaders {
-    pub fn new(seats: &SigningScheme) -> Self {
-        Self(seats.participants().collect())
+    pub fn new(scheme: &SigningScheme) -> Self {
+        Self(scheme.participants().collect())
     }
 }
 

@@ -12,9 +12,9 @@ mod leaders;
 mod signing_scheme;
 mod wal;
 
-pub use application::{Application, Reports, Request};
-pub use channels::Inlets;
+pub use application::{ActivityReporter, Application, Request};
+pub use channels::InboundQueues;
 pub use clock::EngineClock;
 pub use engine::{Engine, Start};
-pub use signing_scheme::{Cast, Decision, SigningScheme, UNSYNCED_VIEWS, claimed_view};
+pub use signing_scheme::{Decision, SigningScheme, UNSYNCED_VIEWS, VoteKind, claimed_view};
 pub use wal::ConsensusWal;

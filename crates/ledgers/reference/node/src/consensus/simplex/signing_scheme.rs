@@ -52,7 +52,7 @@ impl Decision {
 /// The view that a vote or certificate names, without verifying it.
 pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Option<View> {
     match channel {
-        Channel::Votes => Cast::claimed_by(message.clone()).map(Cast::view),
+        Channel::Votes => VoteKind::claimed_by(message.clone()).map(VoteKind::view),
         Channel::Certificates => {
             let read =
                 Certificate::<Scheme, sha256::Digest>::decode_cfg(message.clone(), &replicas);
@@ -64,14 +64,14 @@ pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Optio
 
 /// The kind of a vote, and its view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cast {
+pub enum VoteKind {
     /// A notarize vote, which approves the leader's block.
-    ForBlock(View),
+    Notarize(View),
     /// A finalize or nullify vote, which ends the view with or without that block.
-    ToEnd(View),
+    EndView(View),
 }
 
-impl Cast {
+impl VoteKind {
     /// Decodes a message from [`Channel::Votes`], without verifying its signature.
     pub fn claimed_by(message: Bytes) -> Option<Self> {
         Vote::decode(message).ok().as_ref().map(Self::of)
@@ -79,21 +79,21 @@ impl Cast {
 
     fn of(vote: &Vote<Scheme, sha256::Digest>) -> Self {
         match vote {
-            Vote::Notarize(_) => Self::ForBlock(vote.view().get()),
-            Vote::Finalize(_) | Vote::Nullify(_) => Self::ToEnd(vote.view().get()),
+            Vote::Notarize(_) => Self::Notarize(vote.view().get()),
+            Vote::Finalize(_) | Vote::Nullify(_) => Self::EndView(vote.view().get()),
         }
     }
 
     pub fn view(self) -> View {
-        let (Self::ForBlock(view) | Self::ToEnd(view)) = self;
+        let (Self::Notarize(view) | Self::EndView(view)) = self;
         view
     }
 
     /// The lowest view that the voter's log can have durably held when this vote was sent.
-    pub fn journalled(self) -> View {
+    pub fn logged_view(self) -> View {
         match self {
-            Self::ForBlock(view) => view.saturating_sub(UNSYNCED_VIEWS),
-            Self::ToEnd(view) => view,
+            Self::Notarize(view) => view.saturating_sub(UNSYNCED_VIEWS),
+            Self::EndView(view) => view,
         }
     }
 }
@@ -150,7 +150,7 @@ impl SigningScheme {
     }
 
     /// Decodes a vote. Returns `None` unless it has a valid signature by this replica's key.
-    pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<Cast> {
+    pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<VoteKind> {
         let vote = Vote::<Scheme, sha256::Digest>::decode(message).ok()?;
         let scheme = &self.scheme;
         let (signer, is_signed) = match &vote {
@@ -160,6 +160,7 @@ impl SigningScheme {
                 (vote.signer(), vote.verify::<_, sha256::Digest>(rng, scheme, &Sequential))
             }
         };
-        (is_signed && scheme.me().is_some_and(|me| me.index() == signer)).then(|| Cast::of(&vote))
+        (is_signed && scheme.me().is_some_and(|me| me.index() == signer))
+            .then(|| VoteKind::of(&vote))
     }
 }

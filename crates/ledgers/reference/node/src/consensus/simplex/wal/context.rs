@@ -17,13 +17,13 @@ use crate::runtime::Runtime;
 
 pub struct WalContext<R> {
     inner: R,
-    journal: ConsensusWal,
+    wal: ConsensusWal,
     clock: EngineClock,
 }
 
 impl<R> WalContext<R> {
-    pub fn new(inner: R, journal: ConsensusWal, clock: EngineClock) -> Self {
-        Self { inner, journal, clock }
+    pub fn new(inner: R, wal: ConsensusWal, clock: EngineClock) -> Self {
+        Self { inner, wal, clock }
     }
 }
 
@@ -36,17 +36,17 @@ impl<R: Runtime> Storage for WalContext<R> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
-        let (blob, size) = self.journal.blob(partition, name);
+        let (blob, size) = self.wal.blob(partition, name);
         Ok((blob, size, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.journal.remove(partition, name);
+        self.wal.remove(partition, name);
         Ok(())
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(self.journal.names(partition))
+        Ok(self.wal.names(partition))
     }
 }
 
@@ -56,11 +56,7 @@ impl<R: Runtime> Supervisor for WalContext<R> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self {
-            inner: self.inner.child(label),
-            journal: self.journal.clone(),
-            clock: self.clock.clone(),
-        }
+        Self { inner: self.inner.child(label), wal: self.wal.clone(), clock: self.clock.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -83,8 +79,8 @@ impl<R: Runtime> Spawner for WalContext<R> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, journal, clock } = self;
-        inner.spawn(move |inner| task(Self { inner, journal, clock }))
+        let Self { inner, wal, clock } = self;
+        inner.spawn(move |inner| task(Self { inner, wal, clock }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -120,14 +120,14 @@ impl ConsensusWal {
     }
 
     /// Syncs the log if `message` requires it, and returns whether the message may be sent.
-    pub(crate) fn lets_out(&self, message: Outgoing) -> bool {
+    pub(crate) fn prepare_to_send(&self, message: Outgoing) -> bool {
         if message.needs_sync(self.may_have_voted_through()) {
             drop(self.sync());
         }
-        self.is_sound()
+        self.is_healthy()
     }
 
-    fn is_sound(&self) -> bool {
+    fn is_healthy(&self) -> bool {
         self.failure.borrow().is_none()
     }
 
@@ -141,7 +141,7 @@ impl ConsensusWal {
     fn blob(&self, partition: &str, name: &[u8]) -> (Blob, u64) {
         let key = (Bytes::copy_from_slice(partition.as_bytes()), Bytes::copy_from_slice(name));
         let size = self.blobs.lock().contents.entry(key.clone()).or_default().len();
-        (Blob { journal: self.clone(), key }, size as u64)
+        (Blob { wal: self.clone(), key }, size as u64)
     }
 
     fn names(&self, partition: &str) -> Vec<Vec<u8>> {
@@ -185,13 +185,13 @@ impl ConsensusWal {
 }
 
 pub struct Blob {
-    journal: ConsensusWal,
+    wal: ConsensusWal,
     key: Key,
 }
 
 impl Blob {
     fn change(&self, change: impl FnOnce(&mut Vec<u8>)) -> Result<(), Error> {
-        let Blobs { contents, changed, .. } = &mut *self.journal.blobs.lock();
+        let Blobs { contents, changed, .. } = &mut *self.wal.blobs.lock();
         change(contents.get_mut(&self.key).ok_or(Error::WriteFailed)?);
         changed.insert(self.key.clone());
         Ok(())
@@ -200,7 +200,7 @@ impl Blob {
 
 impl commonware_runtime::Blob for Blob {
     async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
-        let blobs = self.journal.blobs.lock();
+        let blobs = self.wal.blobs.lock();
         let content = blobs.contents.get(&self.key).ok_or(Error::ReadFailed)?;
         let bytes = content.get(offset as usize..).and_then(|rest| rest.get(..len));
         Ok(IoBufMut::from(bytes.ok_or(Error::BlobInsufficientLength)?).into())
@@ -237,10 +237,10 @@ impl commonware_runtime::Blob for Blob {
     /// After a failed sync this never returns, so the engine reports nothing that depends on its
     /// vote.
     async fn sync(&self) -> Result<(), Error> {
-        if self.journal.blobs.lock().changed.len() > MAX_CHANGED {
-            drop(self.journal.sync());
+        if self.wal.blobs.lock().changed.len() > MAX_CHANGED {
+            drop(self.wal.sync());
         }
-        if self.journal.is_sound() { Ok(()) } else { std::future::pending().await }
+        if self.wal.is_healthy() { Ok(()) } else { std::future::pending().await }
     }
 
     async fn start_sync(&self) -> Handle<()> {
@@ -254,52 +254,52 @@ mod tests {
     use tidewater_ledger_store::{Fault, MemoryDisk};
 
     use super::*;
-    use crate::consensus::simplex::Cast;
+    use crate::consensus::simplex::VoteKind;
 
-    fn contents(journal: &ConsensusWal) -> BTreeMap<Key, Vec<u8>> {
-        journal.blobs.lock().contents.clone()
+    fn contents(wal: &ConsensusWal) -> BTreeMap<Key, Vec<u8>> {
+        wal.blobs.lock().contents.clone()
     }
 
     /// Writes view after view as the engine does, until the disk fails. Returns what was last
     /// synced, and what was being synced.
-    fn vote_until_failure(journal: &ConsensusWal) -> [BTreeMap<Key, Vec<u8>>; 2] {
-        let mut synced = contents(journal);
+    fn vote_until_failure(wal: &ConsensusWal) -> [BTreeMap<Key, Vec<u8>>; 2] {
+        let mut synced = contents(wal);
         for view in 8u64.. {
-            let (blob, _) = journal.blob("votes", &view.to_be_bytes());
+            let (blob, _) = wal.blob("votes", &view.to_be_bytes());
             blob.change(|content| content.extend([view as u8; 700])).unwrap();
-            journal.remove("votes", Some(&(view - 8).to_be_bytes()));
-            if journal.sync().is_err() {
+            wal.remove("votes", Some(&(view - 8).to_be_bytes()));
+            if wal.sync().is_err() {
                 break;
             }
-            synced = contents(journal);
+            synced = contents(wal);
         }
-        [synced, contents(journal)]
+        [synced, contents(wal)]
     }
 
     #[test]
     fn no_vote_leaves_unless_a_restart_would_know_of_it_or_keep_silent_in_its_view() {
         let disk = MemoryDisk::new();
-        let after_a_crash = |journal: &ConsensusWal, view: View, cast: fn(View) -> Cast| {
-            let (blob, _) = journal.blob("votes", &view.to_be_bytes());
+        let after_a_crash = |wal: &ConsensusWal, view: View, kind: fn(View) -> VoteKind| {
+            let (blob, _) = wal.blob("votes", &view.to_be_bytes());
             blob.change(|content| content.push(1)).unwrap();
-            assert!(journal.lets_out(Outgoing::Vote(cast(view))));
+            assert!(wal.prepare_to_send(Outgoing::Vote(kind(view))));
             ConsensusWal::open(&disk.copy()).unwrap().view()
         };
-        let journal = ConsensusWal::open(&disk).unwrap();
-        assert_eq!(after_a_crash(&journal, 1, Cast::ForBlock), Some(1));
-        assert_eq!(after_a_crash(&journal, 2, Cast::ForBlock), Some(1));
-        assert_eq!(after_a_crash(&journal, 2, Cast::ToEnd), Some(2));
-        assert_eq!(after_a_crash(&journal, 2 + UNSYNCED_VIEWS, Cast::ForBlock), Some(2));
+        let wal = ConsensusWal::open(&disk).unwrap();
+        assert_eq!(after_a_crash(&wal, 1, VoteKind::Notarize), Some(1));
+        assert_eq!(after_a_crash(&wal, 2, VoteKind::Notarize), Some(1));
+        assert_eq!(after_a_crash(&wal, 2, VoteKind::EndView), Some(2));
+        assert_eq!(after_a_crash(&wal, 2 + UNSYNCED_VIEWS, VoteKind::Notarize), Some(2));
         let beyond = 3 + UNSYNCED_VIEWS;
-        assert_eq!(after_a_crash(&journal, beyond, Cast::ForBlock), Some(beyond));
+        assert_eq!(after_a_crash(&wal, beyond, VoteKind::Notarize), Some(beyond));
     }
 
     #[test]
     fn damage_is_reported_and_an_unknown_version_is_an_error_that_changes_nothing() {
         let disk = MemoryDisk::new();
-        let journal = ConsensusWal::with_laps_of(64 << 10, &disk).unwrap();
+        let wal = ConsensusWal::with_laps_of(64 << 10, &disk).unwrap();
         disk.fail_after(10, Fault::Crash);
-        vote_until_failure(&journal);
+        vote_until_failure(&wal);
         disk.restart();
         assert!(!ConsensusWal::open(&disk.copy()).unwrap().was_damaged());
         // The newest snapshot begins the second segment, and a record follows it.
@@ -322,28 +322,28 @@ mod tests {
     #[test]
     fn nothing_leaves_after_a_failed_sync() {
         let disk = MemoryDisk::new();
-        let journal = ConsensusWal::open(&disk).unwrap();
-        let (blob, _) = journal.blob("votes", &1u64.to_be_bytes());
+        let wal = ConsensusWal::open(&disk).unwrap();
+        let (blob, _) = wal.blob("votes", &1u64.to_be_bytes());
         blob.change(|content| content.push(1)).unwrap();
         disk.fail_after(0, Fault::Broken);
-        assert!(!journal.lets_out(Outgoing::Vote(Cast::ToEnd(1))));
+        assert!(!wal.prepare_to_send(Outgoing::Vote(VoteKind::EndView(1))));
         assert!(
-            !journal.lets_out(Outgoing::Vote(Cast::ToEnd(1)))
-                && !journal.lets_out(Outgoing::NoVote)
+            !wal.prepare_to_send(Outgoing::Vote(VoteKind::EndView(1)))
+                && !wal.prepare_to_send(Outgoing::NoVote)
         );
     }
 
     #[test]
-    fn a_power_cut_loses_no_synced_vote_not_even_at_the_turn_of_a_lap() {
+    fn a_power_failure_loses_no_synced_vote_even_when_the_log_changes_segment() {
         for operations in (0..8).chain(1010..1030) {
             let disk = MemoryDisk::new();
-            let mut journal = ConsensusWal::open(&disk).unwrap();
+            let mut wal = ConsensusWal::open(&disk).unwrap();
             for life in 0..3 {
                 disk.fail_after(operations, Fault::Crash);
-                let allowed = vote_until_failure(&journal);
+                let allowed = vote_until_failure(&wal);
                 disk.crash(operations + life);
-                journal = ConsensusWal::open(&disk).unwrap();
-                assert!(allowed.contains(&contents(&journal)) && !journal.was_damaged());
+                wal = ConsensusWal::open(&disk).unwrap();
+                assert!(allowed.contains(&contents(&wal)) && !wal.was_damaged());
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::consensus::simplex::signing_scheme::Cast;
+use crate::consensus::simplex::signing_scheme::VoteKind;
 use crate::p2p::message::Channel;
 use crate::view::View;
 
@@ -10,7 +10,7 @@ use crate::view::View;
 #[derive(Clone, Copy, Debug)]
 pub enum Outgoing {
     /// A vote.
-    Vote(Cast),
+    Vote(VoteKind),
     /// A message on the vote channel that does not decode. It must be treated as any possible vote.
     UnknownVote,
     /// A certificate, a request or an answer.
@@ -21,7 +21,7 @@ impl Outgoing {
     pub fn of(channel: Channel, message: &Bytes) -> Self {
         match channel {
             Channel::Votes => {
-                Cast::claimed_by(message.clone()).map_or(Self::UnknownVote, Self::Vote)
+                VoteKind::claimed_by(message.clone()).map_or(Self::UnknownVote, Self::Vote)
             }
             Channel::Certificates | Channel::Repairs => Self::NoVote,
         }
@@ -31,8 +31,8 @@ impl Outgoing {
     /// casts no notarize vote up to view `abstains_through`, so those votes need no record.
     pub fn needs_sync(self, abstains_through: Option<View>) -> bool {
         match self {
-            Self::Vote(Cast::ForBlock(view)) => Some(view) > abstains_through,
-            Self::Vote(Cast::ToEnd(_)) | Self::UnknownVote => true,
+            Self::Vote(VoteKind::Notarize(view)) => Some(view) > abstains_through,
+            Self::Vote(VoteKind::EndView(_)) | Self::UnknownVote => true,
             Self::NoVote => false,
         }
     }

@@ -22,24 +22,24 @@ const RECENT: u64 = 256;
 
 /// The size of the height and digest that begin each frame, so that recovery need not decode
 /// blocks.
-const LABEL: usize = 8 + 32;
+const PREFIX_BYTES: usize = 8 + 32;
 
 /// The location of a block in the block log.
 #[derive(Clone, Copy, Debug)]
-pub struct Place {
+pub struct BlockLocation {
     segment: u64,
     offset: u64,
 }
 
-canonical!(struct Place { segment, offset });
+canonical!(struct BlockLocation { segment, offset });
 
-pub struct Blocks {
+pub struct BlockLog {
     volume: Volume,
     segment_bytes: u64,
     writer: Mutex<Writer>,
     /// For each segment number, the greatest height in the earlier segments.
     segments: RwLock<BTreeMap<u64, u64>>,
-    recent: RwLock<BTreeMap<Digest, (Height, Place)>>,
+    recent: RwLock<BTreeMap<Digest, (Height, BlockLocation)>>,
 }
 
 #[derive(Default)]
@@ -49,7 +49,7 @@ struct Writer {
     highest: u64,
 }
 
-impl Blocks {
+impl BlockLog {
     pub fn open(volume: Volume, segment_bytes: u64, committed: Height) -> Result<Self> {
         let names = volume.list::<2>(Kind::Blocks)?;
         if let Some(pair) = names.windows(2).find(|pair| pair[0][0] + 1 != pair[1][0]) {
@@ -61,10 +61,10 @@ impl Blocks {
             let frames = volume.open(&volume.name(Kind::Blocks, &[segment, highest_before]))?;
             writer.highest = writer.highest.max(highest_before);
             let visit = |offset, mut payload: Bytes| {
-                payload.truncate(LABEL);
+                payload.truncate(PREFIX_BYTES);
                 let (height, digest): (Height, Digest) = frames.decode(payload)?;
                 writer.highest = writer.highest.max(height.0);
-                recent.insert(digest, (height, Place { segment, offset }));
+                recent.insert(digest, (height, BlockLocation { segment, offset }));
                 Ok(())
             };
             if writer.log.is_none() {
@@ -88,11 +88,11 @@ impl Blocks {
         for &[segment, highest_before] in names.iter().rev() {
             let frames = volume.open(&volume.name(Kind::Blocks, &[segment, highest_before]))?;
             Log::salvage(&frames, |offset, mut payload| {
-                payload.truncate(LABEL);
+                payload.truncate(PREFIX_BYTES);
                 if let Ok((height, digest)) = frames.decode::<(Height, Digest)>(payload)
                     && height > sealed
                 {
-                    recent.insert(digest, (height, Place { segment, offset }));
+                    recent.insert(digest, (height, BlockLocation { segment, offset }));
                 }
             })?;
             if highest_before <= sealed.0 {
@@ -108,8 +108,8 @@ impl Blocks {
         &self.volume
     }
 
-    pub fn keep<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
-        let is_new = |(digest, _): &(Digest, &Block)| self.place(digest).is_none();
+    pub fn write<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
+        let is_new = |(digest, _): &(Digest, &Block)| self.location(digest).is_none();
         let digested = blocks.into_iter().map(|block| (block.digest(), block));
         let new: Vec<_> = digested.filter(is_new).collect();
         if new.is_empty() {
@@ -134,7 +134,7 @@ impl Blocks {
                 full.insert(draft)
             }
         };
-        let mut places = Vec::with_capacity(new.len());
+        let mut locations = Vec::with_capacity(new.len());
         for (digest, block) in new {
             let offset = log.push_with(|payload| {
                 let runs = block.deliveries().map(|it| it.batch.messages.packed().len());
@@ -143,24 +143,25 @@ impl Blocks {
                 block.encode(payload);
             });
             writer.highest = writer.highest.max(block.height.0);
-            places.push((digest, (block.height, Place { segment: writer.segment, offset })));
+            locations
+                .push((digest, (block.height, BlockLocation { segment: writer.segment, offset })));
         }
         log.sync()?;
         self.segments.write().entry(writer.segment).or_insert(highest_before);
-        self.recent.write().extend(places);
+        self.recent.write().extend(locations);
         Ok(())
     }
 
-    pub fn place(&self, digest: &Digest) -> Option<Place> {
-        self.recent.read().get(digest).map(|&(_, place)| place)
+    pub fn location(&self, digest: &Digest) -> Option<BlockLocation> {
+        self.recent.read().get(digest).map(|&(_, location)| location)
     }
 
-    pub fn read(&self, place: Place, digest: &Digest) -> Result<Block> {
+    pub fn read(&self, location: BlockLocation, digest: &Digest) -> Result<Block> {
         let lost = || Error::corrupt("the block log", format!("block {digest} is missing"));
-        let highest_before = *self.segments.read().get(&place.segment).ok_or_else(lost)?;
-        let name = self.volume.name(Kind::Blocks, &[place.segment, highest_before]);
+        let highest_before = *self.segments.read().get(&location.segment).ok_or_else(lost)?;
+        let name = self.volume.name(Kind::Blocks, &[location.segment, highest_before]);
         let (_, found, block): (Height, Digest, Block) =
-            self.volume.open(&name)?.get(place.offset)?;
+            self.volume.open(&name)?.get(location.offset)?;
         if found == *digest { Ok(block) } else { Err(lost()) }
     }
 
@@ -176,12 +177,12 @@ impl Blocks {
 
     fn read_above(&self, height: Height) -> impl Iterator<Item = Result<Block>> {
         let mut found: Vec<_> = self.recent.read().clone().into_iter().collect();
-        found.retain(|(_, (kept, _))| *kept > height);
-        found.sort_by_key(|(_, (kept, _))| *kept);
-        found.into_iter().map(|(digest, (_, place))| self.read(place, &digest))
+        found.retain(|(_, (stored, _))| *stored > height);
+        found.sort_by_key(|(_, (stored, _))| *stored);
+        found.into_iter().map(|(digest, (_, location))| self.read(location, &digest))
     }
 
-    pub fn settle(&self, committed: Height) {
+    pub fn forget_old(&self, committed: Height) {
         self.recent.write().retain(|_, (height, _)| committed.0.saturating_sub(height.0) < RECENT);
     }
 
@@ -194,7 +195,7 @@ impl Blocks {
             if highest >= oldest.0 {
                 return Ok(());
             }
-            self.recent.write().retain(|_, (_, place)| place.segment != first[0]);
+            self.recent.write().retain(|_, (_, location)| location.segment != first[0]);
             self.segments.write().remove(&first[0]);
             self.volume.remove(&self.volume.name(Kind::Blocks, &first))?;
         }

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_protocol::{Digest, Header, Height, LedgerId, Sequence};
 
-use super::segment::{Segment, Signatures, Stored};
-use super::{Key, partition_point};
+use super::index::partition_point;
+use super::key::Key;
+use super::segment::{Segment, Signatures, StoredCommit};
 use crate::{Lookup, Notice, Notices, Result};
 
 #[derive(Clone)]
-pub struct View {
+pub struct HistoryView {
     pub(super) segments: Arc<Vec<Arc<Segment>>>,
     pub committed: Height,
     /// The digest of the newest header.
@@ -21,7 +22,7 @@ pub struct View {
     pub first_unsealed: Height,
 }
 
-impl Default for View {
+impl Default for HistoryView {
     fn default() -> Self {
         Self {
             segments: Arc::default(),
@@ -32,7 +33,7 @@ impl Default for View {
     }
 }
 
-impl View {
+impl HistoryView {
     pub fn oldest(&self) -> Height {
         self.segments.first().map_or(Height(1), |segment| segment.first)
     }
@@ -43,7 +44,7 @@ impl View {
         &self.segments[begun.saturating_sub(1)..]
     }
 
-    pub fn stored(&self, height: Height) -> Result<Lookup<Stored>> {
+    pub fn stored(&self, height: Height) -> Result<Lookup<StoredCommit>> {
         match self.from(height).first() {
             _ if height > self.committed => Ok(Lookup::NotYet),
             Some(segment) if segment.first <= height => segment.stored(height).map(Lookup::Found),
@@ -69,19 +70,23 @@ impl View {
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
         let covers = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
-        let Some(found) = self.crossing(self.oldest(), past)? else { return Ok(Lookup::NotYet) };
+        let Some(found) = self.first_height_where(self.oldest(), past)? else {
+            return Ok(Lookup::NotYet);
+        };
         let later = Key::followed(source, found)..=Key::followed(source, self.committed);
         for segment in self.from(found).iter().rev() {
             for height in segment.search(later.clone(), usize::MAX)?.into_iter().rev().map(Height) {
                 let stored = segment.stored(height)?;
                 if !past(&stored.commit.header) {
-                    return Ok(self.crossing(height, past)?.map_or(Lookup::NotYet, Lookup::Found));
+                    return Ok(self
+                        .first_height_where(height, past)?
+                        .map_or(Lookup::NotYet, Lookup::Found));
                 } else if stored.outcomes()?.entries.iter().any(covers) {
                     return Ok(Lookup::Found(height));
                 }
             }
         }
-        Ok(self.unless_inherited(found))
+        Ok(self.unless_pruned(found))
     }
 
     /// Like [`Self::find_applied`], but as of just before the last handover that was followed up to
@@ -109,13 +114,17 @@ impl View {
 
     pub fn find_sent(&self, to: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         let past = |at: &Header| at.outbound.get(to.index()).is_some_and(|n| n.size > sequence.0);
-        let found = self.crossing(self.oldest(), past)?;
-        Ok(found.map_or(Lookup::NotYet, |found| self.unless_inherited(found)))
+        let found = self.first_height_where(self.oldest(), past)?;
+        Ok(found.map_or(Lookup::NotYet, |found| self.unless_pruned(found)))
     }
 
     /// Finds a height at which the predicate `past` became true, or `start` if it was already true
     /// there. Returns `None` if it is false for the newest header.
-    fn crossing(&self, start: Height, past: impl Fn(&Header) -> bool) -> Result<Option<Height>> {
+    fn first_height_where(
+        &self,
+        start: Height,
+        past: impl Fn(&Header) -> bool,
+    ) -> Result<Option<Height>> {
         let before = |height| {
             Ok(!self.stored(Height(height))?.here().is_some_and(|at| past(&at.commit.header)))
         };
@@ -132,7 +141,7 @@ impl View {
 
     /// Reports a match at the oldest header as `Pruned`, because its counts include everything that
     /// was pruned.
-    fn unless_inherited(&self, found: Height) -> Lookup<Height> {
+    fn unless_pruned(&self, found: Height) -> Lookup<Height> {
         if found == self.oldest() && found > Height(1) {
             Lookup::Pruned
         } else {

@@ -1,0 +1,30 @@
+//! The settings with which a store is opened.
+
+use tidewater_protocol::{LedgerId, NetworkId};
+
+/// The identity and retention settings of a store.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The network.
+    pub network: NetworkId,
+    /// The replica's ledger.
+    pub ledger: LedgerId,
+    /// How many ledgers the network has.
+    pub ledgers: u16,
+    /// History and acknowledged messages are kept at least this long.
+    pub retention_ms: u64,
+    /// The nodes for consistency proofs are kept this much longer than their messages.
+    pub proof_retention_ms: u64,
+    /// The size of a segment of blocks or messages. A history segment is a quarter of this. Pruning
+    /// removes whole segments.
+    pub segment_bytes: u64,
+}
+
+impl Options {
+    /// The defaults: one day's retention, one week's for consistency proofs, and segments of 32
+    /// MiB.
+    pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
+        let (retention_ms, proof_retention_ms) = (86_400_000, 7 * 86_400_000);
+        Self { network, ledger, ledgers, retention_ms, proof_retention_ms, segment_bytes: 32 << 20 }
+    }
+}
