@@ -22,15 +22,15 @@ from tidewater import (
     Notice,
     Order,
     Receipt,
-    Refusal,
     TooOld,
     Transfer,
     Undecided,
     Unreplaced,
+    VerifyError,
     decode,
     encode,
 )
-from tidewater.outcome import Excerpt
+from tidewater.outcome import BatchWithProof
 from tidewater.receipt import Applied
 from tidewater.transaction import Send
 
@@ -106,14 +106,14 @@ def test_a_refusal_cannot_be_cut_from_a_receipt(
     assert isinstance(receipt.entry, Applied)
     forged = replace(receipt, entry=replace(receipt.entry, refusals=()))
     mallory.says({"receipt": encode(forged).hex()})
-    with pytest.raises(Refusal, match="WrongRoot"):
+    with pytest.raises(VerifyError, match="WrongRoot"):
         victim.wait(refused[0])
 
 
 def test_no_byte_of_a_receipt_can_be_changed(client: Client, receipts: list[Any]) -> None:
     true = bytes.fromhex(receipts[0]["receipt"])
     for at in range(len(true)):
-        with pytest.raises(Refusal):
+        with pytest.raises(VerifyError):
             decode(Receipt, true[:at] + bytes([true[at] ^ 1]) + true[at + 1 :]).verify(
                 client.genesis, 1
             )
@@ -124,7 +124,7 @@ def test_one_messages_receipt_does_not_serve_for_another(
 ) -> None:
     for other in refused[1], replace(refused[0], source=2), replace(refused[0], destination=0):
         mallory.says(receipts[0])
-        with pytest.raises(Refusal, match="WrongEntry|WrongLedger"):
+        with pytest.raises(VerifyError, match="WrongEntry|WrongLedger"):
             victim.wait(other)
 
 
@@ -132,7 +132,7 @@ def test_one_messages_proof_does_not_serve_for_another(
     network: Network, mallory: Mallory, victim: Client, refused: list[MessageId]
 ) -> None:
     mallory.says(truth(network, f"messages/{refused[0]}/proof"))
-    with pytest.raises(Refusal, match="WrongMessage"):
+    with pytest.raises(VerifyError, match="WrongMessage"):
         victim.read(refused[1])
 
 
@@ -198,10 +198,13 @@ def test_a_pruned_record_is_too_old_and_neither_failed_nor_undecided(
 def test_a_receipt_cannot_be_tied_to_other_bytes(
     mallory: Mallory, victim: Client, receipts: list[Any]
 ) -> None:
-    excerpt = decode(Excerpt, bytes.fromhex(receipts[0]["excerpt"]))
-    forged = replace(excerpt, run=replace(excerpt.run, packed=excerpt.run.packed[:-1] + b"\7"))
+    batch_with_proof = decode(BatchWithProof, bytes.fromhex(receipts[0]["excerpt"]))
+    forged = replace(
+        batch_with_proof,
+        batch=replace(batch_with_proof.batch, packed=batch_with_proof.batch.packed[:-1] + b"\7"),
+    )
     mallory.says(receipts[0] | {"excerpt": encode(forged).hex()})
-    with pytest.raises(Refusal, match="WrongRoot"):
+    with pytest.raises(VerifyError, match="WrongRoot"):
         victim.wait(forged.message())
 
 
@@ -212,7 +215,7 @@ def test_a_stream_cannot_skip_or_repeat_a_message(
         mallory.streams(receipts[0], second)
         outcomes = victim.follow(0, 1, refused[0].sequence)
         assert next(outcomes).message == refused[0]
-        with pytest.raises(Refusal, match="WrongEntry"):
+        with pytest.raises(VerifyError, match="WrongEntry"):
             next(outcomes)
 
 

@@ -214,9 +214,9 @@ def test_both_verifiers_accept_a_proof_that_crosses_a_handover(
     network: Network, client: Client, alice: Account
 ) -> None:
     network.command("committee propose next.toml --remove validator/4")
-    for seat in range(4):
+    for signer in range(4):
         network.command(
-            f"committee approve next.toml --key hosts/local/keys/validator-{seat}.vote.key"
+            f"committee approve next.toml --key hosts/local/keys/validator-{signer}.vote.key"
         )
     deadline = time.monotonic() + 120
     while not ((shown := network.command("committee show"))["epoch"] == 1 and shown["settled"]):

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tidewater import Refusal, ed25519
+from tidewater import VerifyError, ed25519
 from tidewater.tree import TreeHead, verify_consistency
 
 FOLDER = Path(os.environ.get("TIDEWATER_VECTORS", ""))
@@ -42,7 +42,7 @@ def test_consistency_proofs_agree_with_certificate_transparency() -> None:
         old, new = (TreeHead(case[f"size{n}"], b64decode(case[f"root{n}"])) for n in (1, 2))
         try:
             verify_consistency(old, new, tuple(map(b64decode, case["proof"] or [])))
-        except Refusal:
+        except VerifyError:
             assert case["wantErr"], file
         else:
             assert not case["wantErr"], file

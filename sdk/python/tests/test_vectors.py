@@ -10,7 +10,6 @@ import pytest
 
 from tidewater import (
     Evidence,
-    Finality,
     Genesis,
     LightClient,
     Message,
@@ -18,7 +17,8 @@ from tidewater import (
     MessageProof,
     OfflineEvidence,
     OutcomeProof,
-    Refusal,
+    SignedHeader,
+    VerifyError,
     decode,
     encode,
 )
@@ -48,7 +48,7 @@ def agree(case: Any, verify: Callable[[bytes], object]) -> None:
     found: dict[str, object]
     try:
         found = {"valid": verify(bytes.fromhex(case["bytes"]))}
-    except Refusal as refusal:
+    except VerifyError as refusal:
         found = {"refused": refusal.reason}
     assert found == {key: case[key] for key in ("valid", "refused") if key in case}, case["about"]
 
@@ -82,19 +82,19 @@ def test_tree_proofs_hold_for_their_own_heads_only() -> None:
     for case in tree["consistency"]:
         old, new, hashes = heads[case["old"]], heads[case["new"]], digests(case["proof"])
         verify_consistency(old, new, hashes)
-        with pytest.raises(Refusal):
+        with pytest.raises(VerifyError):
             verify_consistency(TreeHead(old.size, bytes(32)), new, hashes)
 
 
 @each_case_of("finality")
 def test_finality_proofs_get_the_references_verdict(case: Any) -> None:
     def verify(data: bytes) -> object:
-        finality = decode(Finality, data)
-        finality.verify(GENESIS)
+        signed_header = decode(SignedHeader, data)
+        signed_header.verify(GENESIS)
         return {
-            "header_digest": finality.header.digest().hex(),
-            "checkpoint": encode(finality.checkpoint).hex(),
-            "checkpoint_digest": finality.checkpoint.digest().hex(),
+            "header_digest": signed_header.header.digest().hex(),
+            "checkpoint": encode(signed_header.checkpoint).hex(),
+            "checkpoint_digest": signed_header.checkpoint.digest().hex(),
         }
 
     agree(case, verify)
@@ -158,8 +158,9 @@ def test_limit_orders_get_the_references_verdict(case: Any) -> None:
 def test_evidence_names_whom_the_reference_names(case: Any) -> None:
     def verify(data: bytes) -> object:
         found = decode(OfflineEvidence, data).verify(GENESIS)
-        guilty = {key: list(getattr(found, key)) for key in ("seats", "names", "replicas")}
-        return {"offence": found.offence, "freezes": found.freezes, **guilty}
+        offenders = {key: list(getattr(found, key)) for key in ("names", "replicas")}
+        offenders["seats"] = list(found.signers)
+        return {"offence": found.offence, "freezes": found.freezes, **offenders}
 
     agree(case, verify)
 
@@ -171,7 +172,7 @@ def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> ob
         delivery = decode(Delivery, data)
         client.verify_time(delivery.certificate, now_ms)
         before = client.cursor
-        idle = "Gap" if delivery.run.first > before else "AlreadyApplied"
+        idle = "Gap" if delivery.batch.first > before else "AlreadyApplied"
         applied = [message.id.sequence for message in client.deliver(delivery)]
         outcome = "Applied" if client.cursor > before else idle
     elif tag == 1:
@@ -180,7 +181,7 @@ def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> ob
     elif tag == 2:
         handover = decode(Handover, data)
         client.verify_time(handover.certificate, now_ms)
-        client.follow(handover)
+        client.apply_handover(handover)
     elif tag == 3:
         client.hear(decode(Evidence, data))
     elif tag == 9:
@@ -190,7 +191,12 @@ def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> ob
         client.adopt(decode(Adoption, data))
     state = {key: getattr(client, key) for key in ("cursor", "acknowledged", "frozen")}
     state |= {"applied": applied, "root": client.applied.root.hex()}
-    return {"outcome": outcome, "era": client.term.era, "epoch": client.term.epoch, **state}
+    return {
+        "outcome": outcome,
+        "era": client.epoch_state.era,
+        "epoch": client.epoch_state.epoch,
+        **state,
+    }
 
 
 @each_case_of("light_client")
@@ -211,7 +217,7 @@ def test_a_light_client_takes_no_certificate_from_the_end_of_an_era_until_its_ad
     for step in valid[: place - 1]:
         feed(step)
     client.end_era(decode(Adoption, adoption[1:]).proof)
-    with pytest.raises(Refusal, match="AwaitsAdoption"):
+    with pytest.raises(VerifyError, match="AwaitsAdoption"):
         feed(forged_handover)
 
     feed(adoption)

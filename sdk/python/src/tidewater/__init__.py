@@ -4,26 +4,26 @@ from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
-from .evidence import Conviction, Evidence, OfflineEvidence
-from .finality import Finality
+from .evidence import Evidence, OfflineEvidence, VerifiedEvidence
 from .gateway import NotYet, Problem, TooOld
 from .genesis import Genesis
+from .header import SignedHeader
 from .keys import Key
 from .light_client import LightClient
 from .outcome import OutcomeProof
 from .receipt import Receipt
-from .refusal import Refusal
 from .status import Status
 from .transaction import Account, Call, Notice, Order, Transaction, Transfer
+from .verify_error import VerifyError
 
 __all__ = [
     "Account",
     "Call",
     "Client",
-    "Conviction",
+    "VerifiedEvidence",
     "Displaced",
     "Evidence",
-    "Finality",
+    "SignedHeader",
     "Genesis",
     "Invalid",
     "Key",
@@ -41,7 +41,7 @@ __all__ = [
     "OutcomeProof",
     "Problem",
     "Receipt",
-    "Refusal",
+    "VerifyError",
     "Status",
     "TooOld",
     "Transaction",

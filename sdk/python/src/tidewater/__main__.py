@@ -10,7 +10,7 @@ from pathlib import Path
 from .encoding import decode
 from .genesis import Genesis
 from .outcome import OutcomeProof
-from .refusal import Refusal
+from .verify_error import VerifyError
 
 ACCEPTS = {
     "delivered": "delivered",
@@ -35,7 +35,7 @@ def main() -> int:
         genesis = decode(Genesis, args.genesis.read_bytes())
         proof = decode(OutcomeProof, args.file.read_bytes())
         proven = proof.verify(genesis)
-    except (OSError, Refusal) as error:
+    except (OSError, VerifyError) as error:
         print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)
         return 1
     reason = f" ({proven.reason})" if proven.reason else ""

@@ -15,7 +15,7 @@ from py_ecc.fields import optimized_bls12_381_FQ2 as FQ2
 from py_ecc.optimized_bls12_381 import b2, field_modulus, is_on_curve
 
 from .encoding import Width
-from .refusal import require
+from .verify_error import require
 
 BlsKey = Annotated[bytes, Width(48)]
 BlsCompact = Annotated[bytes, Width(96)]

@@ -1,6 +1,6 @@
 """Section 5: checkpoints, and who signed them.
 
-Assumes that the committee is the right one, which a `Term` knows.
+Assumes that the committee is the right one, which a `EpochState` knows.
 """
 
 from dataclasses import dataclass
@@ -11,8 +11,8 @@ from .bls import BlsCompact, BlsFull
 from .ed25519 import Approvals, EdSignature
 from .encoding import U8, U16, U64, AtMost, Digest, encode, tagged
 from .genesis import Committee
-from .refusal import require
 from .tree import TreeHead, leaf, node
+from .verify_error import require
 
 Heads = Annotated[tuple[TreeHead, ...], AtMost(1024)]
 Counts = Annotated[tuple[U64, ...], AtMost(1024)]
@@ -71,20 +71,20 @@ class BatchVote:
 @dataclass(frozen=True)
 class Vote:
     checkpoint: Checkpoint
-    seat: U16
+    signer: U16
     signature: BlsVote | BatchVote
 
     def verify(self, committee: Committee) -> set[int]:
-        """The one seat that signed."""
+        """The one member that signed."""
         if isinstance(self.signature, BlsVote):
             signature = bls.compress(self.signature.point)
             self.checkpoint.verify_committee(committee)
-            committee.verify_signed({self.seat}, self.checkpoint.digest(), signature)
+            committee.verify_signed({self.signer}, self.checkpoint.digest(), signature)
         else:
             self.checkpoint.verify_committee(committee)
             digest = self.signature.path.signed_digest(self.checkpoint)
-            committee.verify_batch_vote(self.seat, digest, self.signature.signature)
-        return {self.seat}
+            committee.verify_batch_vote(self.signer, digest, self.signature.signature)
+        return {self.signer}
 
 
 @dataclass(frozen=True)
@@ -106,11 +106,11 @@ class BatchVotes:
         count = sum(len(group.signatures) for group in self.groups)
         require(count <= 1024, "Malformed", f"{count} signatures")
 
-    def verify(self, checkpoint: Checkpoint, seats: set[int], committee: Committee) -> None:
+    def verify(self, checkpoint: Checkpoint, signers: set[int], committee: Committee) -> None:
         found = sorted(vote.index for group in self.groups for vote in group.signatures)
-        require(all(seat < len(committee) for seat in found), "NoSuchSeat", found)
+        require(all(signer < len(committee) for signer in found), "NoSuchSeat", found)
         has_no_empty_group = all(group.signatures for group in self.groups)
-        require(has_no_empty_group and found == sorted(seats), "SignersMismatch", found)
+        require(has_no_empty_group and found == sorted(signers), "SignersMismatch", found)
         for group in self.groups:
             digest = group.path.signed_digest(checkpoint)
             for vote in group.signatures:
@@ -124,11 +124,11 @@ class Certificate:
     signature: Aggregate | BatchVotes
 
     def verify(self, committee: Committee) -> set[int]:
-        """The seats that signed, which are a quorum."""
+        """The members that signed, which are a quorum."""
         self.checkpoint.verify_committee(committee)
-        seats = committee.quorum_in(self.signers)
+        signers = committee.quorum_in(self.signers)
         if isinstance(self.signature, Aggregate):
-            committee.verify_signed(seats, self.checkpoint.digest(), self.signature.point)
+            committee.verify_signed(signers, self.checkpoint.digest(), self.signature.point)
         else:
-            self.signature.verify(self.checkpoint, seats, committee)
-        return seats
+            self.signature.verify(self.checkpoint, signers, committee)
+        return signers

@@ -17,15 +17,15 @@ from .body import Body
 from .delivery import Message, MessageId
 from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
-from .evidence import Conviction, OfflineEvidence
+from .evidence import OfflineEvidence, VerifiedEvidence
 from .gateway import Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .keys import Key
-from .outcome import BoundReceipt, Excerpt, OutcomeProof
+from .outcome import BatchWithProof, BoundReceipt, OutcomeProof
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
-from .refusal import Refusal, require
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
+from .verify_error import VerifyError, require
 
 
 @dataclass(frozen=True)
@@ -126,7 +126,7 @@ class Client:
             receipt, entry = self._user_of_nonce(transaction)
         except TooOld:
             raise
-        except (Problem, Refusal, TimeoutError) as error:
+        except (Problem, VerifyError, TimeoutError) as error:
             if not (isinstance(error, Problem) and error.kind in ("invalid", "malformed")):
                 raise Undecided(transaction, error) from error
             with self._nonce_lock:
@@ -181,11 +181,13 @@ class Client:
         path = f"/v1/messages/{name}/receipt"
         answer = self._gateway.ask(path, wait_ms=10_000, any_bytes=str(is_known).lower())
         outcome = next(self._outcomes(answer, name))
-        excerpt = decode(Excerpt, hexadecimal(answer, "excerpt"))
+        batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
-        BoundReceipt(excerpt, receipt).verify(self.genesis)
-        require(excerpt.message().id == name, "WrongMessage", excerpt.message().id)
-        if is_known and excerpt.message() != message:
+        BoundReceipt(batch_with_proof, receipt).verify(self.genesis)
+        require(
+            batch_with_proof.message().id == name, "WrongMessage", batch_with_proof.message().id
+        )
+        if is_known and batch_with_proof.message() != message:
             raise Displaced(name)
         return outcome
 
@@ -213,7 +215,7 @@ class Client:
         """What the message says, from its proof."""
         return decode(Body, self.proof(message).shown.message().body)
 
-    def convictions(self) -> Iterator[Conviction]:
+    def convictions(self) -> Iterator[VerifiedEvidence]:
         for item in self._gateway.pages("/v1/evidence"):
             yield decode(OfflineEvidence, hexadecimal(item, "evidence")).verify(self.genesis)
 
@@ -251,15 +253,18 @@ class Client:
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         entry = receipt.verify(self.genesis, ledger)
         if not isinstance(entry, Executed) or (entry.account, entry.nonce) != (account, nonce):
-            raise Refusal("WrongEntry", "a receipt for something else")
+            raise VerifyError("WrongEntry", "a receipt for something else")
         return receipt, entry
 
     def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
-        entry, header = receipt.verify(self.genesis, first.destination), receipt.finality.header
+        entry, header = (
+            receipt.verify(self.genesis, first.destination),
+            receipt.signed_header.header,
+        )
         if not isinstance(entry, Applied):
-            raise Refusal("WrongEntry", "a receipt for no message")
+            raise VerifyError("WrongEntry", "a receipt for no message")
         covers = entry.source == first.source and first.sequence in entry.sequences
         require(covers, "WrongEntry", f"a receipt without {first}")
 

@@ -10,9 +10,9 @@ from functools import cached_property
 from .checkpoint import Certificate
 from .encoding import U16, U64, U64_MAX, Reader, Rest, encode
 from .genesis import Genesis
-from .handover import Chain, Term
-from .refusal import require
+from .handover import Chain, EpochState
 from .tree import RangeProof, leaf
+from .verify_error import require
 
 LONGEST_BODY = (1 << 20) + 64
 
@@ -41,14 +41,14 @@ class Message:
 
 
 @dataclass(frozen=True)
-class Run:
+class MessageBatch:
     source: U16
     destination: U16
     first: U64
     packed: bytes
 
     def __post_init__(self) -> None:
-        require(self.first + len(self.messages) <= U64_MAX, "Malformed", "a run past the end")
+        require(self.first + len(self.messages) <= U64_MAX, "Malformed", "a batch past the end")
 
     @cached_property
     def messages(self) -> list[Message]:
@@ -64,16 +64,16 @@ class Run:
 @dataclass(frozen=True)
 class Delivery:
     certificate: Certificate
-    run: Run
+    batch: MessageBatch
     proof: RangeProof
 
     def verify_range(self) -> None:
-        """That the run is in the checkpoint. The certificate is for the caller to verify."""
-        checkpoint, run = self.certificate.checkpoint, self.run
-        known = run.source == checkpoint.source and run.destination < len(checkpoint.outbound)
-        require(known, "WrongLane", f"{run.source}/{run.destination}")
-        leaves = [message.leaf() for message in run.messages]
-        self.proof.verify(checkpoint.outbound[run.destination], run.first, leaves)
+        """That the batch is in the checkpoint. The certificate is for the caller to verify."""
+        checkpoint, batch = self.certificate.checkpoint, self.batch
+        known = batch.source == checkpoint.source and batch.destination < len(checkpoint.outbound)
+        require(known, "WrongLane", f"{batch.source}/{batch.destination}")
+        leaves = [message.leaf() for message in batch.messages]
+        self.proof.verify(checkpoint.outbound[batch.destination], batch.first, leaves)
 
 
 @dataclass(frozen=True)
@@ -87,8 +87,8 @@ class MessageProof:
         return self.chain.recovery is not None
 
     def verify(self, genesis: Genesis) -> Message:
-        run = self.delivery.run
-        require(len(run.messages) == 1, "Malformed", f"{len(run.messages)} messages")
+        batch = self.delivery.batch
+        require(len(batch.messages) == 1, "Malformed", f"{len(batch.messages)} messages")
         self.delivery.verify_range()
-        Term.reached(genesis, run.source, self.chain).verify(self.delivery.certificate)
-        return run.messages[0]
+        EpochState.from_chain(genesis, batch.source, self.chain).verify(self.delivery.certificate)
+        return batch.messages[0]

@@ -15,7 +15,7 @@ from nacl import bindings as sodium
 from nacl.exceptions import CryptoError
 
 from .encoding import U16, AtMost, Width
-from .refusal import require
+from .verify_error import require
 
 EdKey = Annotated[bytes, Width(32)]
 EdSignature = Annotated[bytes, Width(64)]

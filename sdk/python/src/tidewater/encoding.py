@@ -10,7 +10,7 @@ from dataclasses import dataclass, fields, is_dataclass
 from types import NoneType
 from typing import Annotated, Any, TypeVar, get_args, get_origin
 
-from .refusal import Refusal, require
+from .verify_error import VerifyError, require
 
 T = TypeVar("T")
 
@@ -85,7 +85,7 @@ class Reader:
             try:
                 return self.read(bytes).decode()
             except UnicodeDecodeError as error:
-                raise Refusal("Malformed", error) from error
+                raise VerifyError("Malformed", error) from error
         if isinstance(layout, type) and is_dataclass(layout):
             return layout(*(self.read(field.type) for field in fields(layout)))
         choices = get_args(layout)

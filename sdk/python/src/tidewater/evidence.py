@@ -9,11 +9,11 @@ from typing import Literal
 
 from .checkpoint import Certificate, Checkpoint, Vote
 from .encoding import U16, U64, Digest
-from .finality import Finality
 from .genesis import Committee, Genesis, faulty
-from .handover import EMPTY, Chain, Term
-from .refusal import Refusal, require
+from .handover import EMPTY, Chain, EpochState
+from .header import SignedHeader
 from .tree import Consistency, TreeHead, verify_consistency
+from .verify_error import VerifyError, require
 
 
 @dataclass(frozen=True)
@@ -61,7 +61,7 @@ class LanesDiverge:
             for prefix, checkpoint in (self.first, a), (self.second, b):
                 lane = checkpoint.outbound[self.destination]
                 verify_consistency(TreeHead(self.size, prefix.root), lane, prefix.proof)
-        except Refusal:
+        except VerifyError:
             return False
         return True
 
@@ -91,12 +91,12 @@ class AppliedFell:
 
 
 @dataclass(frozen=True)
-class Conviction:
+class VerifiedEvidence:
     """What valid evidence proves. A dispute names nobody, and a fork only the source's replicas."""
 
     source: int
     offence: Literal["equivocation", "dispute", "fork", "guilty-committee"]
-    seats: tuple[int, ...] = ()
+    signers: tuple[int, ...] = ()
     names: tuple[str, ...] = ()
     replicas: tuple[int, ...] = ()
     era: int = 0
@@ -108,9 +108,9 @@ class Conviction:
 
 @dataclass(frozen=True)
 class _Accusation:
-    first: Vote | Certificate | Finality
-    second: Vote | Certificate | Finality
-    clash: (
+    first: Vote | Certificate | SignedHeader
+    second: Vote | Certificate | SignedHeader
+    conflict: (
         SameHeight
         | PastHandover
         | LaneShrank
@@ -124,9 +124,9 @@ class _Accusation:
     def subject(self) -> Checkpoint | None:
         """The first checkpoint that validators signed. A fork has none."""
         both = self.first, self.second
-        return next((it.checkpoint for it in both if not isinstance(it, Finality)), None)
+        return next((it.checkpoint for it in both if not isinstance(it, SignedHeader)), None)
 
-    def _verify_clash(self, genesis: Genesis) -> None:
+    def _verify_conflict(self, genesis: Genesis) -> None:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
         genesis.verify_lane_count(
@@ -134,35 +134,35 @@ class _Accusation:
         )
         require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
         require(a.era == b.era, "NoClash", "two eras")
-        require(self.clash.holds(a, b), "NoClash", type(self.clash).__name__)
-        signed = [it for it in (self.first, self.second) if not isinstance(it, Finality)]
+        require(self.conflict.holds(a, b), "NoClash", type(self.conflict).__name__)
+        signed = [it for it in (self.first, self.second) if not isinstance(it, SignedHeader)]
         terms = {(it.checkpoint.epoch, it.checkpoint.committee) for it in signed}
         require(len(terms) <= 1, "NoClash", "two committees")
         lone_vote = len(signed) == 1 and isinstance(signed[0], Vote)
         require(not lone_vote, "NoClash", "a vote against a finality proof")
 
-    def _convict(self, genesis: Genesis, committee: Committee | None) -> Conviction:
+    def _find_offenders(self, genesis: Genesis, committee: Committee | None) -> VerifiedEvidence:
         a, both = self.first.checkpoint, (self.first, self.second)
-        if isinstance(self.first, Finality) and isinstance(self.second, Finality):
+        if isinstance(self.first, SignedHeader) and isinstance(self.second, SignedHeader):
             require(committee is None, "Malformed", "replicas have no committee")
             replicas = self.first.verify(genesis) & self.second.verify(genesis)
-            return Conviction(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
+            return VerifiedEvidence(a.source, "fork", replicas=tuple(sorted(replicas)), era=a.era)
         if committee is None:
-            raise Refusal("Malformed", "no committee")
+            raise VerifyError("Malformed", "no committee")
 
-        signed = [it for it in both if not isinstance(it, Finality)]
-        seats = tuple(sorted(set.intersection(*(it.verify(committee) for it in signed))))
-        for finality in both:
-            if isinstance(finality, Finality):
-                finality.verify(genesis)
-                return Conviction(a.source, "dispute", era=a.era)
+        signed = [it for it in both if not isinstance(it, SignedHeader)]
+        signers = tuple(sorted(set.intersection(*(it.verify(committee) for it in signed))))
+        for signed_header in both:
+            if isinstance(signed_header, SignedHeader):
+                signed_header.verify(genesis)
+                return VerifiedEvidence(a.source, "dispute", era=a.era)
 
-        require(len(seats) > 0, "NoCulprit", "nobody signed both")
-        return Conviction(
+        require(len(signers) > 0, "NoCulprit", "nobody signed both")
+        return VerifiedEvidence(
             a.source,
-            "guilty-committee" if len(seats) > faulty(len(committee)) else "equivocation",
-            seats=seats,
-            names=tuple(genesis.name_of(committee.members[seat]) for seat in seats),
+            "guilty-committee" if len(signers) > faulty(len(committee)) else "equivocation",
+            signers=signers,
+            names=tuple(genesis.name_of(committee.members[signer]) for signer in signers),
             era=a.era,
         )
 
@@ -173,10 +173,10 @@ class Evidence(_Accusation):
 
     committee: Committee | None
 
-    def verify_signatures(self, genesis: Genesis) -> Conviction:
+    def verify_signatures(self, genesis: Genesis) -> VerifiedEvidence:
         """Does not show that the committee ever answered for the source."""
-        self._verify_clash(genesis)
-        return self._convict(genesis, self.committee)
+        self._verify_conflict(genesis)
+        return self._find_offenders(genesis, self.committee)
 
 
 @dataclass(frozen=True)
@@ -185,12 +185,12 @@ class OfflineEvidence(_Accusation):
 
     chain: Chain
 
-    def verify(self, genesis: Genesis) -> Conviction:
-        self._verify_clash(genesis)
+    def verify(self, genesis: Genesis) -> VerifiedEvidence:
+        self._verify_conflict(genesis)
         if (subject := self.subject) is None:
             require(self.chain == EMPTY, "Malformed", "replicas have no handovers")
-            return self._convict(genesis, None)
-        term = Term.reached(genesis, subject.source, self.chain)
-        require(term.era == subject.era, "Malformed", f"a chain of era {term.era}")
-        require(term.epoch == subject.epoch, "Malformed", f"a chain to {term.epoch}")
-        return self._convict(genesis, term.committee)
+            return self._find_offenders(genesis, None)
+        epoch_state = EpochState.from_chain(genesis, subject.source, self.chain)
+        require(epoch_state.era == subject.era, "Malformed", f"a chain of era {epoch_state.era}")
+        require(epoch_state.epoch == subject.epoch, "Malformed", f"a chain to {epoch_state.epoch}")
+        return self._find_offenders(genesis, epoch_state.committee)

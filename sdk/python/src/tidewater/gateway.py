@@ -10,7 +10,7 @@ from typing import Any
 
 import httpx
 
-from .refusal import Refusal, require
+from .verify_error import VerifyError, require
 
 LONGEST_ANSWER = 64 << 20
 PAUSE_S = 0.25
@@ -42,14 +42,14 @@ def hexadecimal(answer: Any, field: str) -> bytes:
     try:
         return bytes.fromhex(answer[field])
     except (KeyError, TypeError, ValueError) as error:
-        raise Refusal("Malformed", f"the gateway's {field}") from error
+        raise VerifyError("Malformed", f"the gateway's {field}") from error
 
 
 def _object(text: bytes) -> dict[str, Any]:
     try:
         answer = json.loads(text)
     except (ValueError, RecursionError) as error:
-        raise Refusal("Malformed", f"the gateway said {text[:80]!r}") from error
+        raise VerifyError("Malformed", f"the gateway said {text[:80]!r}") from error
     require(isinstance(answer, dict), "Malformed", f"the gateway said {text[:80]!r}")
     return dict(answer)
 

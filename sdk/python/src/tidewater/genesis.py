@@ -13,7 +13,7 @@ from . import bls
 from .bls import BlsCompact, BlsKey
 from .ed25519 import Approvals, EdKey, approvers, is_valid
 from .encoding import U16, U64, AtMost, Digest, encode, tagged
-from .refusal import require
+from .verify_error import require
 
 
 @dataclass(frozen=True)
@@ -34,7 +34,7 @@ def quorum(signers: int) -> int:
 
 
 @dataclass(frozen=True)
-class Member:
+class ValidatorInfo:
     key: BlsKey
     batch_key: EdKey
     possession: BlsCompact
@@ -46,7 +46,7 @@ class Member:
 
 @dataclass(frozen=True)
 class Committee:
-    members: Annotated[tuple[Member, ...], AtMost(1024)]
+    members: Annotated[tuple[ValidatorInfo, ...], AtMost(1024)]
 
     def __post_init__(self) -> None:
         keys = {bls.unsigned(member.key) for member in self.members}
@@ -72,22 +72,22 @@ class Committee:
             require(is_possessed, "NoPossession", member.key.hex())
 
     def quorum_in(self, bitmap: tuple[int, ...]) -> set[int]:
-        """The seats that a bitmap of signers names, which must be a quorum."""
+        """The members that a bitmap of signers names, which must be a quorum."""
         length, needed = len(bitmap), quorum(len(self))
         require(length == (len(self) + 7) // 8, "BitmapLength", length)
-        seats = {seat for seat in range(8 * length) if bitmap[seat // 8] >> seat % 8 & 1}
-        require(len(seats) >= needed, "TooFewSigners", f"{len(seats)} of {needed}")
-        return seats
+        signers = {signer for signer in range(8 * length) if bitmap[signer // 8] >> signer % 8 & 1}
+        require(len(signers) >= needed, "TooFewSigners", f"{len(signers)} of {needed}")
+        return signers
 
-    def verify_signed(self, seats: set[int], digest: bytes, signature: bytes) -> None:
-        require(all(seat < len(self) for seat in seats), "NoSuchSeat", sorted(seats))
+    def verify_signed(self, signers: set[int], digest: bytes, signature: bytes) -> None:
+        require(all(signer < len(self) for signer in signers), "NoSuchSeat", sorted(signers))
         self.verify_possession()
-        bls.verify([self.members[seat].key for seat in sorted(seats)], digest, signature)
+        bls.verify([self.members[signer].key for signer in sorted(signers)], digest, signature)
 
-    def verify_batch_vote(self, seat: int, digest: bytes, signature: bytes) -> None:
-        require(seat < len(self), "NoSuchSeat", seat)
+    def verify_batch_vote(self, signer: int, digest: bytes, signature: bytes) -> None:
+        require(signer < len(self), "NoSuchSeat", signer)
         self.verify_possession()
-        require(is_valid(self.members[seat].batch_key, digest, signature), "BadSignature", seat)
+        require(is_valid(self.members[signer].batch_key, digest, signature), "BadSignature", signer)
 
 
 @dataclass(frozen=True)
@@ -123,7 +123,7 @@ class Genesis:
         for entries in lists:
             require(len(entries) == len(self.ledgers), "LaneCount", len(entries))
 
-    def name_of(self, member: Member) -> str:
+    def name_of(self, member: ValidatorInfo) -> str:
         """A founder's name, or else the start of the key. No later committee can choose it."""
         for founder, address in zip(self.committee.members, self.addresses, strict=False):
             if founder.key == member.key:

@@ -10,20 +10,20 @@ from .bls import BlsCompact
 from .ed25519 import Approvals
 from .encoding import U8, U16, U32, U64, AtMost, Digest, encode, tagged
 from .genesis import Addresses, Committee, Genesis
-from .handover import verify_seatable
+from .handover import verify_eligible
 from .receipt import LimitChange
-from .refusal import require
+from .verify_error import require
 
 
 @dataclass(frozen=True)
 class Proposal:
     epoch: U64
-    sitting: Digest
+    current: Digest
     next: Committee
     addresses: Addresses
 
     def digest(self, genesis: Genesis) -> bytes:
-        names = encode(self.epoch, U64), self.sitting, self.next.digest()
+        names = encode(self.epoch, U64), self.current, self.next.digest()
         addresses = encode(self.addresses, Addresses)
         return tagged("tidewater/proposal/1", genesis.network, *names, addresses)
 
@@ -35,15 +35,15 @@ class ApprovedProposal:
     signers: Annotated[tuple[U8, ...], AtMost(128)]
     signature: BlsCompact
 
-    def verify(self, genesis: Genesis, sitting: Committee) -> None:
-        """That a quorum of `sitting` approved it until `expires_ms`, which may have passed."""
+    def verify(self, genesis: Genesis, current: Committee) -> None:
+        """That a quorum of `current` approved it until `expires_ms`, which may have passed."""
         proposal = self.proposal
         expiry = encode(self.expires_ms, U64)
         digest = tagged("tidewater/approval/1", proposal.digest(genesis), expiry)
-        sitting.verify_signed(sitting.quorum_in(self.signers), digest, self.signature)
-        require(proposal.sitting == sitting.digest(), "WrongCommittee", proposal.sitting.hex())
+        current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
+        require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
         proposal.next.verify_addresses(proposal.addresses)
-        verify_seatable(proposal.next, genesis)
+        verify_eligible(proposal.next, genesis)
 
 
 @dataclass(frozen=True)
@@ -53,14 +53,14 @@ class CommitteeChange:
     signers: Annotated[tuple[U8, ...], AtMost(128)]
     signature: BlsCompact
 
-    def verify(self, genesis: Genesis, sitting: Committee) -> None:
-        """That a quorum of `sitting`, the committee of the proposal's epoch, committed to it."""
+    def verify(self, genesis: Genesis, current: Committee) -> None:
+        """That a quorum of `current`, the committee of the proposal's epoch, committed to it."""
         proposal = self.proposal
-        require(proposal.sitting == sitting.digest(), "WrongCommittee", proposal.sitting.hex())
+        require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
         digest = tagged("tidewater/commit/1", proposal.digest(genesis), encode(self.attempt, U32))
-        sitting.verify_signed(sitting.quorum_in(self.signers), digest, self.signature)
+        current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
         proposal.next.verify_addresses(proposal.addresses)
-        verify_seatable(proposal.next, genesis)
+        verify_eligible(proposal.next, genesis)
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-"""Section 6: which committee speaks for a source, one handover after another.
+"""Section 6: which committee certifies a source, one handover after another.
 
 Assumes that retired committees erased their keys. Cannot tell that a chain is the latest.
 """
@@ -9,9 +9,9 @@ from typing import Annotated
 from .checkpoint import Aggregate, Certificate, Checkpoint
 from .ed25519 import Approvals
 from .encoding import U16, U64, U64_MAX, AtMost, encode, tagged
-from .finality import Finality
 from .genesis import Addresses, Committee, Genesis
-from .refusal import require
+from .header import SignedHeader
+from .verify_error import require
 
 
 @dataclass(frozen=True)
@@ -49,7 +49,7 @@ class Recovery:
 @dataclass(frozen=True)
 class RecoveryProof:
     recovery: Recovery
-    finality: Finality
+    signed_header: SignedHeader
 
     def verify(self, genesis: Genesis) -> None:
         self.verify_began(genesis)
@@ -57,11 +57,11 @@ class RecoveryProof:
 
     def verify_began(self, genesis: Genesis) -> None:
         """All but the proofs of possession, which shows that earlier eras are over."""
-        order, header = self.recovery, self.finality.header
+        order, header = self.recovery, self.signed_header.header
         ordered = order.source, order.era, order.epoch, order.committee.digest()
         found = header.ledger, header.era, header.epoch, header.committee
         require(found == ordered, "NotARecovery", f"the header at height {header.height}")
-        self.finality.verify(genesis)
+        self.signed_header.verify(genesis)
         order.verify_order(genesis)
 
 
@@ -79,7 +79,7 @@ class Chain:
     handovers: Annotated[tuple[Handover, ...], AtMost()] = ()
 
 
-def verify_seatable(committee: Committee, genesis: Genesis) -> None:
+def verify_eligible(committee: Committee, genesis: Genesis) -> None:
     require(len(committee) >= genesis.min_committee, "CommitteeTooSmall", len(committee))
     committee.verify_possession()
 
@@ -91,7 +91,7 @@ NEVER = -1
 
 
 @dataclass(frozen=True)
-class Term:
+class EpochState:
     """What a verifier knows of one source."""
 
     genesis: Genesis
@@ -102,17 +102,17 @@ class Term:
     era: int = 0
 
     @staticmethod
-    def reached(genesis: Genesis, source: int, chain: Chain = EMPTY) -> "Term":
+    def from_chain(genesis: Genesis, source: int, chain: Chain = EMPTY) -> "EpochState":
         genesis.ledger(source)
-        term = Term(genesis, source, 0, genesis.committee)
+        epoch_state = EpochState(genesis, source, 0, genesis.committee)
         if chain.recovery:
-            term = term.recover(chain.recovery)
+            epoch_state = epoch_state.recover(chain.recovery)
         for handover in chain.handovers:
-            term = term.follow(handover)
-        return term
+            epoch_state = epoch_state.apply_handover(handover)
+        return epoch_state
 
     def verify(self, certificate: Certificate) -> None:
-        """That its checkpoint belongs to this term, whose committee signed it."""
+        """That its checkpoint belongs to this epoch, whose committee signed it."""
         checkpoint = certificate.checkpoint
         self._verify_source(checkpoint)
         require(checkpoint.era == self.era, "OtherEra", checkpoint.era)
@@ -122,22 +122,22 @@ class Term:
         require(checkpoint.height > self.began, "BeforeHandover", checkpoint.height)
         certificate.verify(self.committee)
 
-    def follow(self, handover: Handover) -> "Term":
+    def apply_handover(self, handover: Handover) -> "EpochState":
         self.verify(handover.certificate)
         last = handover.certificate.checkpoint
         names_it = last.next == handover.next.digest()
         is_aggregate = isinstance(handover.certificate.signature, Aggregate)
         require(is_aggregate, "NotAHandover", "its certificate is not an aggregate")
         require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
-        verify_seatable(handover.next, self.genesis)
+        verify_eligible(handover.next, self.genesis)
         return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)
 
-    def recover(self, proof: RecoveryProof) -> "Term":
+    def recover(self, proof: RecoveryProof) -> "EpochState":
         order = proof.recovery
-        self._verify_source(proof.finality.checkpoint)
+        self._verify_source(proof.signed_header.checkpoint)
         require(order.era > self.era, "EraReached", order.era)
         proof.verify(self.genesis)
-        return Term(self.genesis, self.source, order.epoch, order.committee, era=order.era)
+        return EpochState(self.genesis, self.source, order.epoch, order.committee, era=order.era)
 
     def _verify_source(self, checkpoint: Checkpoint) -> None:
         self.genesis.verify_network(checkpoint.network)

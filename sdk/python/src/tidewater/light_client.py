@@ -12,9 +12,9 @@ from .ed25519 import Approvals
 from .encoding import U16, U64, AtMost, Digest, encode, sha256, tagged
 from .evidence import Evidence
 from .genesis import Genesis
-from .handover import Handover, RecoveryProof, Term
-from .refusal import require
+from .handover import EpochState, Handover, RecoveryProof
 from .tree import Consistency, RangeProof, TreeHead, verify_consistency
+from .verify_error import require
 
 
 @dataclass(frozen=True)
@@ -52,7 +52,7 @@ class Adoption:
         return tagged(
             "tidewater/adoption/1",
             encode(self.destination, U16),
-            self.proof.finality.header.digest(),
+            self.proof.signed_header.header.digest(),
             encode(self.resumption.start.size, U64),
             encode(self.resumption.list_from, U64),
         )
@@ -60,7 +60,7 @@ class Adoption:
 
 class LightClient:
     def __init__(self, genesis: Genesis, source: int, destination: int) -> None:
-        self.term = Term.reached(genesis, source)
+        self.epoch_state = EpochState.from_chain(genesis, source)
         self.destination = destination
         self.applied = TreeHead(0, sha256(b""))
         self.acknowledged = 0
@@ -69,7 +69,7 @@ class LightClient:
         self._listed: int | None = None
         self._reopened = set[bytes]()
         self._ended = set[tuple[int, int, bytes]]()
-        self._outgoing: tuple[Term, Handover] | None = None
+        self._outgoing: tuple[EpochState, Handover] | None = None
 
     @property
     def cursor(self) -> int:
@@ -78,23 +78,27 @@ class LightClient:
     def verify_time(self, certificate: Certificate, now_ms: int) -> None:
         """Call this first, for every certificate of a delivery, acknowledgement or handover."""
         time_ms = certificate.checkpoint.time_ms
-        require(time_ms <= now_ms + self.term.genesis.max_clock_skew_ms, "TimeAhead", time_ms)
+        require(
+            time_ms <= now_ms + self.epoch_state.genesis.max_clock_skew_ms, "TimeAhead", time_ms
+        )
 
     def deliver(self, delivery: Delivery) -> list[Message]:
         """The messages to apply now: none after a gap, and none that came out before."""
-        run = delivery.run
-        ours = (run.source, run.destination) == (self.term.source, self.destination)
-        require(ours, "WrongLane", f"{run.source}/{run.destination}")
-        end = run.first + len(run.messages)
-        if not run.first <= self.cursor < end:
+        batch = delivery.batch
+        ours = (batch.source, batch.destination) == (self.epoch_state.source, self.destination)
+        require(ours, "WrongLane", f"{batch.source}/{batch.destination}")
+        end = batch.first + len(batch.messages)
+        if not batch.first <= self.cursor < end:
             return []
         delivery.verify_range()
         self._verify_good(delivery.certificate)
-        leaves, stale = [message.leaf() for message in run.messages], self.cursor - run.first
-        before = delivery.proof.head_after(run.first, leaves[:stale])
+        leaves, stale = [message.leaf() for message in batch.messages], self.cursor - batch.first
+        before = delivery.proof.head_after(batch.first, leaves[:stale])
         require(before == self.applied, "Diverges", self.cursor)
-        self.applied = delivery.proof.head_after(run.first, leaves)
-        return [message for message in run.messages[stale:] if message.leaf() not in self._reopened]
+        self.applied = delivery.proof.head_after(batch.first, leaves)
+        return [
+            message for message in batch.messages[stale:] if message.leaf() not in self._reopened
+        ]
 
     def acknowledge(self, certificate: Certificate, sent: int, era: int = 0) -> None:
         """`sent` is the size of the reverse lane, and `era` is the destination's own."""
@@ -106,58 +110,70 @@ class LightClient:
         require(applied[self.destination] <= sent, "NeverSent", applied[self.destination])
         self.acknowledged = max(self.acknowledged, applied[self.destination])
 
-    def follow(self, handover: Handover) -> None:
+    def apply_handover(self, handover: Handover) -> None:
         self._verify_open()
-        self._outgoing, self.term = (self.term, handover), self.term.follow(handover)
+        self._outgoing, self.epoch_state = (
+            (self.epoch_state, handover),
+            self.epoch_state.apply_handover(handover),
+        )
         last = handover.certificate.checkpoint
         self._ended.add((last.era, last.epoch, last.committee))
 
     def hear(self, evidence: Evidence) -> None:
         """Judges evidence against validators only if this client has followed them in its era."""
         source, subject = evidence.first.checkpoint.source, evidence.subject
-        require(source == self.term.source, "WrongLedger", source)
-        if subject and subject.era < self.term.era:
+        require(source == self.epoch_state.source, "WrongLedger", source)
+        if subject and subject.era < self.epoch_state.era:
             return
         if subject:
-            current = self.term.era, self.term.epoch, self.term.committee.digest()
+            current = (
+                self.epoch_state.era,
+                self.epoch_state.epoch,
+                self.epoch_state.committee.digest(),
+            )
             claimed = subject.era, subject.epoch, subject.committee
             require(claimed in {current, *self._ended}, "UnknownCommittee", subject.epoch)
-        found = evidence.verify_signatures(self.term.genesis)
-        self.frozen |= found.era == self.term.era and found.freezes
+        found = evidence.verify_signatures(self.epoch_state.genesis)
+        self.frozen |= found.era == self.epoch_state.era and found.freezes
 
     def end_era(self, proof: RecoveryProof) -> None:
         """The source has begun a later era, so no certificate counts until an adoption."""
         order = proof.recovery
-        require(order.source == self.term.source, "WrongLedger", order.source)
+        require(order.source == self.epoch_state.source, "WrongLedger", order.source)
         if order.era > self.newest_era:
-            proof.verify_began(self.term.genesis)
+            proof.verify_began(self.epoch_state.genesis)
             self.newest_era = order.era
 
     def adopt(self, adoption: Adoption) -> None:
         require(adoption.destination == self.destination, "WrongLedger", adoption.destination)
-        governors = self.term.genesis.ledger(self.destination)
+        governors = self.epoch_state.genesis.ledger(self.destination)
         governors.verify_governed(adoption.approvals, adoption.digest())
-        term = self.term.recover(adoption.proof)
-        require(term.era >= self.newest_era, "EraReached", self.newest_era)
-        lanes, resumption = adoption.proof.finality.header.outbound, adoption.resumption
+        epoch_state = self.epoch_state.recover(adoption.proof)
+        require(epoch_state.era >= self.newest_era, "EraReached", self.newest_era)
+        lanes, resumption = adoption.proof.signed_header.header.outbound, adoption.resumption
         require(self.destination < len(lanes), "WrongLane", self.destination)
         listed = self.cursor if self._listed is None else self._listed
         resumption.verify(self.applied, lanes[self.destination], listed)
         self._reopened.update(resumption.reopened)
-        self.newest_era = term.era
+        self.newest_era = epoch_state.era
         if resumption.first > resumption.list_from:
             self._listed = min(listed, resumption.first)
             return
-        self.applied, self.term, self.frozen, self._outgoing = resumption.start, term, False, None
+        self.applied, self.epoch_state, self.frozen, self._outgoing = (
+            resumption.start,
+            epoch_state,
+            False,
+            None,
+        )
         self._listed = None
 
     def _verify_open(self) -> None:
-        require(not self.frozen, "Frozen", self.term.source)
-        require(self.term.era == self.newest_era, "AwaitsAdoption", self.term.source)
+        require(not self.frozen, "Frozen", self.epoch_state.source)
+        require(self.epoch_state.era == self.newest_era, "AwaitsAdoption", self.epoch_state.source)
 
     def _verify_good(self, certificate: Certificate) -> None:
         self._verify_open()
         if self._outgoing and certificate.checkpoint == self._outgoing[1].certificate.checkpoint:
             self._outgoing[0].verify(certificate)
         else:
-            self.term.verify(certificate)
+            self.epoch_state.verify(certificate)

@@ -8,13 +8,13 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .body import Body, Refund, Transfer
-from .delivery import Message, MessageId, MessageProof, Run
+from .delivery import Message, MessageBatch, MessageId, MessageProof
 from .encoding import U8, decode, encode
-from .finality import Finality
 from .genesis import Genesis
+from .header import SignedHeader
 from .receipt import REASONS, Applied, Receipt, Refused
-from .refusal import Refusal, require
 from .tree import RangeProof, TreeHead
+from .verify_error import VerifyError, require
 
 Proven = Literal[
     "delivered",
@@ -27,34 +27,34 @@ Proven = Literal[
 
 
 @dataclass(frozen=True)
-class Excerpt:
-    run: Run
+class BatchWithProof:
+    batch: MessageBatch
     proof: RangeProof
 
     def message(self) -> Message:
         """Its one message, unverified."""
-        require(len(self.run.messages) == 1, "Malformed", f"{len(self.run.messages)} messages")
-        return self.run.messages[0]
+        require(len(self.batch.messages) == 1, "Malformed", f"{len(self.batch.messages)} messages")
+        return self.batch.messages[0]
 
     def verify(self, head: TreeHead) -> None:
-        self.proof.verify(head, self.run.first, [self.message().leaf()])
+        self.proof.verify(head, self.batch.first, [self.message().leaf()])
 
 
 @dataclass(frozen=True)
 class BoundReceipt:
-    excerpt: Excerpt
+    batch_with_proof: BatchWithProof
     receipt: Receipt
 
     def verify(self, genesis: Genesis) -> Refused | None:
-        """The destination's refusal of the excerpt's message, or `None` if that took effect."""
-        name, ledger = self.excerpt.message().id, self.receipt.finality.header.ledger
+        """The destination's refusal of the proved message, or `None` if that took effect."""
+        name, ledger = self.batch_with_proof.message().id, self.receipt.signed_header.header.ledger
         require(ledger == name.destination, "WrongEntry", "another ledger's receipt")
         entry = self.receipt.verify(genesis, name.destination)
         if not isinstance(entry, Applied):
-            raise Refusal("WrongEntry", "a receipt for no message")
+            raise VerifyError("WrongEntry", "a receipt for no message")
         covers = entry.source == name.source and name.sequence in entry.sequences
         require(covers, "WrongEntry", f"a receipt without {name}")
-        self.excerpt.verify(entry.head)
+        self.batch_with_proof.verify(entry.head)
         return next((it for it in entry.refusals if it.sequence == name.sequence), None)
 
 
@@ -69,20 +69,20 @@ class Verified:
 
 @dataclass(frozen=True)
 class Sent:
-    finality: Finality
-    excerpt: Excerpt
+    signed_header: SignedHeader
+    batch_with_proof: BatchWithProof
 
     def message(self) -> Message:
         """Unverified."""
-        return self.excerpt.message()
+        return self.batch_with_proof.message()
 
     def verify(self, genesis: Genesis) -> Verified:
-        header, run = self.finality.header, self.excerpt.run
-        known = run.source == header.ledger and run.destination < len(header.outbound)
-        require(known, "WrongLane", f"{run.source}/{run.destination}")
-        self.excerpt.verify(header.outbound[run.destination])
-        self.finality.verify(genesis)
-        return Verified(self.excerpt.message(), "sent, outcome not shown")
+        header, batch = self.signed_header.header, self.batch_with_proof.batch
+        known = batch.source == header.ledger and batch.destination < len(header.outbound)
+        require(known, "WrongLane", f"{batch.source}/{batch.destination}")
+        self.batch_with_proof.verify(header.outbound[batch.destination])
+        self.signed_header.verify(genesis)
+        return Verified(self.batch_with_proof.message(), "sent, outcome not shown")
 
 
 @dataclass(frozen=True)
@@ -93,11 +93,13 @@ class Settled:
 
     def message(self) -> Message:
         """Unverified."""
-        return self.certified.delivery.run.messages[0]
+        return self.certified.delivery.batch.messages[0]
 
     def verify(self, genesis: Genesis) -> Verified:
-        excerpt = Excerpt(self.certified.delivery.run, self.certified.delivery.proof)
-        outcome = BoundReceipt(excerpt, self.receipt).verify(genesis)
+        batch_with_proof = BatchWithProof(
+            self.certified.delivery.batch, self.certified.delivery.proof
+        )
+        outcome = BoundReceipt(batch_with_proof, self.receipt).verify(genesis)
         message = self.certified.verify(genesis)
         if outcome is None:
             require(self.refund is None, "WrongRefund", "a refund of what did not fail")
@@ -106,8 +108,10 @@ class Settled:
         if self.refund is not None:
             refused = self.refund.verify(genesis)
             has_arrived = refused is None or REASONS[refused.reason] == "Suspended"
-            is_due = self.refund.excerpt.message() == _refund_of(message, outcome)
-            require(has_arrived and is_due, "WrongRefund", self.refund.excerpt.message().id)
+            is_due = self.refund.batch_with_proof.message() == _refund_of(message, outcome)
+            require(
+                has_arrived and is_due, "WrongRefund", self.refund.batch_with_proof.message().id
+            )
             if refused is not None:
                 return Verified(message, "failed, refund in suspense", reason)
             return Verified(message, "failed and refunded", reason)
@@ -122,7 +126,7 @@ class Certified:
 
     def message(self) -> Message:
         """Unverified."""
-        return self.certified.delivery.run.messages[0]
+        return self.certified.delivery.batch.messages[0]
 
     def verify(self, genesis: Genesis) -> Verified:
         return Verified(self.certified.verify(genesis), "sent, outcome not shown")

@@ -9,10 +9,10 @@ from typing import Annotated
 
 from .delivery import MessageId
 from .encoding import U8, U16, U32, U64, U128, AtMost, Digest, encode
-from .finality import Finality
 from .genesis import Genesis
-from .refusal import require
+from .header import SignedHeader
 from .tree import RangeProof, Span, TreeHead, leaf
+from .verify_error import require
 
 
 @dataclass(frozen=True)
@@ -233,15 +233,15 @@ Entry = (
 
 @dataclass(frozen=True)
 class Receipt:
-    finality: Finality
+    signed_header: SignedHeader
     index: U64
     entry: Entry
     path: RangeProof
 
     def verify(self, genesis: Genesis, ledger: int) -> Entry:
         """The entry, which is final on `ledger`. What it is about is for the caller to see."""
-        header = self.finality.header
+        header = self.signed_header.header
         require(header.ledger == ledger, "WrongLedger", header.ledger)
         self.path.verify(header.entries, self.index, [leaf(encode(self.entry, Entry))])
-        self.finality.verify(genesis)
+        self.signed_header.verify(genesis)
         return self.entry

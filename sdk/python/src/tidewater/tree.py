@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from .encoding import U64, AtMost, Digest, sha256
-from .refusal import require
+from .verify_error import require
 
 Consistency = Annotated[tuple[Digest, ...], AtMost(65)]
 

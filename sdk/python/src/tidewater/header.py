@@ -35,7 +35,7 @@ class Header:
 
 
 @dataclass(frozen=True)
-class Finality:
+class SignedHeader:
     header: Header
     signatures: Approvals
 

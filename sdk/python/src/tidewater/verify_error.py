@@ -1,7 +1,7 @@
-"""Bad input is a refusal, under the name that docs/protocol.md gives it."""
+"""The error for invalid input, with the name that docs/protocol.md gives it."""
 
 
-class Refusal(Exception):
+class VerifyError(Exception):
     """Some bytes do not prove what they claim. `reason` is a name such as `WrongRoot`."""
 
     def __init__(self, reason: str, detail: object) -> None:
@@ -11,4 +11,4 @@ class Refusal(Exception):
 
 def require(holds: bool, reason: str, detail: object) -> None:
     if not holds:
-        raise Refusal(reason, detail)
+        raise VerifyError(reason, detail)
