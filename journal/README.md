@@ -32,6 +32,7 @@ Each begins with a summary.
 | [What sources share in a validator](source-isolation.md) | current |
 | [Consistency proofs after pruning](consistency-archive.md) | current |
 | [A validator's log that was zeroed](zeroed-logs.md) | current |
+| [One write-ahead log](one-write-ahead-log.md) | current |
 
 ## Changing the committee
 

@@ -206,7 +206,7 @@ impl Eq for Committee {}
 
 impl fmt::Debug for Committee {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Committee({:?}, {} seats)", self.digest(), self.len())
+        write!(f, "Committee({:?}, {} members)", self.digest(), self.len())
     }
 }
 

@@ -60,7 +60,8 @@ pub struct ProposalFile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Approval {
-    seat: ValidatorIndex,
+    #[serde(rename = "seat")]
+    signer: ValidatorIndex,
     signature: CompactSignature,
 }
 
@@ -104,23 +105,23 @@ impl ProposalFile {
         current: &Committee,
         key: &VoteKey,
     ) -> Result<ValidatorIndex, ProposalError> {
-        let seat = current.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
+        let signer = current.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
         let digest = self.proposal(genesis, current)?.digest(self.network);
         let digest = ApprovedProposal::approval_digest(digest, self.expires_ms);
         self.approvals.retain(|it| {
             let verified =
-                it.signature.expand().and_then(|by| current.verify(&digest, [it.seat], &by));
-            it.seat != seat && verified.is_ok()
+                it.signature.expand().and_then(|by| current.verify(&digest, [it.signer], &by));
+            it.signer != signer && verified.is_ok()
         });
-        self.approvals.push(Approval { seat, signature: key.sign(&digest).compact() });
-        self.approvals.sort_by_key(|it| it.seat);
-        self.approvals.dedup_by_key(|it| it.seat);
-        Ok(seat)
+        self.approvals.push(Approval { signer, signature: key.sign(&digest).compact() });
+        self.approvals.sort_by_key(|it| it.signer);
+        self.approvals.dedup_by_key(|it| it.signer);
+        Ok(signer)
     }
 
     /// The members that the file says have approved.
     pub fn approvers(&self) -> impl ExactSizeIterator<Item = ValidatorIndex> {
-        self.approvals.iter().map(|approval| approval.seat)
+        self.approvals.iter().map(|approval| approval.signer)
     }
 
     /// The proposal, if it is sound for the `current` committee.
@@ -140,10 +141,10 @@ impl ProposalFile {
         genesis: &Genesis,
         current: &Committee,
     ) -> Result<ApprovedProposal, VerifyError> {
-        let signed = self.approvals.iter().map(|it| Ok((it.seat, it.signature.expand()?)));
+        let signed = self.approvals.iter().map(|it| Ok((it.signer, it.signature.expand()?)));
         let signed = signed.collect::<Result<Vec<_>, VerifyError>>()?;
         let approvals =
-            QuorumSignature::aggregate(current, signed.iter().map(|(seat, it)| (*seat, it)))?;
+            QuorumSignature::aggregate(current, signed.iter().map(|(signer, it)| (*signer, it)))?;
         let (proposal, expires_ms) = (self.proposal(genesis, current)?, self.expires_ms);
         let approved = ApprovedProposal { proposal, expires_ms, approvals };
         approved.verify(genesis, current).map(|()| approved)

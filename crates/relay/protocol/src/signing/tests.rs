@@ -87,7 +87,7 @@ fn a_skipped_height_of_the_current_epoch_is_signed_but_no_handover_below_a_vote_
 }
 
 #[test]
-fn a_late_handover_is_declined_once_its_epochs_last_vote_is_forgotten() {
+fn a_late_handover_is_not_signed_once_its_epochs_last_vote_is_forgotten() {
     let (mut history, (rival, _)) = (SigningHistory::default(), offer(2, 0, true, b"ba"));
     history.insert(offer(1, 0, false, b"a").0);
     for epoch in 1..=SigningHistory::EPOCHS as u64 {
@@ -109,7 +109,7 @@ fn exactly_the_window_is_remembered_and_nothing_of_an_earlier_era() {
 }
 
 #[test]
-fn a_late_handover_is_declined_if_its_lane_is_longer_than_in_the_next_epoch() {
+fn a_late_handover_is_not_signed_if_its_lane_is_longer_than_in_the_next_epoch() {
     let mut history = SigningHistory::default();
     history.insert(offer(3, 1, false, b"a").0);
     assert_eq!(history.check(&offer(2, 0, true, b"a").0, &[]), Ok(()));

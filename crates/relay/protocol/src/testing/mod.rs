@@ -146,7 +146,7 @@ pub fn certify_by(
     let votes: Vec<_> =
         signers.into_iter().map(|signer| vote(checkpoint, committee, signer)).collect();
     let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
-    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
+    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a member")
 }
 
 /// The batch vote of member `signer`, for a batch that holds `others` after `checkpoint`.
@@ -173,7 +173,7 @@ pub fn certify_in_batches(
         |signer| batch_vote(checkpoint, &others[..usize::from(signer % 3)], committee, signer);
     let votes: Vec<_> = signers.into_iter().map(vote).collect();
     let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
-    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a seat")
+    Certificate::from_votes(checkpoint.clone(), committee, votes).expect("a member")
 }
 
 /// The signed header of the first three replicas.

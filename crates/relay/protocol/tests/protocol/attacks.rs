@@ -209,7 +209,7 @@ fn a_front_runner_with_one_message_wastes_nothing_of_a_full_delivery() {
 }
 
 #[test]
-fn a_verified_delivery_is_admitted_on_its_own_lane_only() {
+fn a_verified_delivery_is_accepted_on_its_own_lane_only() {
     let honest = Target::new().honest;
     let certified = honest.certificate.verify(&NET.genesis.committee).unwrap();
     let mut other = LightClient::new(&NET.genesis, Lane { destination: LedgerId(2), ..LANE });

@@ -25,7 +25,7 @@ fn one_ed25519_signature_holds_only_for_its_key_tag_and_message() {
 }
 
 #[test]
-fn a_proposal_is_approved_only_by_the_sitting_quorum_and_only_as_it_was_signed() {
+fn a_proposal_is_approved_only_by_the_current_quorum_and_only_as_it_was_signed() {
     let (genesis, next) = (Testnet::new(4, 2).genesis, committee(1..5));
     let current = &genesis.committee;
     let approved_by = |next: &Committee, signers| {
@@ -43,7 +43,7 @@ fn a_proposal_is_approved_only_by_the_sitting_quorum_and_only_as_it_was_signed()
 }
 
 #[test]
-fn a_genesis_with_any_one_flaw_is_refused() {
+fn a_genesis_with_any_one_flaw_is_rejected() {
     let genesis = Testnet::new(4, 2).genesis;
     assert_eq!(genesis.check(), Ok(()));
     assert!(changed(&genesis, |it| it.min_committee = 5).check().is_err());
@@ -82,7 +82,7 @@ fn deliveries_of_other_messages_or_under_other_certificates_have_other_ids() {
 }
 
 #[test]
-fn an_excerpt_shows_the_tree_before_it_and_gives_a_message_only_if_it_holds_no_other() {
+fn a_proved_batch_shows_the_tree_before_it_and_gives_a_message_only_if_it_holds_no_other() {
     let source = source(&Testnet::new(4, 2), 7);
     let (tree, batch) = (source.tree(TO), source.batch(TO, 3..5, 7));
     let before = tree.head_at(3).zip(ConsistencyProof::build(tree, 3, 7));
@@ -119,7 +119,7 @@ fn appending_a_subtree_is_appending_its_leaves() {
 fn evidence_is_about_the_first_checkpoint_that_validators_signed() {
     let mut source = Testnet::new(4, 2).source(TO);
     let [low, high] = [(); 2].map(|()| source.cut());
-    let attest = |header: &Header, is_finality| match is_finality {
+    let attest = |header: &Header, is_header| match is_header {
         true => Attestation::from(testing::finalize(header)),
         false => source.certify(&header.checkpoint()).into(),
     };

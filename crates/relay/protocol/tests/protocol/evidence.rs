@@ -14,7 +14,7 @@ use crate::fixtures::{TO, changed, forge, indices, send, source};
 static NET: LazyLock<Testnet> = LazyLock::new(network);
 
 /// Verifies the evidence from its bytes, as a third party would.
-fn convict(
+fn verify_evidence(
     a: impl Into<Attestation>,
     b: impl Into<Attestation>,
     handovers: &[Handover],
@@ -33,7 +33,7 @@ fn convict(
 }
 
 #[test]
-fn nothing_in_an_honest_history_convicts_anyone() {
+fn nothing_in_an_honest_history_is_evidence() {
     let mut source = source(&NET, 3);
     let (mut attestations, mut handovers, mut batches) =
         (Vec::<Attestation>::new(), vec![], vec![]);
@@ -57,20 +57,20 @@ fn nothing_in_an_honest_history_convicts_anyone() {
     attestations.extend(handovers.iter().map(Handover::attestation));
     for (i, a) in attestations.iter().enumerate() {
         for b in &attestations[i..] {
-            assert_eq!(convict(a.clone(), b.clone(), &handovers, &batches), None);
+            assert_eq!(verify_evidence(a.clone(), b.clone(), &handovers, &batches), None);
         }
     }
 }
 
 #[test]
-fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover() {
+fn a_retired_committee_at_its_successors_height_is_exposed_by_its_own_handover() {
     let mut source = source(&NET, 3);
     let mut lingering = forge(&source, 1);
     let handovers = [source.hand_over(&committee(10..14)), source.hand_over(&committee(20..24))];
     lingering.header.height = source.header.height;
     let (truth, lie) = (source.cut().checkpoint(), lingering.cut().checkpoint());
     let lie = certify_by(&lie, &NET.genesis.committee, 2..7);
-    let verified = convict(source.certify(&truth), lie, &handovers, &[]).unwrap();
+    let verified = verify_evidence(source.certify(&truth), lie, &handovers, &[]).unwrap();
     assert_eq!(
         (verified.conflict(), indices(&verified)),
         (&ConflictKind::PastHandover, vec![2, 3, 4])
@@ -78,13 +78,14 @@ fn a_retired_committee_at_its_successors_height_is_convicted_by_its_own_handover
 }
 
 #[test]
-fn two_committees_for_one_epoch_convict_the_committee_that_named_both() {
+fn two_committees_for_one_epoch_expose_the_committee_that_named_both() {
     let mut source = source(&NET, 3);
     let mut fork = source.clone();
     let usurpers = committee(100..104);
     let handovers = [source.hand_over(&committee(10..14)), fork.hand_over(&usurpers)];
     let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
-    let verified = convict(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
+    let verified =
+        verify_evidence(source.certify(&truth), fork.certify(&lie), &handovers, &[]).unwrap();
     assert_eq!((verified.epoch(), verified.freezes()), (Epoch(0), true));
     assert!(
         verified
@@ -102,22 +103,26 @@ fn a_forged_handover_is_disputed_by_the_sources_next_header() {
     let accepted = fork.cut().checkpoint();
     source.header.height = Height(50);
     let quiet = changed(&source.cut(), |header| header.is_checkpoint = false);
-    let verified = convict(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
+    let verified =
+        verify_evidence(fork.certify(&accepted), finalize(&quiet), &forged, &[]).unwrap();
     assert_eq!((indices(&verified), verified.offence()), (vec![], Offence::Dispute));
 }
 
 #[test]
-fn a_forgery_at_a_far_height_is_convicted_as_soon_as_the_source_contradicts_it() {
+fn a_forgery_at_a_far_height_is_exposed_as_soon_as_the_source_contradicts_it() {
     let mut source = source(&NET, 3);
     let mut fork = forge(&source, 100);
     fork.header.height = Height(u64::MAX - 1);
     let checkpoint = fork.cut().checkpoint();
     let Delivery { certificate, batch } = fork.delivery(&checkpoint, TO, 3..103);
     let so_far = [batch.clone(), source.batch(TO, 0..3, 3)];
-    assert_eq!(convict(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
+    assert_eq!(verify_evidence(certificate.clone(), finalize(&source.cut()), &[], &so_far), None);
 
     let conflict = |header: &Header, batches: &[BatchWithProof]| {
-        convict(certificate.clone(), finalize(header), &[], batches).unwrap().conflict().clone()
+        verify_evidence(certificate.clone(), finalize(header), &[], batches)
+            .unwrap()
+            .conflict()
+            .clone()
     };
     let mut busy_elsewhere = source.clone();
     busy_elsewhere.send(LedgerId(2), b"anything");
@@ -138,11 +143,14 @@ fn a_second_header_for_a_certified_height_freezes_its_source_and_names_no_valida
     let founders = &NET.genesis.committee;
     let header = source(&NET, 3).cut();
     let second = finalize_by(&changed(&header, |header| header.time_ms += 1), 1..4);
-    assert_eq!(convict(vote(&header.checkpoint(), founders, 6), second.clone(), &[], &[]), None);
+    assert_eq!(
+        verify_evidence(vote(&header.checkpoint(), founders, 6), second.clone(), &[], &[]),
+        None
+    );
 
     let dispute =
-        convict(certify(&header.checkpoint(), founders), second.clone(), &[], &[]).unwrap();
-    let fork = convict(finalize(&header), second, &[], &[]).unwrap();
+        verify_evidence(certify(&header.checkpoint(), founders), second.clone(), &[], &[]).unwrap();
+    let fork = verify_evidence(finalize(&header), second, &[], &[]).unwrap();
     assert_eq!([dispute.offence(), fork.offence()], [Offence::Dispute, Offence::Fork]);
     assert!(dispute.replicas().is_empty());
     assert_eq!(fork.replicas().iter().map(|(index, _)| *index).collect::<Vec<_>>(), [1, 2]);
@@ -153,7 +161,7 @@ fn a_second_header_for_a_certified_height_freezes_its_source_and_names_no_valida
 }
 
 #[test]
-fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_passes_it() {
+fn a_handover_at_a_height_that_never_comes_is_exposed_once_the_sources_clock_passes_it() {
     let mut source = source(&NET, 3);
     let mut fork = source.clone();
     (fork.header.height, fork.header.time_ms) = (Height(1 << 60), 2000);
@@ -161,7 +169,7 @@ fn a_handover_at_a_height_that_never_comes_is_convicted_once_the_sources_clock_p
     let mut at = |time_ms| {
         source.header.time_ms = time_ms;
         let truth = source.cut().checkpoint();
-        convict(forged.clone(), source.certify(&truth), &[], &[])
+        verify_evidence(forged.clone(), source.certify(&truth), &[], &[])
     };
     assert_eq!(at(2000), None);
     let verified = at(2001).unwrap();
@@ -202,7 +210,9 @@ fn a_forged_committee_cannot_put_an_honest_name_on_a_guilty_key() {
         let sign = |c: &Checkpoint| {
             Vote::sign(c.clone(), ValidatorIndex(signer), &testing::vote_key(number))
         };
-        convict(sign(&one), sign(&other), &handovers, &[]).unwrap().offenders()[0].name.clone()
+        verify_evidence(sign(&one), sign(&other), &handovers, &[]).unwrap().offenders()[0]
+            .name
+            .clone()
     };
     assert_eq!(named(0, 100), format!("key/{:.16}", member(100).key));
     assert_eq!(named(1, 0), "validator/0");
@@ -213,15 +223,17 @@ fn evidence_freezes_only_its_own_source_and_only_against_more_than_f() {
     let founders = &NET.genesis.committee;
     let one = source(&NET, 1).cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
-    let single = convict(certify(&one, founders), vote(&other, founders, 0), &[], &[]).unwrap();
-    let many = convict(certify(&one, founders), certify(&other, founders), &[], &[]).unwrap();
+    let single =
+        verify_evidence(certify(&one, founders), vote(&other, founders, 0), &[], &[]).unwrap();
+    let many =
+        verify_evidence(certify(&one, founders), certify(&other, founders), &[], &[]).unwrap();
     let mut client = LightClient::new(&NET.genesis, LANE);
     assert!(!client.freeze(&single) && client.freeze(&many) && client.is_frozen());
     assert!(!LightClient::new(&NET.genesis, Lane { source: LedgerId(2), ..LANE }).freeze(&many));
 }
 
 #[test]
-fn exactly_f_culprits_freeze_nothing() {
+fn exactly_f_offenders_freeze_nothing() {
     let net = Testnet::new(4, 2);
     let one = source(&net, 1).cut().checkpoint();
     let other = changed(&one, |checkpoint| checkpoint.block = Digest::default());
@@ -249,7 +261,7 @@ proptest! {
         // The longer lane is at the greater height, so that only the messages reveal the forgery.
         if lies > truths { &mut fork } else { &mut source }.cut();
         let (truth, lie) = (source.cut().checkpoint(), fork.cut().checkpoint());
-        let verified = convict(source.certify(&truth), fork.certify(&lie), &[], &batches).unwrap();
+        let verified = verify_evidence(source.certify(&truth), fork.certify(&lie), &[], &batches).unwrap();
         let diverge = matches!(verified.conflict(), ConflictKind::LanesDiverge { .. });
         prop_assert!(diverge && verified.freezes());
     }
@@ -258,7 +270,7 @@ proptest! {
 /// An accuser chooses the kind of conflict, so every kind must fail on honest checkpoints, even
 /// identical ones.
 #[test]
-fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
+fn no_conflict_that_an_accuser_can_name_holds_between_true_certificates() {
     let mut source = source(&NET, 3);
     let certificates = [0, 0, 2].map(|count| {
         send(&mut source, count);
@@ -267,7 +279,7 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
     });
     let whole =
         Prefix { root: source.tree(TO).head_at(3).unwrap().root, proof: Default::default() };
-    let clashes = [
+    let conflicts = [
         ConflictKind::SameHeight,
         ConflictKind::PastHandover,
         ConflictKind::TimeFell,
@@ -282,7 +294,7 @@ fn no_clash_that_an_accuser_can_name_holds_between_true_certificates() {
         },
     ];
     for (a, b) in certificates.iter().flat_map(|a| certificates.iter().map(move |b| (a, b))) {
-        for conflict in clashes.clone() {
+        for conflict in conflicts.clone() {
             let (first, second) = (a.clone().into(), b.clone().into());
             let committee = Some(NET.genesis.committee.clone());
             let accusation = Evidence { first, second, conflict, committee };
@@ -309,7 +321,7 @@ fn an_offence_is_told_apart_by_its_source_and_committee_and_not_by_its_height() 
 }
 
 #[test]
-fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_refused() {
+fn evidence_about_no_ledger_or_with_another_number_of_lanes_is_rejected() {
     let current = &NET.genesis.committee;
     let truth = source(&NET, 3).cut().checkpoint();
     let verdict = |pair: [&Checkpoint; 2]| {

@@ -49,7 +49,7 @@ pub fn name(error: &VerifyError) -> String {
 
 /// The indices of the offenders that the evidence names.
 pub fn indices(verified: &VerifiedEvidence) -> Vec<u16> {
-    verified.offenders().iter().map(|culprit| culprit.signer.0).collect()
+    verified.offenders().iter().map(|offender| offender.signer.0).collect()
 }
 
 /// A committee decoded from `members`, whose possession has not been checked.

@@ -167,7 +167,7 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
 }
 
 #[test]
-fn one_ledgers_recovery_seats_no_committee_for_another() {
+fn one_ledgers_recovery_installs_no_committee_for_another() {
     let net = Testnet::new(4, 2);
     let chain = Chain::from(net.source(TO).recover(&committee(10..14)));
     assert!(EpochState::from_chain(&net.genesis, TO, &chain).is_ok());

@@ -218,17 +218,17 @@ fn play_seeds(validators: u16, seeds: std::ops::Range<u64>, faulty_steps: u32) {
 }
 
 #[test]
-fn four_with_a_liar_decide_on_exactly_one_of_two_rivals() {
+fn four_with_a_byzantine_member_decide_on_exactly_one_of_two_proposals() {
     play_seeds(4, 0..150, 60);
 }
 
 #[test]
-fn seven_with_two_liars_decide_on_exactly_one_of_two_rivals() {
+fn seven_with_two_byzantine_members_decide_on_exactly_one_of_two_proposals() {
     play_seeds(7, 0..30, 60);
 }
 
 #[test]
-fn forty_with_thirteen_liars_decide_on_exactly_one_of_two_rivals() {
+fn forty_with_thirteen_byzantine_members_decide_on_exactly_one_of_two_proposals() {
     play_seeds(40, 0..2, 12);
 }
 
@@ -245,7 +245,7 @@ fn expiring(genesis: &Genesis, approved: &ApprovedProposal, expires_ms: u64) -> 
 
 /// A lock on the expired proposal must not keep anybody from deciding.
 #[test]
-fn exactly_one_rival_is_decided_though_the_other_expires_at_any_moment() {
+fn exactly_one_proposal_is_decided_though_the_other_expires_at_any_moment() {
     let genesis = genesis(4);
     let [first, second] = rivals(&genesis);
     for seed in 0..120 {
@@ -279,7 +279,7 @@ fn confer(members: &mut [Honest], steps: std::ops::Range<u32>) {
 }
 
 #[test]
-fn an_expired_proposal_is_not_decided_and_blocks_neither_a_rival_nor_its_own_renewal() {
+fn an_expired_proposal_is_not_decided_and_blocks_neither_another_nor_its_own_renewal() {
     let genesis = genesis(4);
     let [abandoned, rival] = rivals(&genesis);
     for next in [&rival, &abandoned] {
@@ -345,7 +345,7 @@ fn the_deadline_for_erasure_runs_from_the_decision_and_across_restarts() {
 }
 
 #[test]
-fn a_liars_invalid_signature_spoils_no_quorum() {
+fn a_byzantine_members_invalid_signature_spoils_no_quorum() {
     let genesis = genesis(4);
     let ([proposal, _], current) = (rivals(&genesis), &genesis.committee);
     let digest = proposal.proposal.digest(genesis.network);

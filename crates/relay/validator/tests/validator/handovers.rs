@@ -28,7 +28,7 @@ fn a_handover_and_a_later_height_of_its_epoch_are_never_both_signed() {
 }
 
 #[test]
-fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_from_its_new_seat() {
+fn an_empty_disk_signs_the_handover_that_it_owes_and_then_the_tip_in_its_new_committee() {
     let (mut history, mut core, _) = start();
     history.hand_over(committee(1..5));
     let tip = (0..50).map(|_| history.send("a")).last().unwrap();
@@ -187,7 +187,7 @@ fn a_recovery_frees_a_validator_from_a_losing_fork_and_from_a_handover_that_nobo
 }
 
 #[test]
-fn governors_cannot_seat_a_committee_that_its_members_operators_have_not_adopted() {
+fn governors_cannot_install_a_committee_that_its_members_operators_have_not_adopted() {
     let (mut history, mut core, _) = start();
     let (committee, addresses) = (committee([1, 5, 6, 7]), testing::addresses(&committee(0..4)));
     history.recover(committee.clone(), addresses.clone());
@@ -285,7 +285,7 @@ fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
 }
 
 #[test]
-fn a_roster_keeps_no_handover_of_a_committee_off_its_chain_until_that_is_adopted() {
+fn a_committee_history_keeps_no_handover_of_a_committee_off_its_chain_until_that_is_adopted() {
     let genesis = genesis(4);
     let (anchor, handovers) = puppet_history(&genesis);
     let mut committees = CommitteeHistory::new(genesis.clone(), SOURCE);
@@ -344,7 +344,7 @@ fn a_chain_from_an_anchor_reads_the_handovers_that_lead_to_it_and_serves_none_of
 }
 
 #[test]
-fn a_signer_goes_back_to_no_shorter_chain_and_to_no_roster_with_fewer_handovers() {
+fn a_signer_goes_back_to_no_shorter_chain_and_to_no_committee_history_with_fewer_handovers() {
     let (mut history, mut core, _) = start();
     let (chain, committees) = (history.chain(), history.committees());
     history.hand_over(committee(1..5));

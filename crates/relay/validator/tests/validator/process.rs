@@ -251,14 +251,14 @@ async fn the_whole_committee_is_replaced_in_two_steps_and_erases_its_keys() {
 }
 
 #[tokio::test]
-async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
+async fn two_votes_of_one_validator_become_evidence_in_an_aggregator() {
     let site = NetworkDir::new();
     let fork = Ledger::new(site.ledgers[0].history.borrow().clone());
     fork.grow(|history| history.send("false"));
     // The certificate shows that the aggregator has the vote of each of these three.
-    let ([_, _, liar], mut subscription) = (site.start([0, 1, 3]), site.subscribe());
+    let ([_, _, byzantine_member], mut subscription) = (site.start([0, 1, 3]), site.subscribe());
     await_certificate(&mut subscription, &site.send(1)).await;
-    stop(liar).await;
+    stop(byzantine_member).await;
     std::fs::remove_dir_all(site.config(3).data).unwrap();
     let _liar = site.start_on(3, vec![Arc::new(fork), Arc::new(site.ledgers[1].clone())]);
     let evidence = loop {
@@ -268,8 +268,8 @@ async fn two_votes_of_one_validator_become_evidence_in_a_follower() {
             break it;
         }
     };
-    let conviction = evidence.verify(&site.genesis).unwrap();
-    assert!(conviction.offenders().iter().map(|culprit| culprit.signer).eq([ValidatorIndex(3)]));
+    let verified = evidence.verify(&site.genesis).unwrap();
+    assert!(verified.offenders().iter().map(|offender| offender.signer).eq([ValidatorIndex(3)]));
 }
 
 /// The source certifies a handover to members 1 to 4, and a checkpoint after it if `goes_on`. Then
@@ -308,13 +308,13 @@ async fn a_recovery_follows_a_fork(goes_on: bool, ordered: std::ops::Range<usize
 }
 
 #[tokio::test]
-async fn running_validators_and_followers_give_up_a_losing_branchs_committee_for_that_of_a_recovery()
+async fn running_validators_and_aggregators_give_up_a_losing_branchs_committee_for_that_of_a_recovery()
  {
     a_recovery_follows_a_fork(true, 2..6).await;
 }
 
 #[tokio::test]
-async fn a_recovery_is_learned_though_it_seats_the_same_committee_as_the_losing_branch() {
+async fn a_recovery_is_learned_though_it_installs_the_same_committee_as_the_losing_branch() {
     a_recovery_follows_a_fork(false, 1..5).await;
 }
 
@@ -346,7 +346,8 @@ async fn a_validator_signs_nothing_for_being_told_that_proofs_are_pruned_even_af
 }
 
 #[tokio::test]
-async fn governors_who_name_a_validator_many_times_do_not_use_up_a_followers_connections_to_it() {
+async fn governors_who_name_a_validator_many_times_do_not_use_up_an_aggregators_connections_to_it()
+{
     let site = NetworkDir::new();
     let honest = &site.members[0];
     let alias = |number| {

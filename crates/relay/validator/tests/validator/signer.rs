@@ -23,7 +23,7 @@ fn one_height_gets_one_checkpoint_even_after_a_power_cut() {
 }
 
 #[test]
-fn a_longer_fork_is_declined_for_want_of_a_proof() {
+fn a_longer_fork_is_not_signed_for_want_of_a_proof() {
     let (mut history, mut core, _) = start();
     let mut fork = history.clone();
     let signed = history.send("a");
@@ -93,7 +93,7 @@ fn a_block_that_is_not_a_checkpoint_is_not_signed() {
 
 /// Regression test for a failure that is known from BEEFY.
 #[test]
-fn with_thirteen_silent_all_others_restart_between_journal_and_send_and_still_certify() {
+fn with_thirteen_silent_all_others_restart_between_log_and_send_and_still_certify() {
     let genesis = genesis(40);
     let tip = History::new(&genesis, SOURCE).send("a");
     let mut aggregator = VoteAggregator::new(&genesis, SOURCE, Epoch(0), genesis.committee.clone());
@@ -112,7 +112,7 @@ fn with_thirteen_silent_all_others_restart_between_journal_and_send_and_still_ce
 }
 
 #[test]
-fn one_signature_covers_a_whole_batch_and_all_of_it_is_journalled() {
+fn one_signature_covers_a_whole_batch_and_all_of_it_is_logged() {
     let (mut history, mut core, disk) = start();
     let first = history.send("a");
     let (forked, second) = (history.clone().send("c"), history.send("b"));

@@ -59,7 +59,7 @@ fn what_a_killed_process_left_unsynced_is_synced_before_it_is_believed() {
 }
 
 #[test]
-fn damage_before_the_last_record_is_refused() {
+fn damage_before_the_last_record_is_rejected() {
     let (genesis, disk) = (genesis(4), Disk::new());
     let mut history = History::new(&genesis, SOURCE);
     let mut core = TestValidator::start(&genesis, 0, &disk);
@@ -81,7 +81,7 @@ fn damage_before_the_last_record_is_refused() {
 }
 
 #[test]
-fn two_processes_cannot_share_a_journal() {
+fn two_processes_cannot_share_a_log() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("journal");
     let _first = VoteLog::open_file(&path, &genesis(4)).unwrap();

@@ -78,7 +78,7 @@ fn batch_votes_that_were_verified_vouch_for_no_other_bytes() {
 /// Otherwise a forged committee could sign in an honest validator's name, and evidence would accuse
 /// that validator.
 #[test]
-fn an_honest_key_cannot_be_seated_with_anothers_batch_key() {
+fn an_honest_key_cannot_join_with_anothers_batch_key() {
     let (honest, attacker) = (testing::member(0), vote_key(99));
     assert!(Committee::new(vec![honest.clone()]).is_ok());
     let framed = changed(&honest, |it| it.batch_key = attacker.batch_key().verifying_key());
@@ -96,7 +96,7 @@ fn an_honest_key_cannot_be_seated_with_anothers_batch_key() {
 }
 
 #[test]
-fn two_false_certificates_that_cancel_out_are_refused() {
+fn two_false_certificates_that_cancel_out_are_rejected() {
     let [mut first, mut second] = two_heights();
     let [CertificateSignature::Aggregate(a), CertificateSignature::Aggregate(b)] =
         [&mut first.signature, &mut second.signature]

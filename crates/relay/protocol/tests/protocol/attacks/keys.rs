@@ -32,7 +32,7 @@ fn one_vote_cannot_count_27_times() {
 }
 
 #[test]
-fn a_key_or_its_negation_cannot_take_a_second_seat() {
+fn a_key_or_its_negation_cannot_join_twice() {
     let first = member(0);
     let changes: [&dyn Fn(&mut ValidatorInfo); 3] =
         [&|m| m.batch_key = first.batch_key, &|m| m.key = first.key, &|m| {

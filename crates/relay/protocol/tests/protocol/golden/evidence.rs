@@ -26,7 +26,7 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         let replicas: Vec<_> = verified.replicas().iter().map(|(index, _)| index).collect();
         Ok(json!({
             "seats": indices(&verified),
-            "names": verified.offenders().iter().map(|culprit| &culprit.name).collect::<Vec<_>>(),
+            "names": verified.offenders().iter().map(|offender| &offender.name).collect::<Vec<_>>(),
             "replicas": replicas,
             "offence": verified.offence(),
             "freezes": verified.freezes(),

@@ -9,7 +9,7 @@ use super::{Cases, pin};
 use crate::fixtures::{changed, source};
 
 #[test]
-fn finality_proofs_keep_their_bytes_and_verdicts() {
+fn signed_headers_keep_their_bytes_and_verdicts() {
     let net = network();
     let mut cases = Cases::new(|bytes| {
         let proven = SignedHeader::from_bytes(bytes)?.verify(&net.genesis)?;
