@@ -13,9 +13,9 @@ pub struct MessageOutcome {
     /// The height of the destination's block.
     height: u64,
     time_ms: u64,
-    /// Why the message failed on the destination, if it did.
+    /// Why the destination refused the message, if it did.
     refused: Option<String>,
-    /// The message that refunds a failed transfer.
+    /// The message that refunds a refused transfer.
     refund: Option<MessageId>,
     /// The message that the contract sent in reply.
     reply: Option<MessageId>,
@@ -62,10 +62,7 @@ impl fmt::Display for MessageOutcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (ledger, height) = (self.message.lane.destination, self.height);
         match &self.refused {
-            Some(reason) => write!(
-                f,
-                "It failed on the destination, ledger {ledger}, at height {height}: {reason}."
-            ),
+            Some(reason) => write!(f, "Ledger {ledger} refused it at height {height}: {reason}."),
             None => write!(f, "Ledger {ledger} applied it at height {height}."),
         }?;
         self.fuel_burned.iter().try_for_each(|fuel| write!(f, " It burned {fuel} fuel."))?;

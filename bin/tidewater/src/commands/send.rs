@@ -1,7 +1,7 @@
 //! `tidewater send`: sends one message to an account on another ledger.
 //!
 //! The command returns once the message is final on its source. With `--wait`, it returns once a
-//! receipt proves the outcome of exactly that message, and fails if the message failed or was
+//! receipt proves the outcome of exactly that message, and fails if the message was refused or
 //! displaced.
 
 use std::path::PathBuf;

@@ -95,7 +95,6 @@ fn headline(target: &str, stage: Stage) -> String {
     let capitalized = target[..1].to_uppercase() + &target[1..];
     match stage {
         Stage::Unknown => format!("The stage of {target} is unknown."),
-        Stage::Refused => format!("{capitalized} failed on the destination."),
         _ => format!("{capitalized} is {}.", stage_name(stage)),
     }
 }

@@ -28,9 +28,9 @@ struct Row {
     /// The height at which the destination applied the forged message.
     height: Height,
     forged: Contents,
-    /// Why the forged message failed on the destination, if it did.
+    /// Why the destination refused the forged message, if it did.
     refused: Option<String>,
-    /// The refund that sent a failed forged message's value to the source.
+    /// The refund that sent a refused forged message's value to the source.
     refund: Option<MessageId>,
     displaced: Option<Contents>,
 }
@@ -121,8 +121,8 @@ impl fmt::Display for Row {
         writeln!(f, "\n{}, applied at height {height}", forged.message)?;
         writeln!(f, "  forged:    {}", words(forged))?;
         match (refused, refund) {
-            (Some(why), Some(refund)) => writeln!(f, "  failed:    {why}; refunded as {refund}")?,
-            (Some(why), None) => writeln!(f, "  failed:    {why}")?,
+            (Some(why), Some(refund)) => writeln!(f, "  refused:   {why}; refunded as {refund}")?,
+            (Some(why), None) => writeln!(f, "  refused:   {why}")?,
             (None, _) => {}
         }
         match displaced {
