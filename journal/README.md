@@ -172,3 +172,4 @@ Each begins with a summary.
 | --- | --- |
 | [Why fewer rules did not give fewer lines](size-after-fewer-rules.md) | current |
 | [Two binaries](two-binaries.md) | current |
+| [The host: what a ledger embeds](host.md) | current |
