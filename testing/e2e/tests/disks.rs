@@ -11,7 +11,7 @@ use std::process::Command;
 
 use driver::{OPENING_BALANCE, SMALL, Up, Workspace, eventually, play};
 use tidewater_deploy::Host;
-use tidewater_net::{NodeName, stored};
+use tidewater_net::{NodeName, checksummed_file};
 
 const VICTIM: &str = "ledger/0/0";
 
@@ -142,7 +142,7 @@ fn a_replica_that_cannot_write_stops_says_why_and_returns_when_there_is_room() {
 fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
     let workspace = Workspace::new();
     drop(workspace.up(SMALL));
-    let (host, newer) = (workspace.host(), stored::encode(99, &0u8));
+    let (host, newer) = (workspace.host(), checksummed_file::encode(99, &0u8));
     let network = fs::read_to_string(host.folder().join("network.toml")).unwrap();
     let network = network.replacen("version = 2", "version = 99", 1);
     let config = fs::read_to_string(host.folder().join("validator-1.toml")).unwrap();

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use driver::{OPENING_BALANCE, SMALL, Workspace, eventually};
 use serde_json::Value;
-use tidewater_net::{NodeName, stored};
+use tidewater_net::{NodeName, checksummed_file};
 use tidewater_protocol::SignedHeader;
 
 const REPLICAS: [&str; 4] = ["ledger/0/0", "ledger/0/1", "ledger/0/2", "ledger/0/3"];
@@ -44,7 +44,8 @@ fn restore_an_old_backup(workspace: &Workspace) {
     pay(workspace, 10);
     eventually(|| {
         let file = workspace.host().data(name("validator/0")).join("latest");
-        let saved: Vec<SignedHeader> = stored::read(&file, 1).unwrap().unwrap_or_default();
+        let saved: Vec<SignedHeader> =
+            checksummed_file::read(&file, 1).unwrap().unwrap_or_default();
         saved.first().is_some_and(|proof| proof.header.outbound[1].size == 2)
     });
     workspace.run("nodes stop ledger/0/0..3 validator/0..3");

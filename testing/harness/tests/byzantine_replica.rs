@@ -13,7 +13,7 @@ use tidewater_ledger_rpc::pb::{
     validator_client::ValidatorClient,
 };
 use tidewater_net::{
-    Dialer, NodeName, Resumed, async_trait, keyfile, listen, resume, serve,
+    Dialer, NodeName, StreamEvent, async_trait, keyfile, listen, reconnect, serve,
     tonic::{Request, Response, Status, Streaming, service::Routes},
 };
 use tidewater_protocol::{
@@ -120,15 +120,15 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     let routes = Routes::new(RelayServer::new(ByzantineReplica(served.into())));
     let config = Config::load(host.config(NodeName::Validator(0))).unwrap();
     let (sources, _) = connect_all(network, &config.dialer().unwrap(), 0);
-    let validator = network.description().validators[0].contact();
+    let validator = network.file().validators[0].contact();
     let client = ValidatorClient::new(Dialer::anonymous().channel(&validator));
-    let mut votes = resume(move || {
+    let mut votes = reconnect(move || {
         let mut client = client.clone();
         async move { client.votes(pb::VotesRequest::default()).await }
     });
     let first_vote = async {
         loop {
-            if let Some(Resumed::Item(mut batch)) = votes.next().await {
+            if let Some(StreamEvent::Item(mut batch)) = votes.next().await {
                 break Vote::from_bytes(batch.votes.remove(0)).unwrap();
             }
         }

@@ -6,7 +6,7 @@ use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 use tidewater_harness::load::{Composer, GovernorSettings, Options, Schedule};
 use tidewater_harness::{scenario::Scenario, seed::Seed};
 use tidewater_ledger_state::*;
-use tidewater_net::{Description, LedgerEntry, Network, Parameters, ReplicaEntry, ValidatorEntry};
+use tidewater_net::{LedgerEntry, Network, NetworkFile, Parameters, ReplicaEntry, ValidatorEntry};
 use tidewater_protocol::{Budget, Digest, LedgerId, SigningKey, testing::Testnet};
 
 /// The longest time between two blocks that take transactions, on a busy ledger.
@@ -25,7 +25,7 @@ fn network(ledgers: u16) -> Network {
         governor_quorum: keys.governor_quorum,
         replicas: keys.replicas.iter().map(replica).collect(),
     });
-    let description = Description {
+    let description = NetworkFile {
         clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),

@@ -57,7 +57,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         "  {:<32} secret: the funded accounts and the governors",
         format!("{dir}/faucet")
     )?;
-    let parameters = network_dir.network().description().parameters;
+    let parameters = network_dir.network().file().parameters;
     let cap = parameters.limits.cap;
     writeln!(
         text,

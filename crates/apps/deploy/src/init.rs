@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use tidewater_net::{
-    Description, LedgerEntry, Network, NodeName, ReplicaEntry, ValidatorEntry, keyfile,
+    LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry, keyfile,
 };
 use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
 
@@ -58,7 +58,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         let own = replicas.range(NodeName::Replica(id, 0)..=NodeName::Replica(id, u16::MAX));
         create_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
-    let network = Network::new(Description {
+    let network = Network::new(NetworkFile {
         relayers,
         clients: vec![faucet.client().verifying_key()],
         parameters: topology.parameters,

@@ -1,15 +1,15 @@
-//! A caller's key and its signature, sent as the server name of its first TLS message.
+//! The caller hint: a caller's key and signature, sent as the TLS server name (SNI).
 //!
-//! A server learns a caller's identity only at the end of a handshake, and strangers can fill the
-//! queue for those. A listed key that names itself here gets a queue of its own. That is all it gets:
-//! whoever overhears the name can repeat it, so only the handshake authenticates.
+//! A server learns a caller's identity only at the end of a handshake, and unauthenticated clients
+//! can fill the queue of handshakes. A listed key that sends a hint gets its own queue, and nothing
+//! more: an eavesdropper can replay the hint, so only the handshake authenticates.
 
 use rustls::pki_types::ServerName;
 use tidewater_protocol::{Signature, SigningKey, VerifyingKey};
 
 const TAG: &str = "tidewater/caller/1";
 const SUFFIX: &str = ".tidewater";
-/// The bytes in each label of the name, which has room for 63 digits.
+/// The bytes in each DNS label of the name. A label has room for 63 hexadecimal digits.
 const LABEL_BYTES: usize = 24;
 
 /// The name under which `caller` calls `server`: its key and signature, in hexadecimal.
@@ -19,7 +19,7 @@ pub(crate) fn server_name(caller: &SigningKey, server: VerifyingKey) -> ServerNa
     (labels.join(".") + SUFFIX).try_into().expect("it has 205 characters, in short labels")
 }
 
-/// What a caller says of itself, not yet checked.
+/// A caller's unverified claim to a key.
 #[derive(Clone, Copy)]
 pub(crate) struct CallerHint {
     pub key: VerifyingKey,
@@ -38,7 +38,7 @@ impl CallerHint {
         Some(Self { key: VerifyingKey(*key), signature: Signature(signature.try_into().ok()?) })
     }
 
-    /// Whether its key made it for `server`.
+    /// Returns whether the hint's key signed it for `server`.
     pub fn is_signed_for(&self, server: VerifyingKey) -> bool {
         self.key.verify(TAG, &server.0, &self.signature).is_ok()
     }

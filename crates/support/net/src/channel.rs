@@ -1,6 +1,8 @@
-//! One HTTP/2 connection to one node, for any gRPC client, redialled whenever a call finds it gone.
-//! Calls fail with `UNAVAILABLE` while the node is out of reach. A node that answers pings but not
-//! calls is not noticed here: callers set their own deadlines.
+//! An HTTP/2 connection to one node, for any gRPC client. It reconnects whenever a call finds it
+//! closed.
+//!
+//! Calls fail with `UNAVAILABLE` while the node is unreachable. A node that answers pings but not
+//! calls is not detected here, so callers set their own deadlines.
 
 use std::{
     sync::{Arc, atomic::AtomicUsize},
@@ -15,17 +17,15 @@ use parking_lot::Mutex;
 use tonic::{Status, body::Body};
 
 use crate::{
-    Contact, CpuShare, Turns,
-    dialer::Route,
+    Contact, CpuShare, CpuThrottle,
+    framing::{HTTP2_FRAME, HTTP2_WINDOW},
+    idle_timeout::{IDLE_TIMEOUT, PING_INTERVAL},
     reply_body::ReplyBody,
-    silence::{QUIET, SILENCE},
+    route::Route,
 };
 
-/// Enough to fill a gigabit link with a round trip of a quarter of a second.
-pub(crate) const WINDOW: u32 = 32 << 20;
-pub(crate) const FRAME: u32 = 256 << 10;
-/// How long a failed dial answers for all calls, so that a dead node stays cheap.
-const REFUSAL_HOLDS: Duration = Duration::from_millis(50);
+/// How long all calls fail at once after a failed dial, so that a dead node stays cheap.
+const FAILURE_CACHE_TIME: Duration = Duration::from_millis(50);
 
 type Dial = Shared<BoxFuture<'static, Result<SendRequest<Body>, Status>>>;
 
@@ -50,27 +50,27 @@ impl Channel {
 
     fn connection(&self) -> Dial {
         let mut latest = self.latest.lock();
-        let stands = |(began, dial): &&(Instant, Dial)| match dial.peek() {
+        let is_usable = |(began, dial): &&(Instant, Dial)| match dial.peek() {
             None => true,
             Some(Ok(connection)) => !connection.is_closed(),
-            Some(Err(_)) => began.elapsed() < REFUSAL_HOLDS,
+            Some(Err(_)) => began.elapsed() < FAILURE_CACHE_TIME,
         };
-        if let Some((_, dial)) = latest.as_ref().filter(stands) {
+        if let Some((_, dial)) = latest.as_ref().filter(is_usable) {
             return dial.clone();
         }
         let route = self.route.clone();
         let dial = async move { open(&route).await.map_err(|error| route.unreachable(&*error)) };
         let dial = dial.boxed().shared();
-        // The dial goes on even if every caller gives up, so that the next one gains by it.
+        // The dial continues even if every caller gives up, so that the next call can use it.
         tokio::spawn(dial.clone());
         *latest = Some((Instant::now(), dial.clone()));
         dial
     }
 }
 
-/// Runs a connection's tasks within the limits of the node at its other end.
+/// An executor that charges a connection's tasks to the CPU limits of the node at its other end.
 #[derive(Clone)]
-struct Executor(Turns, CpuShare);
+struct Executor(CpuThrottle, CpuShare);
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, work: F) {
@@ -79,14 +79,14 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Execut
 }
 
 async fn open(route: &Route) -> Result<SendRequest<Body>, tonic::codegen::StdError> {
-    let window = route.window.unwrap_or(WINDOW);
-    let (sender, connection) = Builder::new(Executor(route.turns.clone(), route.cpu.clone()))
+    let window = route.window.unwrap_or(HTTP2_WINDOW);
+    let (sender, connection) = Builder::new(Executor(route.throttle.clone(), route.cpu.clone()))
         .timer(TokioTimer::new())
         .initial_connection_window_size(window.saturating_mul(2))
         .initial_stream_window_size(window)
-        .max_frame_size(FRAME)
-        .keep_alive_interval(QUIET)
-        .keep_alive_timeout(20 * SILENCE)
+        .max_frame_size(HTTP2_FRAME)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(20 * IDLE_TIMEOUT)
         .keep_alive_while_idle(true)
         .handshake(TokioIo::new(route.dial().await?))
         .await?;

@@ -1,6 +1,8 @@
-//! Protobuf, with a bound on how many fields a message may have.
-//! An empty item of a list takes two bytes on the wire and dozens in memory, so the fields are
-//! counted before any is decoded. Lists occur only at a message's top level, which `build.rs` checks.
+//! A protobuf codec that bounds the number of fields in a message.
+//!
+//! An empty list item takes two bytes on the wire and dozens in memory, so the fields are counted
+//! before any is decoded. Lists occur only at a message's top level, which `build_protos.rs`
+//! checks.
 
 use std::marker::PhantomData;
 
@@ -13,10 +15,10 @@ use tonic_prost::{ProstCodec, ProstEncoder};
 
 /// The most items in one list of any message.
 pub const MAX_ITEMS: usize = 1 << 16;
-/// With room for the fields beside the list.
+/// The most fields in a message: one full list, and a few fields beside it.
 const MAX_FIELDS: usize = MAX_ITEMS + 16;
 
-/// Sends `T` and receives `U`.
+/// The codec for a call that sends `T` and receives `U`.
 pub struct Codec<T, U>(PhantomData<(T, U)>);
 
 impl<T, U> Default for Codec<T, U> {

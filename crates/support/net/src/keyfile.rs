@@ -14,16 +14,16 @@ use tidewater_protocol::{PublicKey, SigningKey, VoteKey};
 /// Why a key file cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
-    /// It cannot be read or written.
+    /// The file cannot be read or written.
     #[error("cannot use the key file {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    /// Others can read it.
+    /// Other users can read the file.
     #[error("the key file {} is open to other users: restrict it with `chmod 600`", .0.display())]
     Exposed(PathBuf),
-    /// It holds something else.
+    /// The file does not hold a key of the expected kind.
     #[error("{} does not hold a key of the kind `{}`", .0.display(), .1)]
     Malformed(PathBuf, &'static str),
-    /// Another release wrote it.
+    /// Another release wrote the file.
     #[error("the key file {} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
     UnknownVersion(PathBuf, u32),
 }
@@ -53,7 +53,7 @@ pub fn rotation_record_path(vote_key: &Path) -> PathBuf {
     vote_key.with_added_extension("rotation")
 }
 
-/// What that file holds until a validator first writes to it.
+/// Returns the contents of a rotation record that no validator has written to yet.
 pub fn unused_rotation_record(key: &PublicKey) -> String {
     format!("tidewater rotation record 1: no votes by {key}\n")
 }

@@ -1,50 +1,56 @@
-//! What Tidewater's processes say to each other, and how they find and recognise one another.
+//! The transport under all of Tidewater's services: gRPC over TLS that is pinned to identity keys,
+//! with limits on every caller. It also reads and writes the files that nodes have in common.
 //!
-//! - Who is who: [`Network`], [`NodeName`], [`Contact`], [`keyfile`].
-//! - Calling: [`Dialer`], [`Channel`], [`resume()`], [`SendQueue`].
-//! - Answering: [`serve()`], within [`Limits`]; [`Metrics`] for the operator.
+//! - Identities and files: [`Network`], [`NodeName`], [`Contact`], [`keyfile`], [`versioned_toml`].
+//! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`].
+//! - Servers: [`serve()`], [`Limits`], [`Quota`], and [`Metrics`] for the operator.
+//! - Rate limits: [`Gcra`], [`CpuShare`], [`CpuThrottle`], [`QueueLimit`].
 
 mod caller_hint;
 mod channel;
+pub mod checksummed_file;
 mod codec;
-mod credit;
+mod cpu_share;
+mod cpu_throttle;
 mod dialer;
 pub mod durable_file;
+mod framing;
 mod gcra;
+mod idle_timeout;
 pub mod keyfile;
 mod metrics;
-mod name;
-mod network;
-mod queue;
+mod network_file;
+mod node_name;
+mod queue_limit;
+mod reconnect;
 mod reply_body;
-mod resume;
+mod route;
 mod runtime_thread;
+mod send_queue;
 mod serve;
-mod silence;
-pub mod stored;
 mod tls;
-mod turns;
 pub mod versioned_toml;
 
 pub use async_trait::async_trait;
 pub use channel::Channel;
 pub use codec::{Codec, MAX_ITEMS};
-pub use credit::Credit;
+pub use cpu_share::CpuShare;
+pub use cpu_throttle::CpuThrottle;
 pub use dialer::{Dialer, Proxy};
+pub use framing::{MAX_FRAME, MAX_MESSAGE};
 pub use gcra::Gcra;
 pub use metrics::{Counter, Gauge, Labelled, Metrics};
-pub use name::{BadName, Contact, NodeName};
-pub use network::{
-    Description, InitialLimits, LedgerEntry, Network, NetworkError, Parameters, ReplicaEntry,
+pub use network_file::{
+    InitialLimits, LedgerEntry, Network, NetworkError, NetworkFile, Parameters, ReplicaEntry,
     ValidatorEntry,
 };
-pub use queue::SendQueue;
-pub use reply_body::MAX_FRAME;
-pub use resume::{REOPEN, Resumed, resume};
+pub use node_name::{Contact, InvalidNodeName, NodeName};
+pub use queue_limit::QueueLimit;
+pub use reconnect::{RECONNECT_INTERVAL, StreamEvent, reconnect};
 pub use runtime_thread::{RuntimeThread, run_on};
+pub use send_queue::SendQueue;
 pub use serve::{
-    Access, Caller, Charge, CpuShare, Limits, Listing, MAX_MESSAGE, PublicAccess, Quota, Ration,
-    Runtimes, listen, serve, serve_on,
+    Access, Allowance, Caller, Charge, Limits, Listing, PublicAccess, Quota, Runtimes, listen,
+    serve, serve_on,
 };
 pub use tonic;
-pub use turns::Turns;

@@ -2,7 +2,7 @@
 //! It has no authentication and no limits, so it belongs on a private address.
 
 use std::sync::{
-    Arc,
+    Arc, LazyLock,
     atomic::{AtomicBool, Ordering},
 };
 
@@ -17,10 +17,13 @@ use tokio::net::TcpListener;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
+/// How often this process has found stored data damaged. [`crate::Metrics`] reports it.
+pub static DAMAGE: LazyLock<Counter> = LazyLock::new(Counter::default);
+
 /// Metrics of one name, told apart by labels such as `vec![("source", "2".into())]`.
 pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
 
-/// What a process tells its operator. Every name gets the prefix `tidewater_`.
+/// A process's Prometheus registry and readiness. Every metric's name gets the prefix `tidewater_`.
 #[derive(Clone)]
 pub struct Metrics {
     registry: Arc<Mutex<Registry>>,
@@ -31,28 +34,28 @@ impl Default for Metrics {
     fn default() -> Self {
         let mut registry = Registry::with_prefix("tidewater");
         let help = "Times that stored data was found damaged";
-        registry.register("storage_damage", help, crate::stored::DAMAGE.clone());
+        registry.register("storage_damage", help, DAMAGE.clone());
         Self { registry: Arc::new(Mutex::new(registry)), ready: Arc::default() }
     }
 }
 
 impl Metrics {
-    /// Only the metrics that every process has, and not ready.
+    /// Creates a registry with the metrics that every process has. The process starts as not ready.
     pub fn new() -> Self {
         Self::default()
     }
 
-    /// A count that only rises. Its name gets the suffix `_total`.
+    /// Registers a counter. Its name gets the suffix `_total`.
     pub fn counter(&self, name: &str, help: &str) -> Counter {
         self.register(name, help, Counter::default())
     }
 
-    /// A number that rises and falls.
+    /// Registers a gauge.
     pub fn gauge(&self, name: &str, help: &str) -> Gauge {
         self.register(name, help, Gauge::default())
     }
 
-    /// Counters or gauges with labels.
+    /// Registers a family of counters or gauges with labels.
     pub fn labelled<M>(&self, name: &str, help: &str) -> Labelled<M>
     where
         Labelled<M>: Metric + Default + Clone,
@@ -60,7 +63,7 @@ impl Metrics {
         self.register(name, help, Labelled::default())
     }
 
-    /// A metric that its owner made earlier.
+    /// Registers an existing metric.
     pub fn register<M: Metric + Clone>(&self, name: &str, help: &str, metric: M) -> M {
         self.registry.lock().register(name, help, metric.clone());
         metric

@@ -14,25 +14,23 @@ use http_body::{Body, Frame};
 use hyper::body::Incoming;
 use tonic::Status;
 
-use crate::{MAX_MESSAGE, serve::Boundaries};
+use crate::framing::{MAX_FRAME, MAX_MESSAGE, MessageBoundaries};
 
-/// The largest gRPC message of any kind: a bulk reply, or a frame between replicas.
-pub const MAX_FRAME: usize = 64 << 20;
-/// The largest reply, with room for ordinary ones beside it.
-const MOST_INCOMPLETE: usize = MAX_FRAME + MAX_MESSAGE;
+/// The bound, which fits the largest reply and ordinary ones beside it.
+const MAX_INCOMPLETE_BYTES: usize = MAX_FRAME + MAX_MESSAGE;
 
 /// The body of a reply. It fails if it takes its connection over the bound.
 pub struct ReplyBody {
     body: Incoming,
-    boundaries: Boundaries,
-    /// Its own part of `incomplete`.
+    boundaries: MessageBoundaries,
+    /// This body's part of `incomplete`.
     held: usize,
     incomplete: Arc<AtomicUsize>,
 }
 
 impl ReplyBody {
     pub(crate) fn new(body: Incoming, incomplete: Arc<AtomicUsize>) -> Self {
-        Self { body, boundaries: Boundaries::default(), held: 0, incomplete }
+        Self { body, boundaries: MessageBoundaries::default(), held: 0, incomplete }
     }
 }
 
@@ -50,7 +48,7 @@ impl Body for ReplyBody {
             let completed = self.boundaries.completed_by(data);
             self.incomplete.fetch_sub(completed, Relaxed);
             self.held = self.held + data.len() - completed;
-            if total - completed > MOST_INCOMPLETE {
+            if total - completed > MAX_INCOMPLETE_BYTES {
                 let full = Status::resource_exhausted("the node's replies are too large together");
                 return Poll::Ready(Some(Err(full.into())));
             }

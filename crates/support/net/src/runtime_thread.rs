@@ -17,7 +17,8 @@ pub struct RuntimeThread {
 impl RuntimeThread {
     /// Starts the thread.
     pub fn start(name: &str) -> io::Result<Self> {
-        // Tasks from other threads come through the global queue, and take turns with the others' steps.
+        // Tasks from other threads arrive in the global queue, which is polled as often as the
+        // local one.
         let runtime =
             Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());

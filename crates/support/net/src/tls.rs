@@ -1,6 +1,7 @@
-//! TLS 1.3 in which a node is its Ed25519 key.
-//! A certificate is only an envelope for that key: its names, dates and issuer are ignored, so no
-//! authority and no clock is trusted. Servers always prove their key; clients may stay anonymous.
+//! TLS 1.3 with pinned Ed25519 keys.
+//!
+//! A certificate only carries the key. Its names, dates and issuer are ignored, so no authority and
+//! no clock is trusted. Servers always prove their key, and clients may stay anonymous.
 
 use std::sync::Arc;
 
@@ -38,7 +39,7 @@ fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
-/// A key in its self-signed envelope.
+/// Returns a key with its self-signed certificate.
 pub(crate) fn credentials(key: &SigningKey) -> Arc<SingleCertAndKey> {
     let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, &key.seed()].concat());
     let pair = rcgen::KeyPair::try_from(&secret).expect(SUPPORTED);
@@ -79,7 +80,8 @@ pub(crate) fn server(key: &SigningKey) -> ServerConfig {
     config
 }
 
-/// What both ends' verifiers share: the handshake must be signed with the certificate's key.
+/// The methods that both verifiers share, which check that the certificate's key signed the
+/// handshake.
 macro_rules! require_possession {
     () => {
         fn verify_tls12_signature(
@@ -107,7 +109,7 @@ macro_rules! require_possession {
     };
 }
 
-/// Accepts one server.
+/// A verifier that accepts only the server with this key.
 #[derive(Debug)]
 struct Pinned(VerifyingKey);
 
@@ -130,7 +132,7 @@ impl ServerCertVerifier for Pinned {
     require_possession!();
 }
 
-/// Accepts every client, and has those who name a key prove it.
+/// A verifier that accepts every client. One that presents a key must prove it.
 #[derive(Debug)]
 struct AnyKey;
 

@@ -1,9 +1,9 @@
-//! The files that an operator handles: the network's description, and keys.
+//! Tests of the files that an operator handles: the network file, and key files.
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use tidewater_net::{
-    Description, LedgerEntry, Network, NetworkError, NodeName, Parameters, ReplicaEntry,
+    LedgerEntry, Network, NetworkError, NetworkFile, NodeName, Parameters, ReplicaEntry,
     keyfile::{self, KeyError},
 };
 use tidewater_protocol::{Digest, LedgerId, SigningKey, ValidatorInfo, VerifyingKey, VoteKey};
@@ -12,7 +12,7 @@ fn identity(index: u8) -> VerifyingKey {
     SigningKey::from_seed([index; 32]).verifying_key()
 }
 
-fn description() -> Description {
+fn network_file() -> NetworkFile {
     let ledger = LedgerEntry {
         accounts: 1,
         keys_digest: Digest::of(&identity(0).0),
@@ -22,7 +22,7 @@ fn description() -> Description {
         replicas: vec![ReplicaEntry { identity: identity(3), address: "a:1".into() }],
     };
     let key = VoteKey::from_seed([4; 32]);
-    Description {
+    NetworkFile {
         relayers: Vec::new(),
         clients: Vec::new(),
         parameters: Parameters::default(),
@@ -37,10 +37,10 @@ fn description() -> Description {
 
 #[test]
 fn a_networks_id_follows_its_keys_and_rules_but_not_its_addresses() {
-    let id = |change: fn(&mut Description)| {
-        let mut description = description();
-        change(&mut description);
-        Network::new(description).unwrap().id()
+    let id = |change: fn(&mut NetworkFile)| {
+        let mut network_file = network_file();
+        change(&mut network_file);
+        Network::new(network_file).unwrap().id()
     };
     let original = id(|_| ());
     assert_eq!(original, id(|d| d.ledgers[0].replicas[0].address = "c:2".into()));
@@ -55,7 +55,7 @@ fn a_networks_id_follows_its_keys_and_rules_but_not_its_addresses() {
 fn a_saved_network_loads_the_same_and_refuses_another_networks_accounts() {
     let folder = tempfile::tempdir().unwrap();
     let (path, network) =
-        (folder.path().join("network.toml"), Network::new(description()).unwrap());
+        (folder.path().join("network.toml"), Network::new(network_file()).unwrap());
     network.save(&path).unwrap();
     assert_eq!(Network::load(&path).unwrap().genesis(), network.genesis());
 
@@ -90,10 +90,10 @@ fn a_name_reads_back_as_it_is_written() {
 
 #[test]
 fn no_network_has_more_of_an_asset_than_one_balance_can_hold() {
-    let mut description = description();
-    description.ledgers[0].accounts = 2;
-    description.parameters.opening_balance = 1 << 63;
-    assert!(matches!(Network::new(description), Err(NetworkError::Invalid(_))));
+    let mut network_file = network_file();
+    network_file.ledgers[0].accounts = 2;
+    network_file.parameters.opening_balance = 1 << 63;
+    assert!(matches!(Network::new(network_file), Err(NetworkError::Invalid(_))));
 }
 
 #[test]

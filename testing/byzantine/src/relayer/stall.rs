@@ -22,7 +22,7 @@ use super::ByzantineRelayer;
 
 const UPLOADS_PER_REPLICA: usize = 8;
 const ANNOUNCED: u32 = 1 << 20;
-const REOPEN: Duration = Duration::from_millis(500);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 const CLAIM_EVERY: Duration = Duration::from_millis(200);
 /// A destination grants overdue chunks without end.
 const MAX_CLAIMS_AT_ONCE: usize = 32;
@@ -76,6 +76,6 @@ async fn keep_half_sent(relayer: &ByzantineRelayer, mut channel: Channel) {
             response.into_body().collect().await.ok();
             relayer.counters.refused(1);
         }
-        sleep(REOPEN).await;
+        sleep(RECONNECT_INTERVAL).await;
     }
 }

@@ -27,7 +27,7 @@ pub async fn attack(validator: &ByzantineValidator) {
             yield_now().await;
         }
     };
-    let members = &validator.network.description().validators;
+    let members = &validator.network.file().validators;
     let calling = join_all(members.iter().map(|member| pester(validator, member, &newest)));
     tokio::join!(watching, voting, calling);
 }

@@ -70,7 +70,7 @@ fn signed_heights(workspace: &Workspace) -> Vec<Option<u64>> {
         let status = runtime.block_on(client.status(ValidatorStatusRequest::default()));
         Some(status.ok()?.get_ref().sources[0].signed)
     };
-    workspace.network_dir().network().description().validators.iter().map(signed).collect()
+    workspace.network_dir().network().file().validators.iter().map(signed).collect()
 }
 
 fn await_evidence(workspace: &Workspace) {

@@ -172,7 +172,7 @@ fn a_ledger_that_announces_its_own_committee_gets_no_vote_erases_no_key_and_bloc
     let height = announced.unwrap().finality.header().height.0;
     let request = SignRequest { source: 0, height, bls: false };
     // A vote that is not made within a moment would be given in the next round.
-    for validator in network.description().validators.iter().cycle().take(12) {
+    for validator in network.file().validators.iter().cycle().take(12) {
         let mut client = ValidatorClient::new(Dialer::anonymous().channel(&validator.contact()));
         eventually(|| {
             let reply = runtime.block_on(client.sign(request));
@@ -222,8 +222,7 @@ fn an_unauthenticated_flood_does_not_block_a_change_of_committee() {
     let (runtime, refused) =
         (tokio::runtime::Runtime::new().unwrap(), Arc::new(AtomicUsize::new(0)));
     let _inside = runtime.enter();
-    for validator in
-        workspace.network_dir().network().description().validators.iter().cycle().take(4 * 8)
+    for validator in workspace.network_dir().network().file().validators.iter().cycle().take(4 * 8)
     {
         let client = RotationClient::new(Dialer::anonymous().channel(&validator.contact()));
         for (mut client, refused) in std::iter::repeat_n((client, refused.clone()), 32) {

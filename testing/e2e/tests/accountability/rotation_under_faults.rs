@@ -64,7 +64,7 @@ fn offer_false_changes(workspace: &Workspace, liar: u16) {
     let message = Request { epoch, committee: sitting, offer: Some(offer) }.to_bytes();
     let identity = workspace.path(vote_key(liar).replace("vote", "identity"));
     let dialer = Dialer::new(&keyfile::read_signing_key(&identity).unwrap());
-    for member in &network.description().validators {
+    for member in &network.file().validators {
         let mut client = RotationClient::new(dialer.channel(&member.contact()));
         let request = RotationMessage { message: message.clone() };
         tokio::spawn(async move {

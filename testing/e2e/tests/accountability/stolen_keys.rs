@@ -80,7 +80,7 @@ impl StolenKeys {
     }
 
     pub fn founder(&self, number: usize) -> ValidatorClient<Channel> {
-        let contact = self.network.description().validators[number].contact();
+        let contact = self.network.file().validators[number].contact();
         ValidatorClient::new(Dialer::anonymous().channel(&contact))
     }
 

@@ -18,7 +18,7 @@ fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u64>)>
 /// Computes every balance from the ledger's messages, and compares each replica's balances with the
 /// result.
 pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
-    let description = case.network.description();
+    let description = case.network.file();
     let assets = usize::from(description.parameters.assets);
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
     let mut due = vec![i128::from(description.parameters.opening_balance); funded];
@@ -79,7 +79,7 @@ fn check_suspense(ledger: &Ledger, witness: &ReplicaReport, assets: u16, finding
 /// Balances, suspense accounts and value in flight equal genesis, but for what forged messages made
 /// or displaced, which is returned by asset.
 pub(super) fn check_conservation(case: AuditInputs, findings: &mut Findings) -> Vec<i128> {
-    let (description, contents) = (case.network.description(), case.contents);
+    let (description, contents) = (case.network.file(), case.contents);
     let assets = usize::from(description.parameters.assets);
     let (mut forged, mut total) = (vec![0; assets], vec![0i128; assets]);
     let add = |sums: &mut [i128], gist: &MessageSummary, sign: i128| {

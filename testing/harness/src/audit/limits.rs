@@ -40,7 +40,7 @@ fn check_budget(case: AuditInputs, ledger: &Ledger, lane: Lane, findings: &mut F
         return;
     }
     let rates = |budget: Budget| [budget.bytes_per_s, budget.fuel_per_s].map(u128::from);
-    let mut per_s = rates(case.network.description().parameters.limits.budget());
+    let mut per_s = rates(case.network.file().parameters.limits.budget());
     for (_, change) in &case.contents.inbox(lane).orders {
         if let LimitChange::SetBudget(budget) = change {
             per_s = [0, 1].map(|part| per_s[part].max(rates(*budget)[part]));
@@ -107,7 +107,7 @@ fn check_asset(
     flows: &BTreeMap<Height, Flow>,
     findings: &mut Findings,
 ) -> i128 {
-    let mut cap = i128::from(case.network.description().parameters.limits.cap);
+    let mut cap = i128::from(case.network.file().parameters.limits.cap);
     let mut orders = case.contents.inbox(lane).orders.iter().peekable();
     let (mut position, mut highest) = (0, 0);
     for (&height, flow) in flows {

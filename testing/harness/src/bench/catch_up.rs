@@ -86,7 +86,7 @@ fn since_s(time_us: u64) -> f64 {
 fn channels(dir: &NetworkDir, injector: &FaultInjector) -> BTreeMap<NodeName, Channel> {
     let network = dir.network();
     let replicas = network.ledgers().flat_map(|ledger| network.replica_contacts(ledger));
-    let contacts = replicas.chain(network.description().validators.iter().map(|it| it.contact()));
+    let contacts = replicas.chain(network.file().validators.iter().map(|it| it.contact()));
     let named = contacts
         .filter_map(|contact| Some((contact.name.parse().ok()?, dir.dialer().channel(&contact))));
     named.filter(|(node, _)| injector.is_honest(*node)).collect()

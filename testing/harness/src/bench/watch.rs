@@ -43,7 +43,7 @@ pub(super) async fn readiness(dir: &NetworkDir, injector: &FaultInjector) -> Res
     let mut replicas = Vec::from_iter(supervisor.pids().into_keys());
     replicas.retain(|name| matches!(name, NodeName::Replica(..)));
     let standings = standings(dir, &replicas);
-    let members = &dir.network().description().validators;
+    let members = &dir.network().file().validators;
     let dial = |it: &tidewater_net::ValidatorEntry| dir.dialer().channel(&it.contact());
     let validators = Vec::from_iter(members.iter().map(dial).map(ValidatorClient::new));
     let began = Instant::now();

@@ -33,7 +33,7 @@ pub fn play(cluster: &Cluster, dir: &NetworkDir, start: Instant) -> Result<()> {
             _ => None,
         });
     let (network, faucet) = (dir.network(), dir.faucet()?);
-    let mut end = network.description().ledgers[0].accounts;
+    let mut end = network.file().ledgers[0].accounts;
     let episodes = Vec::from_iter(abuses.map(|(number, abuse)| {
         end -= abuse.accounts;
         let accounts = Accounts::new(network, &faucet, end..end + abuse.accounts);

@@ -37,7 +37,7 @@ pub struct Rotation {
 /// Makes every newcomer's keys and configuration, and has every change approved.
 pub fn plan(dir: &NetworkDir, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
     let genesis = dir.network().genesis();
-    let (mut members, mut epoch) = (dir.network().description().validators.clone(), Epoch(0));
+    let (mut members, mut epoch) = (dir.network().file().validators.clone(), Epoch(0));
     let mut number = u16::try_from(members.len())?;
     let mut rotations = Vec::new();
     for (place, episode) in

@@ -83,7 +83,7 @@ impl Composer {
         scenario: &Scenario,
         options: &Options,
     ) -> Self {
-        let description = network.description();
+        let description = network.file();
         let traffic = scenario.phases.iter().map(|phase| phase.traffic.clone());
         Self {
             network: network.id(),

@@ -77,7 +77,7 @@ impl NextNonces {
     /// Asks the ledgers about their funded accounts.
     pub async fn read(dir: &NetworkDir) -> anyhow::Result<Self> {
         let (network, client) = (dir.network(), Client::new(dir.network(), dir.dialer()));
-        let ledgers = network.ledgers().zip(&network.description().ledgers);
+        let ledgers = network.ledgers().zip(&network.file().ledgers);
         let asked =
             ledgers.map(|(ledger, info)| client.next_nonces(ledger, info.accounts as usize));
         let nonces = futures::future::try_join_all(asked).await;
@@ -223,7 +223,7 @@ impl Drop for Load {
 }
 
 fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Result<()> {
-    let ledgers = &network.description().ledgers;
+    let ledgers = &network.file().ledgers;
     let (wanted, accounts) = (scenario.network.ledgers, scenario.accounts_per_ledger());
     let found = ledgers.len();
     ensure!(found >= wanted.into(), "the scenario needs {wanted} ledgers, and there are {found}");

@@ -19,7 +19,7 @@ use tidewater_ledger_state::{
     AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, TransactionEvent,
     TransactionResult, UncachedVerifier,
 };
-use tidewater_net::{Description, LedgerEntry, Network, NodeName, Parameters, ReplicaEntry};
+use tidewater_net::{LedgerEntry, Network, NetworkFile, NodeName, Parameters, ReplicaEntry};
 use tidewater_protocol::{
     BatchWithProof, Decode, Delivery, Digest, Encode, Lane, LedgerId, MemoryTree, MessageBatch,
     SignedHeader, SigningKey, Submission,
@@ -60,7 +60,7 @@ pub fn network() -> Network {
         governor_quorum: keys.governor_quorum,
         replicas: keys.replicas.iter().map(replica).collect(),
     });
-    let description = Description {
+    let description = NetworkFile {
         clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),
@@ -72,7 +72,7 @@ pub fn network() -> Network {
 
 pub fn books(network: &Network, ledger: LedgerId) -> LedgerState {
     let keys = (0..ACCOUNTS).flat_map(|account| key(ledger, account).verifying_key().0);
-    let Parameters { assets, opening_balance, .. } = network.description().parameters;
+    let Parameters { assets, opening_balance, .. } = network.file().parameters;
     let charter = LedgerConfig::new((**network.genesis()).clone(), ledger, keys.collect());
     LedgerState::new(LedgerConfig { assets, opening_balance, ..charter })
 }

@@ -11,7 +11,7 @@ use crate::in_memory_run::InMemoryRun;
 fn judged_under(change: fn(&mut InitialLimits)) -> Vec<tidewater_harness::audit::Promise> {
     let mut run = InMemoryRun::played();
     let contents = run.contents().unwrap();
-    let mut description = run.network.description().clone();
+    let mut description = run.network.file().clone();
     change(&mut description.parameters.limits);
     run.network = Network::new(description).unwrap();
     run.audit(&contents).violations.iter().map(|violation| violation.promise).collect()

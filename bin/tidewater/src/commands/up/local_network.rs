@@ -120,29 +120,29 @@ impl LocalNetworkArgs {
     }
 
     fn check(&self, dir: &NetworkDir, host: &Host) -> Result<()> {
-        let description = dir.network().description();
+        let network_file = dir.network().file();
         let nodes = host.nodes();
         let found = Shape {
-            ledgers: description.ledgers.len().try_into()?,
-            replicas: description.ledgers[0].replicas.len().try_into()?,
-            validators: description.validators.len().try_into()?,
+            ledgers: network_file.ledgers.len().try_into()?,
+            replicas: network_file.ledgers[0].replicas.len().try_into()?,
+            validators: network_file.validators.len().try_into()?,
             relayers: nodes
                 .iter()
                 .filter(|it| matches!(it, NodeName::Relayer(_)))
                 .count()
                 .try_into()?,
-            accounts: description.ledgers.iter().map(|ledger| ledger.accounts).sum(),
+            accounts: network_file.ledgers.iter().map(|ledger| ledger.accounts).sum(),
         };
         let mut asked = self.override_defaults(found);
         asked.accounts = asked.accounts.next_multiple_of(found.ledgers.into());
         let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
-        let delay_ms = description.parameters.recovery_delay_ms;
+        let delay_ms = network_file.parameters.recovery_delay_ms;
         if asked != found
-            || self.checkpoint_ms.is_some_and(|ms| ms != description.parameters.checkpoint_ms)
+            || self.checkpoint_ms.is_some_and(|ms| ms != network_file.parameters.checkpoint_ms)
             || self.recovery_delay_ms().is_some_and(|ms| ms != delay_ms)
             || self
                 .handover_deadline_ms()
-                .is_some_and(|ms| ms != description.parameters.handover_deadline_ms)
+                .is_some_and(|ms| ms != network_file.parameters.handover_deadline_ms)
             || self.listen.is_some_and(|listen| Some(listen) != ip)
         {
             let Shape { ledgers, replicas, validators, relayers, accounts } = found;

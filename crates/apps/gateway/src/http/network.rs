@@ -33,13 +33,13 @@ pub struct Network {
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = Network)))]
 pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     let (network, faucet) = (&gateway.observer.network, gateway.faucet_state.is_some());
-    let description = network.description();
+    let network_file = network.file();
     Json(Network {
         id: network.id().to_string(),
         genesis: hex::encode(network.genesis().to_bytes()),
-        ledgers: description.ledgers.len(),
-        accounts: description.ledgers.iter().map(|ledger| ledger.accounts).collect(),
-        assets: description.parameters.assets,
+        ledgers: network_file.ledgers.len(),
+        accounts: network_file.ledgers.iter().map(|ledger| ledger.accounts).collect(),
+        assets: network_file.parameters.assets,
         faucet,
     })
 }

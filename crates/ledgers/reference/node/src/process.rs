@@ -15,8 +15,8 @@ use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::{Disk, Folder, Options, Store};
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{
-    Access, Dialer, Limits, Listing, Metrics, Network, Proxy, PublicAccess, Runtimes, keyfile,
-    serve_on, stored, versioned_toml,
+    Access, Dialer, Limits, Listing, Metrics, Network, Proxy, PublicAccess, Runtimes,
+    checksummed_file, keyfile, serve_on, versioned_toml,
 };
 use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
@@ -131,7 +131,7 @@ impl<'a> Process<'a> {
         let network = Network::load(&config.network)?;
         let key = keyfile::read_signing_key(&config.key)?;
         let keys = network.read_keys(&config.network, config.ledger)?;
-        let rules = network.description().parameters;
+        let rules = network.file().parameters;
         let mut charter = LedgerConfig::new((**network.genesis()).clone(), config.ledger, keys);
         charter.assets = rules.assets;
         charter.opening_balance = rules.opening_balance;
@@ -141,7 +141,7 @@ impl<'a> Process<'a> {
         charter.state_bytes = rules.state_bytes;
         charter.state_quota = rules.state_quota;
         charter.max_payloads =
-            network.description().ledgers.iter().map(|it| it.max_payload as usize).collect();
+            network.file().ledgers.iter().map(|it| it.max_payload as usize).collect();
         charter.checkpoint_ms = rules.checkpoint_ms.get();
         charter.snapshots.ms = rules.snapshot_ms;
         let disk = Arc::new(Folder::open(config.data.join("store"))?);
@@ -158,7 +158,7 @@ impl<'a> Process<'a> {
             if !failure.is_damage() {
                 return failure;
             }
-            stored::DAMAGE.inc();
+            checksummed_file::DAMAGE.inc();
             tracing::error!(%failure, "the store is damaged; rebuilding it from what is intact and from the peers");
             if let Err(error) = Store::quarantine(&*self.disk) {
                 return error.into();
@@ -193,7 +193,7 @@ impl<'a> Process<'a> {
         let wal =
             ConsensusWal::open(&Folder::open(&votes)?).map_err(|e| FatalError::File(votes, e))?;
         if wal.was_damaged() {
-            stored::DAMAGE.inc();
+            checksummed_file::DAMAGE.inc();
             tracing::error!(
                 "the consensus write-ahead log is damaged; rejoining as with an older copy"
             );
@@ -205,7 +205,7 @@ impl<'a> Process<'a> {
             clients: threads.clients.handle().clone(),
             nodes: threads.nodes.handle().clone(),
             peers: threads.peers.handle().clone(),
-            peer_throttles: mesh.turns(),
+            peer_throttles: mesh.throttles(),
         };
         let (charter, links, timings) = (charter.clone(), hooks.links(mesh), timings(config)?);
         let validators = (!config.skip_validator_checks).then(|| Arc::new(dialer.clone()) as _);

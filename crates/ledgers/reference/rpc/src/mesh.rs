@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use tidewater_net::{
-    Caller, Channel, Contact, Dialer, MAX_FRAME, Resumed, SendQueue, Turns, resume,
+    Caller, Channel, Contact, CpuThrottle, Dialer, MAX_FRAME, SendQueue, StreamEvent, reconnect,
 };
 use tidewater_protocol::VerifyingKey;
 use tokio::{
@@ -41,7 +41,7 @@ type Queues = [Arc<SendQueue<Frame>>; 2];
 pub struct Mesh {
     /// By peer. We have no link to ourselves.
     queues: Arc<[Option<Queues>]>,
-    turns: Arc<[(VerifyingKey, Turns)]>,
+    throttle: Arc<[(VerifyingKey, CpuThrottle)]>,
     _links: Arc<JoinSet<()>>,
 }
 
@@ -54,11 +54,12 @@ impl Mesh {
         me: u16,
     ) -> (Self, mpsc::Receiver<(u16, Bytes)>, PeerServer<MeshInlet>) {
         let mut links = JoinSet::new();
-        let turns: Arc<[_]> = peers.iter().map(|it| (it.identity, Turns::of_a_peer())).collect();
+        let throttle: Arc<[_]> =
+            peers.iter().map(|it| (it.identity, CpuThrottle::for_peer())).collect();
         let mut link = |peer: usize, budget| {
-            let (queue, turns) = (SendQueue::new(budget), turns[peer].1.clone());
-            let channel = dialer.clone().taking(turns.clone()).channel(&peers[peer]);
-            links.spawn(turns.take(carry(channel, queue.clone())));
+            let (queue, throttle) = (SendQueue::new(budget), throttle[peer].1.clone());
+            let channel = dialer.clone().with_throttle(throttle.clone()).channel(&peers[peer]);
+            links.spawn(throttle.run(carry(channel, queue.clone())));
             queue
         };
         let queues = (0..peers.len())
@@ -69,12 +70,12 @@ impl Mesh {
             .collect();
         let (inlet, arrivals) = MeshInlet::new(peers.iter().map(|peer| peer.identity));
         let service = PeerServer::new(inlet).max_decoding_message_size(MAX_FRAME + 16);
-        (Self { queues, turns, _links: Arc::new(links) }, arrivals, service)
+        (Self { queues, throttle, _links: Arc::new(links) }, arrivals, service)
     }
 
     /// Each replica's turns on this thread, for [`serve_on`](tidewater_net::serve_on).
-    pub fn turns(&self) -> Vec<(VerifyingKey, Turns)> {
-        self.turns.to_vec()
+    pub fn throttles(&self) -> Vec<(VerifyingKey, CpuThrottle)> {
+        self.throttle.to_vec()
     }
 
     /// Queues a frame, and never blocks. One that is too large or for no peer is dropped.
@@ -102,12 +103,12 @@ impl Mesh {
 async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {
     let peer = channel.contact().name.clone();
     let frames = queue.clone();
-    let mut link = resume(move || {
+    let mut link = reconnect(move || {
         let (mut client, frames) = (PeerClient::new(channel.clone()), frames.drain());
         async move { client.carry(frames).await }
     });
     while let Some(event) = link.next().await {
-        if let Resumed::Lost(status) = event {
+        if let StreamEvent::Lost(status) = event {
             tracing::trace!(peer, reason = status.message(), "no link");
             // A peer that comes back needs what is current, and would only be held up by the rest.
             queue.clear();

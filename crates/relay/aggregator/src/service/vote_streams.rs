@@ -18,7 +18,7 @@ use tidewater_connector::{
     Source,
     pb::{self, validator_client::ValidatorClient},
 };
-use tidewater_net::{Contact, Dialer, Gcra, Resumed, resume};
+use tidewater_net::{Contact, Dialer, Gcra, StreamEvent, reconnect};
 use tidewater_protocol::{Decode, Genesis, Height, LedgerId, VerifyingKey, Vote};
 use tokio::{
     sync::{broadcast, mpsc},
@@ -118,13 +118,13 @@ async fn listen(
     let sources = inboxes.inboxes.keys().map(|source| source.0.into()).collect();
     let request = pb::VotesRequest { paced: false, sources };
     let subscriber = client.clone();
-    let streamed = resume(move || {
+    let streamed = reconnect(move || {
         let (mut client, request) = (subscriber.clone(), request.clone());
         async move { client.votes(request).await }
     });
     let streamed = streamed.map(|event| match event {
-        Resumed::Item(frame) => Some(frame),
-        Resumed::Opened | Resumed::Lost(_) => None,
+        StreamEvent::Item(frame) => Some(frame),
+        StreamEvent::Opened | StreamEvent::Lost(_) => None,
     });
     let answers = BroadcastStream::new(sign_requests).map(|request_votes| {
         let mut client = client.clone();

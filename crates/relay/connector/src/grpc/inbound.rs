@@ -15,7 +15,7 @@ use futures::{
     StreamExt,
     stream::{self, BoxStream},
 };
-use tidewater_net::{Resumed, resume};
+use tidewater_net::{StreamEvent, reconnect};
 use tidewater_protocol::{
     Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence,
 };
@@ -37,7 +37,7 @@ pub fn inbound(
             let (stub, request) = (stub.clone(), request.clone());
             async move { stub.relay().inbound(request).await }
         };
-        resume(open).map(move |event| (replica, event))
+        reconnect(open).map(move |event| (replica, event))
     };
     let mut tracker = LaneTracker::new(replicas.genesis.ledgers.len(), replicas.len());
     stream::select_all((0..replicas.len()).map(reports))
@@ -74,8 +74,12 @@ impl LaneTracker {
         }
     }
 
-    fn on_event(&mut self, replica: usize, event: Resumed<pb::InboundUpdate>) -> Vec<InboundEvent> {
-        let Resumed::Item(update) = event else {
+    fn on_event(
+        &mut self,
+        replica: usize,
+        event: StreamEvent<pb::InboundUpdate>,
+    ) -> Vec<InboundEvent> {
+        let StreamEvent::Item(update) = event else {
             self.lanes.iter_mut().for_each(|lane| _ = lane.latest.remove(&replica));
             self.heights.remove(&replica);
             self.reached.take_if(|_| !self.quorums.confirms(self.heights.len()));
@@ -177,7 +181,7 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(report(&mut tracker, 0, 5, false), None);
             assert_eq!(report(&mut tracker, 1, 5, false), Some((5, false)));
-            (0..2).for_each(|replica| _ = tracker.on_event(replica, Resumed::Opened));
+            (0..2).for_each(|replica| _ = tracker.on_event(replica, StreamEvent::Opened));
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::{
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tidewater_net::{CpuShare, Resumed, SendQueue, resume};
+use tidewater_net::{CpuShare, SendQueue, StreamEvent, reconnect};
 use tokio::{sync::oneshot, task::JoinSet, time::timeout};
 
 /// The capacity of each replica's queue, in bytes. The queues share the buffers.
@@ -122,15 +122,15 @@ async fn upload(
     pending: Arc<PendingSubmissions>,
 ) {
     let requests = queue.clone();
-    let mut link = resume(move || {
+    let mut link = reconnect(move || {
         let (stub, requests) = (stub.clone(), requests.drain());
         async move { stub.relay().submit(requests).await }
     });
     while let Some(event) = link.next().await {
         match event {
-            Resumed::Opened => {}
-            Resumed::Item(reply) => pending.record(reply.tag, replica, result(reply)),
-            Resumed::Lost(_) => {
+            StreamEvent::Opened => {}
+            StreamEvent::Item(reply) => pending.record(reply.tag, replica, result(reply)),
+            StreamEvent::Lost(_) => {
                 queue.clear();
                 let tags: Vec<_> = pending.open.lock().keys().copied().collect();
                 tags.into_iter()

@@ -18,7 +18,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_net::{
-    REOPEN,
+    RECONNECT_INTERVAL,
     tonic::{Response, Status, Streaming},
 };
 use tidewater_protocol::{Era, Height};
@@ -160,7 +160,7 @@ impl<F: Feed> Follower<F> {
         let replica = self.standby.remove(0);
         let now = Instant::now();
         let due = self.callable[replica].max(self.limits[replica].ready_at(now));
-        self.callable[replica] = due.max(now) + REOPEN;
+        self.callable[replica] = due.max(now) + RECONNECT_INTERVAL;
         let opening = self.feed.open(replica, self.replicas.stub(replica));
         let opened = async move {
             if due > now {

@@ -104,7 +104,7 @@ impl Replicas {
                 ledger,
                 genesis: network.genesis().clone(),
                 checkpoint_interval: Duration::from_millis(
-                    network.description().parameters.checkpoint_ms.get(),
+                    network.file().parameters.checkpoint_ms.get(),
                 ),
                 salt: (salt % contacts.len() as u64) as usize,
                 rtt: RttProbe::new(stubs(&small, SMALL_REPLY)),

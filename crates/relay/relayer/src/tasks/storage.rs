@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidewater_net::{durable_file, stored};
+use tidewater_net::{checksummed_file, durable_file};
 use tidewater_protocol::Evidence;
 use tokio::task::spawn_blocking;
 
@@ -30,15 +30,17 @@ impl Storage {
         for entry in fs::read_dir(&self.0).map_err(Error::file(&self.0))? {
             let path = entry.map_err(Error::file(&self.0))?.path();
             if path.extension().is_some_and(|extension| extension == EXTENSION) {
-                pieces
-                    .extend(stored::read::<Evidence>(&path, VERSION).map_err(Error::file(&path))?);
+                pieces.extend(
+                    checksummed_file::read::<Evidence>(&path, VERSION)
+                        .map_err(Error::file(&path))?,
+                );
             }
         }
         Ok(pieces)
     }
 
     pub async fn insert(&self, evidence: &Evidence) -> Result<(), Error> {
-        let bytes = stored::encode(VERSION, evidence);
+        let bytes = checksummed_file::encode(VERSION, evidence);
         let path = self.0.join(format!("{}.{EXTENSION}", evidence.id()));
         let write = move || durable_file::create(&path, &bytes);
         spawn_blocking(write).await.map_err(|_| Error::Ended)?.map_err(Error::file(&self.0))

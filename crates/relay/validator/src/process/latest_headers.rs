@@ -11,7 +11,7 @@ use std::io;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use tidewater_net::stored;
+use tidewater_net::checksummed_file;
 use tidewater_protocol::{Genesis, LedgerId, SignedHeader, VerifiedHeader};
 
 use crate::timing::TIMERS;
@@ -26,7 +26,7 @@ pub(super) struct LatestHeaders {
 
 impl LatestHeaders {
     pub fn open(path: PathBuf, genesis: &Genesis) -> io::Result<Self> {
-        let saved: Vec<SignedHeader> = stored::read(&path, VERSION)?.unwrap_or_default();
+        let saved: Vec<SignedHeader> = checksummed_file::read(&path, VERSION)?.unwrap_or_default();
         let latest = Self { path, proofs: Mutex::default() };
         saved.iter().flat_map(|it| it.verify(genesis)).for_each(|proof| latest.see(&proof));
         Ok(latest)
@@ -51,7 +51,7 @@ impl LatestHeaders {
             tokio::time::sleep(TIMERS.header_save_interval).await;
             let proofs = Vec::from_iter(self.proofs.lock().values().map(|it| it.proof().clone()));
             if proofs != saved {
-                let (path, bytes) = (self.path.clone(), stored::encode(VERSION, &proofs));
+                let (path, bytes) = (self.path.clone(), checksummed_file::encode(VERSION, &proofs));
                 tokio::task::spawn_blocking(move || durable_file::create(&path, &bytes)).await??;
                 saved = proofs;
             }

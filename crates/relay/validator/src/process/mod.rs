@@ -32,7 +32,7 @@ use tidewater_connector::{
     pb::{rotation_server::RotationServer, validator_server::ValidatorServer},
 };
 use tidewater_net::{
-    Access, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Ration, Runtimes,
+    Access, Allowance, CpuShare, Limits, Listing, Metrics, Network, NetworkError, Runtimes,
     keyfile::{self, KeyError},
     listen, serve_on,
     tonic::service::Routes,
@@ -141,7 +141,7 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
     let routes =
         Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
-    let batch_window = voter::batch_window(network.description().parameters.checkpoint_ms.get());
+    let batch_window = voter::batch_window(network.file().parameters.checkpoint_ms.get());
     let listing =
         move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.listing(it));
     let access = Access { listing, public: config.public, limits: limits() };
@@ -256,8 +256,8 @@ fn open_log(path: &Path, genesis: &Genesis) -> Result<VoteLog<VoteLogFile>, Erro
 
 fn limits() -> Limits {
     Limits {
-        public: Ration { connections: 256, bytes: 32 << 20 },
-        listed: Ration { connections: 64, bytes: 4 << 20 },
+        public: Allowance { connections: 256, bytes: 32 << 20 },
+        listed: Allowance { connections: 64, bytes: 4 << 20 },
         streams: 32,
         ..Limits::default()
     }

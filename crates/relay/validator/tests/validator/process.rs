@@ -50,7 +50,7 @@ impl NetworkDir {
                 replicas,
             }
         };
-        let network = Network::new(Description {
+        let network = Network::new(NetworkFile {
             clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),

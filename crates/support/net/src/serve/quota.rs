@@ -5,14 +5,15 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, yield_now};
 
-use super::CpuShare;
-use super::door::{Flow, Pass};
+use super::connection_limiter::{ConnectionPermit, Flow};
+use crate::CpuShare;
 
 /// One connection's handle on its caller's limits. The default belongs to no caller, and has none.
 #[derive(Clone, Default)]
 pub struct Quota {
-    /// It lasts while any work is charged to it, so a caller that disconnects releases nothing early.
-    pub(super) connection: Option<Arc<Pass>>,
+    /// The connection's permit. It lasts while any work is charged to it, so a caller that
+    /// disconnects releases nothing early.
+    pub(super) connection: Option<Arc<ConnectionPermit>>,
     pub(super) cpu: CpuShare,
     /// A listed key's worker threads. The public has none.
     pub(super) workers: Option<Workers>,
@@ -26,7 +27,7 @@ pub(super) struct Workers {
 }
 
 /// Bytes that count against a connection until this is dropped.
-pub struct Charge(Option<Arc<Pass>>, usize);
+pub struct Charge(Option<Arc<ConnectionPermit>>, usize);
 
 impl Quota {
     /// The quota of the connection that `request` came on.
@@ -39,8 +40,8 @@ impl Quota {
         tokio::spawn(self.cpu.clone().run(task));
     }
 
-    /// Does `work`, which computes or reads the disk. For a listed key it runs on a worker, and for
-    /// the public as one step of the current task. `None` if the server is stopping.
+    /// Runs blocking `work`: on a worker thread for a listed key, and inline for the public.
+    /// Returns `None` if the server is stopping.
     pub async fn run_blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
@@ -55,19 +56,20 @@ impl Quota {
         spawn_blocking(move || (cpu.measure(work), permit).0).await.ok()
     }
 
-    /// Counts `bytes` that the connection holds. If that is too much, some connection is closed.
+    /// Charges `bytes` of memory to the connection. If its class is then over its allowance, some
+    /// connection is evicted.
     pub fn charge(&self, bytes: usize) -> Charge {
         self.connection.iter().for_each(|it| it.charge(Flow::Kept, bytes));
         Charge(self.connection.clone(), bytes)
     }
 
-    /// Does `work`, which holds `bytes`. Abandons it if the connection is closed to make room.
+    /// Awaits `work`, and charges `bytes` meanwhile. Returns `None` if the connection is evicted.
     pub async fn holding<T>(&self, bytes: usize, work: impl Future<Output = T>) -> Option<T> {
         let Some(connection) = &self.connection else { return Some(work.await) };
         let _charge = self.charge(bytes);
         tokio::select! {
             biased;
-            () = connection.revoked() => None,
+            () = connection.evicted() => None,
             done = work => Some(done),
         }
     }
@@ -85,19 +87,20 @@ mod tests {
 
     use futures::FutureExt;
 
-    use super::super::door::{Door, Room};
+    use super::super::connection_limiter::{ConnectionLimiter, PeerClass};
     use super::*;
     use crate::Limits;
 
     #[tokio::test]
     async fn strangers_who_fill_the_ration_lose_their_work_and_a_newcomer_gets_its_own_done() {
-        let (door, all) = (Door::new(Limits::default()), Limits::default().public.bytes);
-        let [hoarder, newcomer] = [(); 2].map(|()| {
-            let pass = door.admit([127, 0, 0, 1].into(), Room::Handshakes);
-            pass.enter(Room::Strangers);
-            Quota { connection: Some(pass), ..Quota::default() }
+        let (limiter, all) =
+            (ConnectionLimiter::new(Limits::default()), Limits::default().public.bytes);
+        let [victim, newcomer] = [(); 2].map(|()| {
+            let permit = limiter.admit([127, 0, 0, 1].into(), PeerClass::Handshakes);
+            permit.enter(PeerClass::Public);
+            Quota { connection: Some(permit), ..Quota::default() }
         });
-        let mut hoard = Box::pin(hoarder.holding(all, pending::<()>()));
+        let mut hoard = Box::pin(victim.holding(all, pending::<()>()));
         assert_eq!((&mut hoard).now_or_never(), None);
         assert_eq!(newcomer.holding(1 << 20, async {}).await, Some(()));
         assert_eq!(hoard.await, None);

@@ -21,7 +21,7 @@ use tidewater_ledger_rpc::{
     pb::{self, Declined},
 };
 use tidewater_ledger_state::{Receipt, Transaction};
-use tidewater_net::{Resumed, SendQueue, resume};
+use tidewater_net::{SendQueue, StreamEvent, reconnect};
 use tidewater_protocol::{Digest, MessageId};
 use tokio::{
     sync::mpsc,
@@ -115,7 +115,7 @@ impl Driver {
                     let (stub, batches) = (stub.clone(), queue.drain());
                     async move { stub.ledger().submit_transactions(batches).await }
                 };
-                resume(open).map(move |event| (replica, event))
+                reconnect(open).map(move |event| (replica, event))
             }));
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -137,11 +137,11 @@ impl Driver {
                     return;
                 },
                 Some((replica, event)) = links.next() => match event {
-                    Resumed::Item(pb::Declines { declines }) => {
+                    StreamEvent::Item(pb::Declines { declines }) => {
                         self.report(Input::Declines(replica, declines)).await;
                     }
-                    Resumed::Opened => self.dispatch.on_link(replica, true),
-                    Resumed::Lost(_) => {
+                    StreamEvent::Opened => self.dispatch.on_link(replica, true),
+                    StreamEvent::Lost(_) => {
                         self.queues[replica].clear();
                         self.dispatch.on_link(replica, false);
                     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidewater_ledger_rpc::pb::{ledger_server::LedgerServer, relay_server::RelayServer};
 use tidewater_ledger_state::{AccountId, Action, Asset, Item, Payload, SendRequest, Transaction};
 use tidewater_net::{
-    Description, LedgerEntry, Network, Parameters, ReplicaEntry, listen, serve,
+    LedgerEntry, Network, NetworkFile, Parameters, ReplicaEntry, listen, serve,
     tonic::service::Routes,
 };
 use tidewater_protocol::{
@@ -54,7 +54,7 @@ impl TestNetwork {
     pub fn start(behaviour: Behaviour) -> Self {
         let port = |_| listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let ledgers = [0, 1].map(|ledger| (LedgerId(ledger), [0; 4].map(port)));
-        let description = Description {
+        let network_file = NetworkFile {
             clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),
@@ -64,7 +64,7 @@ impl TestNetwork {
                 &testing::addresses(&testing::committee(0..4)),
             ),
         };
-        let network = Network::new(description).expect("a valid network");
+        let network = Network::new(network_file).expect("a valid network");
         let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
         let mut servers = JoinSet::new();
         let chains = ledgers.map(|(ledger, listeners)| {

@@ -14,7 +14,7 @@ use hashbrown::{HashMap, HashSet};
 use tidewater_ledger_state::{
     AccountId, Block, Item, LedgerEvent, MAX_DATA, Sponsors, Transaction, TransactionEvent,
 };
-use tidewater_net::Credit;
+use tidewater_net::QueueLimit;
 use tidewater_protocol::Digest;
 
 use super::block_limits;
@@ -78,7 +78,7 @@ impl Removed {
 }
 
 pub struct Transactions {
-    credit: Credit,
+    credit: QueueLimit,
     /// This replica's current block size limit.
     pub block_bytes: usize,
     arrivals: u64,
@@ -100,7 +100,7 @@ pub struct Transactions {
 impl Default for Transactions {
     fn default() -> Self {
         Self {
-            credit: Credit::new(MIN_CAPACITY),
+            credit: QueueLimit::new(MIN_CAPACITY),
             block_bytes: block_limits::BLOCK_BYTES,
             arrivals: 0,
             virtual_now: 0,

@@ -2,7 +2,7 @@
 
 mod identity;
 mod links;
-mod strangers;
+mod unauthenticated;
 
 use std::time::Duration;
 

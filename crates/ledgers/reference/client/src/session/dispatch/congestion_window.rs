@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tidewater_net::Credit;
+use tidewater_net::QueueLimit;
 
 /// The window of a new session, in bytes: about 1,000 small transactions. Only refusals make it smaller.
 pub const INITIAL_WINDOW: usize = 512 << 10;
@@ -23,12 +23,12 @@ pub struct CongestionWindow {
     /// The bound that follows refusals. It has no effect before the first.
     loss_limit: usize,
     /// The bound that follows delay: what became final within the target delay.
-    delay_limit: Credit,
+    delay_limit: QueueLimit,
 }
 
 impl CongestionWindow {
     pub fn new() -> Self {
-        Self { loss_limit: usize::MAX, delay_limit: Credit::new(INITIAL_WINDOW) }
+        Self { loss_limit: usize::MAX, delay_limit: QueueLimit::new(INITIAL_WINDOW) }
     }
 
     pub fn limit(&self) -> usize {

@@ -3,7 +3,7 @@
 //! A transaction goes to every replica that can be reached. Whoever leads next has it, so the client
 //! never has to know who that is, or who censors. An invalid transaction needs f + 1 refusals.
 //!
-//! No more is in flight than the [`Credit`] allows. The rest waits here. A transaction that gives up
+//! No more is in flight than the [`QueueLimit`] allows. The rest waits here. A transaction that gives up
 //! must also fit in the [`CongestionWindow`], or it is refused at once.
 //! Repeats for want of an answer are bounded by a [`RetryBudget`]. See journal/submitting.md.
 
@@ -21,7 +21,7 @@ use hashbrown::HashMap;
 use tidewater_connector::replicas::Quorums;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::Transaction;
-use tidewater_net::Credit;
+use tidewater_net::QueueLimit;
 use tidewater_protocol::{Decode, Digest};
 
 use congestion_window::CongestionWindow;
@@ -181,7 +181,7 @@ pub struct Dispatch {
     deferred_until: BinaryHeap<Reverse<(Instant, Digest)>>,
     /// Those whose nonce is said to be used, though no block has shown by what.
     needs_lookup: VecDeque<Digest>,
-    credit: Credit,
+    credit: QueueLimit,
     congestion_window: CongestionWindow,
     /// The longest that a transaction has lately taken to become final, or that the ledger has been
     /// silent. Each tick shortens it.
@@ -212,7 +212,7 @@ impl Dispatch {
             deferred: HashMap::new(),
             deferred_until: BinaryHeap::new(),
             needs_lookup: VecDeque::new(),
-            credit: Credit::new(MIN_CREDIT),
+            credit: QueueLimit::new(MIN_CREDIT),
             congestion_window: CongestionWindow::new(),
             slowest: Duration::ZERO,
             block_at: None,

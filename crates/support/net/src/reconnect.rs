@@ -1,6 +1,7 @@
-//! A gRPC stream that opens itself again whenever it breaks, with no back-off.
-//! Its [`Channel`](crate::Channel) notices silence. What was sent meanwhile is lost, so the reader
-//! is told of every break.
+//! A gRPC stream that reconnects whenever it breaks, with no backoff.
+//!
+//! Its [`Channel`](crate::Channel) detects a silent peer. Items sent during a break are lost, so
+//! the reader is told of every break.
 
 use std::time::Duration;
 
@@ -9,11 +10,11 @@ use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status, Streaming};
 
 /// The least time from one opening to the next. A stream that lasted longer reopens at once.
-pub const REOPEN: Duration = Duration::from_millis(150);
+pub const RECONNECT_INTERVAL: Duration = Duration::from_millis(150);
 
-/// What happens on a resumed stream.
+/// An event of a reconnecting stream.
 #[derive(Debug)]
-pub enum Resumed<T> {
+pub enum StreamEvent<T> {
     /// The node has accepted the call.
     Opened,
     /// The node sent this.
@@ -22,8 +23,10 @@ pub enum Resumed<T> {
     Lost(Status),
 }
 
-/// Calls `open`, yields what its stream yields, and so on for ever. Reading is cancel-safe.
-pub fn resume<T, F>(open: impl FnMut() -> F + Send + 'static) -> BoxStream<'static, Resumed<T>>
+/// Calls `open`, yields the stream's items, and repeats for ever. Reading is cancel-safe.
+pub fn reconnect<T, F>(
+    open: impl FnMut() -> F + Send + 'static,
+) -> BoxStream<'static, StreamEvent<T>>
 where
     T: Send + 'static,
     F: Future<Output = Result<Response<Streaming<T>>, Status>> + Send + 'static,
@@ -33,18 +36,18 @@ where
         let (mut open, stream, mut due) = state;
         let (event, stream) = match stream {
             Some(mut stream) => match stream.message().await {
-                Ok(Some(item)) => (Resumed::Item(item), Some(stream)),
-                Ok(None) => (Resumed::Lost(Status::unavailable("the stream ended")), None),
-                Err(status) => (Resumed::Lost(status), None),
+                Ok(Some(item)) => (StreamEvent::Item(item), Some(stream)),
+                Ok(None) => (StreamEvent::Lost(Status::unavailable("the stream ended")), None),
+                Err(status) => (StreamEvent::Lost(status), None),
             },
             None => {
                 if due > Instant::now() {
                     sleep_until(due).await;
                 }
-                due = Instant::now() + REOPEN;
+                due = Instant::now() + RECONNECT_INTERVAL;
                 match open().await {
-                    Ok(response) => (Resumed::Opened, Some(response.into_inner())),
-                    Err(status) => (Resumed::Lost(status), None),
+                    Ok(response) => (StreamEvent::Opened, Some(response.into_inner())),
+                    Err(status) => (StreamEvent::Lost(status), None),
                 }
             }
         };

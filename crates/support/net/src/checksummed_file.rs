@@ -3,16 +3,12 @@
 //! The checksum covers the version, so damage and another release's file are never confused.
 
 use std::path::Path;
-use std::sync::LazyLock;
 use std::{fs, io};
 
 use bytes::Bytes;
 use tidewater_protocol::{Decode, Digest, Encode};
 
-use crate::Counter;
-
-/// How often this process has found stored data damaged. [`crate::Metrics`] reports it.
-pub static DAMAGE: LazyLock<Counter> = LazyLock::new(Counter::default);
+pub use crate::metrics::DAMAGE;
 
 /// The contents of a file that holds `value`.
 pub fn encode(version: u16, value: &impl Encode) -> Vec<u8> {
@@ -22,9 +18,9 @@ pub fn encode(version: u16, value: &impl Encode) -> Vec<u8> {
     bytes
 }
 
-/// Reads a file whose contents can be had again. It is `None` if the file is missing, or if it is
-/// damaged: that is logged and counted, and the file is kept as `NAME.damaged`.
-/// An unknown version is an error that changes nothing.
+/// Reads a file whose contents can be fetched or computed again. Returns `None` if it is missing or
+/// damaged. Damage is logged and counted, and the file is kept as `NAME.damaged`. An unknown
+/// version is an error, and changes nothing.
 pub fn read<T: Decode>(path: &Path, version: u16) -> io::Result<Option<T>> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),

@@ -1,5 +1,5 @@
-//! What nodes are called, and how one is reached.
-//! A name is for people and for routing. Only the identity key is ever trusted.
+//! Node names and contact details. A name serves people and routing: only the identity key is
+//! trusted.
 
 use std::{fmt, str::FromStr};
 
@@ -12,16 +12,16 @@ use tidewater_protocol::{Address, Addresses, Committee, LedgerId, ValidatorInfo,
 pub enum NodeName {
     /// A ledger's replica, and its index there.
     Replica(LedgerId, u16),
-    /// A validator. Its number is its own for life, unlike its seat.
+    /// A validator. Its number never changes, unlike its index in a committee.
     Validator(u16),
     /// A relayer.
     Relayer(u16),
 }
 
-/// Text that names no node.
+/// The error for text that is not a node's name.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("`{0}` names no node: write it like ledger/2/1, validator/7 or relayer/0")]
-pub struct BadName(String);
+pub struct InvalidNodeName(String);
 
 impl fmt::Display for NodeName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -34,25 +34,25 @@ impl fmt::Display for NodeName {
 }
 
 impl FromStr for NodeName {
-    type Err = BadName;
+    type Err = InvalidNodeName;
 
-    fn from_str(text: &str) -> Result<Self, BadName> {
-        let number = |part: &str| part.parse().map_err(|_| BadName(text.to_owned()));
+    fn from_str(text: &str) -> Result<Self, InvalidNodeName> {
+        let number = |part: &str| part.parse().map_err(|_| InvalidNodeName(text.to_owned()));
         match text.split('/').collect::<Vec<_>>()[..] {
             ["ledger", ledger, index] => {
                 Ok(Self::Replica(LedgerId(number(ledger)?), number(index)?))
             }
             ["validator", validator] => number(validator).map(Self::Validator),
             ["relayer", relayer] => number(relayer).map(Self::Relayer),
-            _ => Err(BadName(text.to_owned())),
+            _ => Err(InvalidNodeName(text.to_owned())),
         }
     }
 }
 
 impl TryFrom<String> for NodeName {
-    type Error = BadName;
+    type Error = InvalidNodeName;
 
-    fn try_from(text: String) -> Result<Self, BadName> {
+    fn try_from(text: String) -> Result<Self, InvalidNodeName> {
         text.parse()
     }
 }
@@ -63,19 +63,19 @@ impl From<NodeName> for String {
     }
 }
 
-/// All that it takes to reach a node and know that it is the one.
+/// A node's address, and the key by which to authenticate it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Contact {
-    /// What it is called: as a rule, a [`NodeName`].
+    /// The node's name, usually a [`NodeName`].
     pub name: String,
-    /// Where it listens, as `host:port`.
+    /// The listening address, as `host:port`.
     pub address: String,
-    /// The key that it must prove in TLS.
+    /// The key that the node must prove in TLS.
     pub identity: VerifyingKey,
 }
 
 impl Contact {
-    /// The members of a committee, by seat.
+    /// Returns the contacts of a committee's members, by validator index.
     pub fn of_committee(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
         let contact = |(member, address): (&ValidatorInfo, &Address)| Self {
             name: NodeName::Validator(address.number).to_string(),

@@ -1,6 +1,9 @@
-//! A network's public description, `network.toml`: all that it takes to join it or to check it.
-//! The network's id is a digest of everything in it but the names and addresses, so two nodes that disagree
-//! on a key or a rule accept none of each other's signatures. Assumes that the file is the true one.
+//! The network file, `network.toml`: everything that is needed to join a network or to verify its
+//! proofs.
+//!
+//! The network's id is a digest of everything in the file except names and addresses, so two nodes
+//! that disagree on a key or a rule accept none of each other's signatures. The file itself is
+//! trusted.
 
 use std::{
     fs, io,
@@ -19,7 +22,7 @@ use tidewater_protocol::{
 
 use crate::{Contact, Listing, NodeName};
 
-/// The version of the file. One that names none has the first.
+/// The file format's version. A file that names none has version 1.
 const VERSION: i64 = 2;
 
 /// The rules that every ledger of a network follows.
@@ -47,9 +50,10 @@ pub struct Parameters {
     pub recovery_delay_ms: u64,
     /// The limits with which every lane and asset starts.
     pub limits: InitialLimits,
-    /// The fewest seats that a committee may have. By default 3f + 1, for the founders' f.
+    /// The fewest validators in a committee. The default is 3f + 1, for the genesis committee's f.
     pub min_committee: Option<u16>,
-    /// How long a validator that has lost its seat keeps its key for ledgers that have not handed over.
+    /// How long a validator that has left the committee keeps its key for ledgers that have not
+    /// handed over.
     pub handover_deadline_ms: u64,
 }
 
@@ -57,11 +61,11 @@ pub struct Parameters {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct InitialLimits {
-    /// The highest position with one source that a credit may lead to.
+    /// The cap: the highest position with one source that a credit may lead to.
     pub cap: u64,
-    /// The bytes a second that a ledger takes from each source, and from its own users.
+    /// The bytes a second that a ledger accepts from each source, and from its own users.
     pub bytes_per_s: u64,
-    /// The fuel a second that it takes likewise.
+    /// The fuel a second that a ledger accepts from each source, and from its own users.
     pub fuel_per_s: u64,
 }
 
@@ -73,7 +77,7 @@ impl Default for InitialLimits {
 }
 
 impl InitialLimits {
-    /// The two rates.
+    /// Returns the two rates as a budget.
     pub fn budget(&self) -> Budget {
         Budget { bytes_per_s: self.bytes_per_s, fuel_per_s: self.fuel_per_s }
     }
@@ -104,7 +108,7 @@ impl Default for Parameters {
 pub struct ReplicaEntry {
     /// The key that it signs headers with, and proves in TLS.
     pub identity: VerifyingKey,
-    /// Where it listens, as `host:port`.
+    /// The listening address, as `host:port`.
     pub address: String,
 }
 
@@ -117,12 +121,12 @@ pub struct ValidatorEntry {
     /// Its keys.
     #[serde(flatten)]
     pub member: ValidatorInfo,
-    /// Where it listens, as `host:port`.
+    /// The listening address, as `host:port`.
     pub address: String,
 }
 
 impl ValidatorEntry {
-    /// The members of `committee` with their addresses, by seat.
+    /// Returns the members of `committee` with their addresses, by validator index.
     pub fn join(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
         let pairs = committee.members().iter().cloned().zip(addresses.0.iter().cloned());
         pairs
@@ -147,7 +151,7 @@ impl ValidatorEntry {
         addresses.check(&committee).map(|()| (committee, addresses))
     }
 
-    /// How to dial it.
+    /// Returns the validator's contact details.
     pub fn contact(&self) -> Contact {
         Contact {
             name: self.name.to_string(),
@@ -165,20 +169,21 @@ pub struct LedgerEntry {
     pub accounts: u64,
     /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
     pub keys_digest: Digest,
-    /// The longest memo, text or input that it takes, within [`LedgerEntry::PAYLOADS`].
+    /// The longest memo, text or call input that the ledger accepts, within
+    /// [`LedgerEntry::PAYLOADS`].
     pub max_payload: u32,
-    /// Who may together replace a committee that has failed.
+    /// The keys of the ledger's governors, who can order a governance recovery.
     pub governors: Vec<VerifyingKey>,
-    /// How many of them that takes.
+    /// How many governors must sign an order.
     pub governor_quorum: u16,
     /// Its replicas, by index.
     pub replicas: Vec<ReplicaEntry>,
 }
 
-/// The file's content, not yet checked.
+/// The contents of a network file, not yet validated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Description {
+pub struct NetworkFile {
     /// The identity keys of the relayers whom nodes serve apart from the public. Anyone else may relay too.
     /// Like the addresses, this is not part of the network's id, and each operator may edit its own copy.
     #[serde(default)]
@@ -191,11 +196,11 @@ pub struct Description {
     pub parameters: Parameters,
     /// The ledgers, by id.
     pub ledgers: Vec<LedgerEntry>,
-    /// The first committee, by seat.
+    /// The genesis committee, by validator index.
     pub validators: Vec<ValidatorEntry>,
 }
 
-impl Description {
+impl NetworkFile {
     fn min_committee(&self) -> u16 {
         self.parameters.min_committee.unwrap_or((3 * faults(self.validators.len()) + 1) as u16)
     }
@@ -234,7 +239,7 @@ impl Description {
 impl LedgerEntry {
     /// The greatest `max_payload`, and the default.
     pub const MAX_PAYLOAD: u32 = 1 << 20;
-    /// What `max_payload` may be. Every ledger takes what a contract can send.
+    /// The allowed values of `max_payload`. Every ledger accepts the most that a contract can send.
     pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
 
     fn keys(&self) -> LedgerKeys {
@@ -246,72 +251,72 @@ impl LedgerEntry {
     }
 }
 
-/// Why there is no network to be had.
+/// Why a network file cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum NetworkError {
     /// A file cannot be read or written.
     #[error("cannot use {}: {}", .0.display(), .1)]
     File(PathBuf, io::Error),
-    /// The file is not a description.
-    #[error("{} is not a network's description: {}", .0.display(), .1)]
+    /// The file is not a network file.
+    #[error("{} is not a network file: {}", .0.display(), .1)]
     Syntax(PathBuf, Box<toml::de::Error>),
     /// The file was written by another release.
     #[error("{} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
     UnknownVersion(PathBuf, String),
-    /// What it describes cannot work.
-    #[error("the network's description is invalid: {0}")]
+    /// The file's settings are invalid.
+    #[error("the network file is invalid: {0}")]
     Invalid(String),
-    /// A file of keys is not the one that the description names.
+    /// A file of account keys is not the one that the network file names.
     #[error("{} is damaged or of another network: copy it again from where network.toml came", .0.display())]
     ForeignKeys(PathBuf),
-    /// The description is not the one that its folder was made for.
+    /// The network file is not the one that its folder was made for.
     #[error("{} describes another network than this folder was made for, which is {}", .0.display(), .1)]
     Foreign(PathBuf, String),
 }
 
-/// A description that was checked. Cheap to clone.
+/// A validated network file, with its genesis. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct Network {
-    description: Arc<Description>,
+    network_file: Arc<NetworkFile>,
     genesis: Arc<Genesis>,
     /// The file that it was read from, if any.
     path: Option<Arc<Path>>,
 }
 
 impl Network {
-    /// Checks a description, and derives the genesis from it.
-    pub fn new(description: Description) -> Result<Self, NetworkError> {
-        if description.parameters.assets == 0 {
+    /// Validates a network file, and derives the genesis from it.
+    pub fn new(network_file: NetworkFile) -> Result<Self, NetworkError> {
+        if network_file.parameters.assets == 0 {
             return Err(NetworkError::Invalid("there must be an asset".into()));
         }
-        if !description.parameters.limits.budget().is_valid() {
+        if !network_file.parameters.limits.budget().is_valid() {
             return Err(NetworkError::Invalid("a budget's rates must be from 1 to 2^36".into()));
         }
-        if description.ledgers.iter().any(|it| !LedgerEntry::PAYLOADS.contains(&it.max_payload)) {
+        if network_file.ledgers.iter().any(|it| !LedgerEntry::PAYLOADS.contains(&it.max_payload)) {
             let range = LedgerEntry::PAYLOADS;
             return Err(NetworkError::Invalid(format!("`max_payload` must be in {range:?}")));
         }
-        let accounts: u128 = description.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
-        if accounts.saturating_mul(description.parameters.opening_balance.into()) > u64::MAX.into()
+        let accounts: u128 = network_file.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
+        if accounts.saturating_mul(network_file.parameters.opening_balance.into()) > u64::MAX.into()
         {
             let why = "all of an asset must fit in one balance, or a refund could be lost";
             return Err(NetworkError::Invalid(format!("{why}: lower `opening_balance`")));
         }
         let invalid = |refusal: VerifyError| NetworkError::Invalid(refusal.to_string());
         let (committee, addresses) =
-            ValidatorEntry::split(&description.validators).map_err(invalid)?;
+            ValidatorEntry::split(&network_file.validators).map_err(invalid)?;
         let genesis = Genesis {
-            network: description.id(),
+            network: network_file.id(),
             committee,
             addresses,
-            ledgers: description.ledgers.iter().map(LedgerEntry::keys).collect(),
-            max_clock_skew_ms: description.parameters.max_clock_skew_ms,
-            recovery_delay_ms: description.parameters.recovery_delay_ms,
-            min_committee: description.min_committee(),
-            handover_deadline_ms: description.parameters.handover_deadline_ms,
+            ledgers: network_file.ledgers.iter().map(LedgerEntry::keys).collect(),
+            max_clock_skew_ms: network_file.parameters.max_clock_skew_ms,
+            recovery_delay_ms: network_file.parameters.recovery_delay_ms,
+            min_committee: network_file.min_committee(),
+            handover_deadline_ms: network_file.parameters.handover_deadline_ms,
         };
         genesis.check().map_err(invalid)?;
-        Ok(Self { description: Arc::new(description), genesis: Arc::new(genesis), path: None })
+        Ok(Self { network_file: Arc::new(network_file), genesis: Arc::new(genesis), path: None })
     }
 
     /// Reads and checks a `network.toml`, also against the id at [`pin_path`](Self::pin_path), if any.
@@ -337,7 +342,8 @@ impl Network {
         Some(self.path.as_ref()?.with_file_name(format!("network-{:.16}.anchor", self.id())))
     }
 
-    /// Where a host's folder names its network, so that even a node without data notices another's description.
+    /// Returns the file that pins a folder's network id, so that even a node without data notices a
+    /// wrong network file.
     pub fn pin_path(path: &Path) -> PathBuf {
         path.with_extension("id")
     }
@@ -345,19 +351,19 @@ impl Network {
     /// Writes a `network.toml`, durably.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), NetworkError> {
         let path = path.as_ref();
-        let text = toml::to_string(self.description())
+        let text = toml::to_string(self.file())
             .map_err(|error| NetworkError::Invalid(error.to_string()))?;
         fs::write(path, format!("version = {VERSION}\n\n{text}"))
             .and_then(|()| fs::File::open(path)?.sync_all())
             .map_err(|error| NetworkError::File(path.into(), error))
     }
 
-    /// Where the keys of a ledger's genesis accounts are: beside the description at `path`.
+    /// Returns the file of a ledger's genesis account keys, beside the network file at `path`.
     pub fn keys_path(path: &Path, ledger: LedgerId) -> PathBuf {
         path.with_file_name(format!("accounts-{}.keys", ledger.0))
     }
 
-    /// Reads those keys, and checks them against this description, which is at `path`.
+    /// Reads those keys, and checks them against this network file, which is at `path`.
     pub fn read_keys(&self, path: &Path, ledger: LedgerId) -> Result<Bytes, NetworkError> {
         let path = Self::keys_path(path, ledger);
         let keys = fs::read(&path).map_err(|error| NetworkError::File(path.clone(), error))?;
@@ -367,29 +373,29 @@ impl Network {
         }
     }
 
-    /// What every signature on this network covers.
+    /// Returns the network's id, which every signature on it covers.
     pub fn id(&self) -> NetworkId {
         self.genesis.network
     }
 
-    /// The root of all trust.
+    /// Returns the genesis, which is the root of trust.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
-    /// What the file says.
-    pub fn description(&self) -> &Description {
-        &self.description
+    /// Returns the file's contents.
+    pub fn file(&self) -> &NetworkFile {
+        &self.network_file
     }
 
     /// The ledgers' ids, in order.
     pub fn ledgers(&self) -> impl ExactSizeIterator<Item = LedgerId> + Clone + use<> {
-        (0..self.description.ledgers.len() as u16).map(LedgerId)
+        (0..self.network_file.ledgers.len() as u16).map(LedgerId)
     }
 
-    /// One ledger, if there is such.
+    /// Returns one ledger's entry, if the ledger exists.
     pub fn ledger(&self, ledger: LedgerId) -> Option<&LedgerEntry> {
-        self.description.ledgers.get(usize::from(ledger.0))
+        self.network_file.ledgers.get(usize::from(ledger.0))
     }
 
     /// A ledger's replicas, by index; none for an unknown ledger.
@@ -397,7 +403,7 @@ impl Network {
         self.ledger(ledger).map_or(&[], |info| &info.replicas)
     }
 
-    /// The same, ready to be dialled.
+    /// Returns the contacts of a ledger's replicas, by index.
     pub fn replica_contacts(&self, ledger: LedgerId) -> Vec<Contact> {
         let contact = |(index, replica): (u16, &ReplicaEntry)| Contact {
             name: NodeName::Replica(ledger, index).to_string(),
@@ -410,12 +416,13 @@ impl Network {
     /// Every replica, and every member of the first committee.
     pub fn contacts(&self) -> Vec<Contact> {
         let replicas = self.ledgers().flat_map(|ledger| self.replica_contacts(ledger));
-        replicas.chain(self.description().validators.iter().map(ValidatorEntry::contact)).collect()
+        replicas.chain(self.file().validators.iter().map(ValidatorEntry::contact)).collect()
     }
 
-    /// How this file lists `identity`, if it does. It knows only the first committee's members.
+    /// Returns the role in which this file lists `identity`. Of validators, it lists only the
+    /// genesis committee.
     pub fn listing(&self, identity: &VerifyingKey) -> Option<Listing> {
-        let Description { ledgers, validators, relayers, clients, .. } = self.description();
+        let NetworkFile { ledgers, validators, relayers, clients, .. } = self.file();
         let is_nodes = relayers.contains(identity)
             || validators.iter().any(|it| it.member.identity == *identity)
             || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity);

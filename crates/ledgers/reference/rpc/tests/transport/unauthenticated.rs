@@ -8,7 +8,7 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use prost::Message;
 use tidewater_ledger_rpc::pb;
-use tidewater_net::{Dialer, Limits, Ration, tonic::body::Body};
+use tidewater_net::{Allowance, Dialer, Limits, tonic::body::Body};
 use tokio::{io::AsyncReadExt, net::TcpStream, task::JoinSet, time::timeout};
 use tower_service::Service;
 
@@ -19,8 +19,8 @@ const TIGHT: Limits = Limits {
     node_cores: 0.8,
     worker_cores: 1,
     handshakes: 8,
-    public: Ration { connections: 8, bytes: 1 << 20 },
-    listed: Ration { connections: 4, bytes: 1 << 20 },
+    public: Allowance { connections: 8, bytes: 1 << 20 },
+    listed: Allowance { connections: 4, bytes: 1 << 20 },
     streams: 4,
 };
 
@@ -83,7 +83,7 @@ async fn a_node_connects_while_strangers_have_used_up_the_time_for_handshakes() 
 
 #[tokio::test]
 async fn idle_connections_from_many_addresses_do_not_keep_a_newcomer_out() {
-    let public = Ration { connections: 64, ..TIGHT.public };
+    let public = Allowance { connections: 64, ..TIGHT.public };
     let mut receiver = Receiver::start(Limits { public, ..TIGHT }, false);
     let mut idlers = Vec::new();
     for host in 1..=64 {

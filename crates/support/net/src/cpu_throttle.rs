@@ -1,8 +1,8 @@
-//! One peer's turns on a thread that its ledger's replicas share.
+//! A CPU-time throttle for one peer, on the thread that all of a replica's peers share.
 //!
-//! Promises that the tasks which work for one peer keep the thread for at most half of the time,
-//! whatever it sends or asks for. They wait meanwhile, so nothing is lost.
-//! Cannot interrupt a step, and the longest copies one frame.
+//! The tasks that work for one peer use at most half of the thread, whatever the peer sends or asks
+//! for. Throttled tasks wait, so nothing is lost. A poll cannot be interrupted, but the longest
+//! only copies one frame.
 
 use std::{future::poll_fn, pin::pin, sync::Arc, task::ready, time::Duration};
 
@@ -12,25 +12,25 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Gcra;
 
-/// A step is paid for with so many times its length.
+/// The factor by which a poll's duration is charged.
 const PRICE: u32 = 2;
 /// How much unused time a peer can save up.
 const BURST: Duration = Duration::from_millis(100);
-/// A step that took longer was paused with the whole process.
+/// The most that one poll is charged. A longer one means that the whole process was paused.
 const LONGEST_STEP: Duration = Duration::from_millis(100);
 
-/// The time until which a peer's steps have paid. The default is nobody's, and never waits.
+/// One peer's throttle, shared by its clones. The default never waits.
 #[derive(Clone, Default)]
-pub struct Turns(Option<Arc<Mutex<Gcra<Instant>>>>);
+pub struct CpuThrottle(Option<Arc<Mutex<Gcra<Instant>>>>);
 
-impl Turns {
+impl CpuThrottle {
     /// Creates the throttle for one peer replica.
-    pub fn of_a_peer() -> Self {
+    pub fn for_peer() -> Self {
         Self(Some(Arc::new(Mutex::new(Gcra::new(Instant::now())))))
     }
 
-    /// Does `work`. After a step that overdraws the account, it waits until that is paid off.
-    pub async fn take<T>(self, work: impl Future<Output = T>) -> T {
+    /// Runs `work`, and waits after each poll that takes the peer over its limit.
+    pub async fn run<T>(self, work: impl Future<Output = T>) -> T {
         let Some(account) = self.0 else { return work.await };
         let (mut work, mut pause) = (pin!(work), None);
         poll_fn(|cx| {
@@ -48,9 +48,9 @@ impl Turns {
     }
 }
 
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Turns {
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for CpuThrottle {
     fn execute(&self, work: F) {
-        tokio::spawn(self.clone().take(work));
+        tokio::spawn(self.clone().run(work));
     }
 }
 
@@ -60,14 +60,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_peer_with_many_busy_tasks_leaves_the_thread_alone_for_half_of_the_time() {
-        let (turns, began, step) = (Turns::of_a_peer(), Instant::now(), Duration::from_millis(2));
+        let (throttle, began, step) =
+            (CpuThrottle::for_peer(), Instant::now(), Duration::from_millis(2));
         let hog = || async move {
             for _ in 0..50 {
                 std::thread::sleep(step);
                 tokio::task::yield_now().await;
             }
         };
-        let hogs = (0..4).map(|_| tokio::spawn(turns.clone().take(hog())));
+        let hogs = (0..4).map(|_| tokio::spawn(throttle.clone().run(hog())));
         futures::future::try_join_all(hogs).await.unwrap();
         assert!(began.elapsed() + 2 * BURST >= 2 * 200 * step);
     }

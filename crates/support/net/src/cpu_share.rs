@@ -1,8 +1,9 @@
-//! Shares of processor time: a rate limiter (GCRA) for each caller, whose rate is an equal part of a [`CpuPool`].
+//! Fair shares of CPU time: a rate limiter (GCRA) for each caller, whose rate is an equal part of a
+//! [`CpuPool`].
 //!
-//! Each step of a caller's work is timed and charged to it, times the number of callers that are in
-//! debt. So busy callers divide the pool evenly, and one alone may use all of it. A caller waits only
-//! for its own debt. A step cannot be interrupted, so steps must be short.
+//! Each poll of a caller's task, a *step*, is timed and charged to it, multiplied by the number of
+//! callers in debt. So busy callers divide the pool evenly, and one alone may use all of it. A
+//! caller waits only for its own debt. A step cannot be interrupted, so steps must be short.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -36,7 +37,7 @@ struct Pool {
     cores: f64,
     /// When each caller's debt ends, with its account's address to tell equal times apart.
     debts: Mutex<BTreeSet<(Instant, usize)>>,
-    /// Present if the pool has a thread to itself.
+    /// The limit on the whole thread, if the pool has a thread to itself.
     duty_cycle: Option<Mutex<DutyCycle>>,
 }
 
@@ -100,7 +101,8 @@ impl Account {
             debts.pop_first();
         }
         let price = (debts.len() + 1) as f64 / self.pool.cores;
-        // The step itself has paid for as long as it took.
+        // The charge is dated to the step's start, since the time that the step took repays part of
+        // it.
         limiter.charge(now - cost, cost.mul_f64(price));
         debts.insert((limiter.paid_until(), id));
     }
@@ -113,8 +115,8 @@ impl DutyCycle {
         self.used = used;
     }
 
-    /// This comes before a step. After one it would last as long as that caller's debt, so the
-    /// caller would never be overdrawn, and all its tasks would run ahead of another caller's.
+    /// Sleeps before a step. A sleep after the step would repay that caller's debt, so the caller
+    /// would never be throttled, and all its tasks would run ahead of other callers'.
     fn sleep_if_over(&self) {
         let over = self.limiter.paid_until().saturating_duration_since(Instant::now() + BURST);
         std::thread::sleep(over.min(LONGEST_SLEEP));
@@ -126,12 +128,13 @@ impl DutyCycle {
 pub struct CpuShare(Option<Arc<Account>>);
 
 impl CpuShare {
-    /// A share of so many cores, in no pool with any other.
+    /// Creates a share of `cores` that is in no pool with others.
     pub fn of_cores(cores: f64) -> Self {
         CpuPool::new(cores).share_of(())
     }
 
-    /// Runs `work`, and charges for each step. While the caller is overdrawn, the next step waits.
+    /// Runs `work`, and charges for each step. While the caller is over its limit, the next step
+    /// waits.
     pub async fn run<T>(self, work: impl Future<Output = T>) -> T {
         let Some(account) = &self.0 else { return work.await };
         let (mut work, mut wait) = (pin!(work), None::<BoxFuture<()>>);
@@ -145,8 +148,8 @@ impl CpuShare {
         .await
     }
 
-    /// Waits until the caller is not overdrawn.
-    pub(super) async fn ready(&self) {
+    /// Waits until the caller is within its limit.
+    pub(crate) async fn ready(&self) {
         let Some(account) = &self.0 else { return };
         let _first = account.waiting.lock().await;
         while account.is_overdrawn() {
@@ -156,7 +159,7 @@ impl CpuShare {
     }
 
     /// Does `work` at once, and charges for the processor time that it takes.
-    pub(super) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub(crate) fn measure<T>(&self, work: impl FnOnce() -> T) -> T {
         let Some(account) = &self.0 else { return work() };
         if let Some(duty_cycle) = &account.pool.duty_cycle {
             duty_cycle.lock().sleep_if_over();

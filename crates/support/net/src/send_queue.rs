@@ -1,5 +1,5 @@
-//! What waits to be sent on a link that may be down or slow.
-//! Pushing never blocks, and the bytes that wait are bounded: the oldest items give way.
+//! A bounded send queue for a link that may be down or slow. Pushing never blocks: a full queue
+//! drops its oldest items.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -24,7 +24,7 @@ struct Shared<T> {
 struct State<T> {
     items: VecDeque<(T, usize)>,
     bytes: usize,
-    /// Which call of `drain` may take items.
+    /// The number of the call of `drain` whose stream may take items.
     reader: u64,
 }
 
@@ -49,7 +49,7 @@ impl<T: Send + 'static> SendQueue<T> {
         self.shared.changed.notify_waiters();
     }
 
-    /// Queues an item, which may wait for the next [`push`](Self::push).
+    /// Queues an item without waking the reader, so it may wait for the next [`push`](Self::push).
     pub fn push_quietly(&self, item: T, size: usize) {
         let size = size + OVERHEAD;
         let mut state = self.shared.state.lock();
@@ -58,20 +58,20 @@ impl<T: Send + 'static> SendQueue<T> {
         state.bytes += size;
     }
 
-    /// Forgets all that waits.
+    /// Drops all queued items.
     pub fn clear(&self) {
         let mut state = self.shared.state.lock();
         while state.pop().is_some() {}
     }
 
-    /// Forgets the waiting items that fail `keep`.
+    /// Drops the queued items that fail `keep`.
     pub fn retain(&self, keep: impl Fn(&T) -> bool) {
         let mut state = self.shared.state.lock();
         state.items.retain(|(item, _)| keep(item));
         state.bytes = state.items.iter().map(|(_, size)| size).sum();
     }
 
-    /// The items as they come. This ends the stream that the last call returned, so that a dead
+    /// Returns the stream of items. This ends the stream of the previous call, so that a dead
     /// connection takes nothing from its successor.
     pub fn drain(&self) -> impl Stream<Item = T> + Send + Unpin + use<T> {
         let reader = self.shared.dismiss_reader();
@@ -83,7 +83,7 @@ impl<T: Send + 'static> SendQueue<T> {
     }
 }
 
-/// The connection owns the stream, and would keep its call open for as long as it lasts itself.
+/// Ends the stream. Its connection owns it, and would otherwise keep the call open.
 impl<T> Drop for SendQueue<T> {
     fn drop(&mut self) {
         self.shared.dismiss_reader();
@@ -91,7 +91,7 @@ impl<T> Drop for SendQueue<T> {
 }
 
 impl<T> Shared<T> {
-    /// Returns the number of the next.
+    /// Ends the current stream, and returns the number of the next.
     fn dismiss_reader(&self) -> u64 {
         let mut state = self.state.lock();
         state.reader += 1;

@@ -1,6 +1,8 @@
-//! A socket that fails once its other end has shown no sign of life for [`SILENCE`] and a round trip.
-//! Any byte that arrives is such a sign, and so is a blocked write that moves again, so a slow link
-//! is not taken for a dead one. Assumes that its user pings when nothing arrives.
+//! An idle timeout: a socket that fails when its peer has been silent for [`IDLE_TIMEOUT`] and a
+//! round trip.
+//!
+//! Any byte that arrives resets the timeout, and so does a blocked write that makes progress, so a
+//! slow link is not taken for a dead one. The socket's user must send pings when nothing arrives.
 
 use std::{
     io::{self, IoSlice},
@@ -16,11 +18,11 @@ use tokio::{
 };
 
 /// How long a connection may be quiet before it is pinged.
-pub(crate) const QUIET: Duration = Duration::from_millis(500);
-/// This leaves a ping a whole second, for a busy machine or a link that has slowed.
-pub(crate) const SILENCE: Duration = Duration::from_millis(1500);
+pub(crate) const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// The timeout. It leaves a ping a whole second, for a busy machine or a slow link.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_millis(1500);
 
-pub(crate) struct Watched {
+pub(crate) struct IdleTimeoutSocket {
     socket: TcpStream,
     limit: Duration,
     heard: Instant,
@@ -28,14 +30,14 @@ pub(crate) struct Watched {
     alarm: Pin<Box<Sleep>>,
 }
 
-impl Watched {
+impl IdleTimeoutSocket {
     pub fn new(socket: TcpStream, round_trip: Duration) -> Self {
-        let limit = SILENCE + round_trip;
+        let limit = IDLE_TIMEOUT + round_trip;
         Self { socket, limit, heard: Instant::now(), blocked: false, alarm: Box::pin(sleep(limit)) }
     }
 }
 
-impl AsyncRead for Watched {
+impl AsyncRead for IdleTimeoutSocket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -45,7 +47,7 @@ impl AsyncRead for Watched {
             self.heard = Instant::now();
             return Poll::Ready(result);
         }
-        // The alarm is moved only when it rings, which keeps the timer wheel off the hot path.
+        // The timer is reset only when it fires, which keeps the timer wheel off the hot path.
         loop {
             ready!(self.alarm.as_mut().poll(cx));
             let deadline = self.heard + self.limit;
@@ -57,7 +59,7 @@ impl AsyncRead for Watched {
     }
 }
 
-impl AsyncWrite for Watched {
+impl AsyncWrite for IdleTimeoutSocket {
     fn poll_write(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,

@@ -1,0 +1,56 @@
+//! The sizes of gRPC messages and HTTP/2 frames, and a parser that finds where messages end.
+
+/// The largest gRPC message that a client may send. Give it to `max_decoding_message_size`.
+pub const MAX_MESSAGE: usize = 16 << 20;
+/// The largest gRPC message of any kind: a bulk reply, or a frame between replicas.
+pub const MAX_FRAME: usize = 64 << 20;
+/// The HTTP/2 flow-control window, which fills a gigabit link with a round trip of 250 ms.
+pub(crate) const HTTP2_WINDOW: u32 = 32 << 20;
+/// The largest HTTP/2 frame.
+pub(crate) const HTTP2_FRAME: u32 = 256 << 10;
+/// A gRPC message starts with a flag and a four-byte length.
+const PREFIX: usize = 5;
+
+/// Finds where gRPC messages end in a stream of bytes.
+#[derive(Default)]
+pub struct MessageBoundaries {
+    /// Bytes of the current message so far, its prefix included.
+    pub seen: usize,
+    /// The length in the message's prefix, once that has been read.
+    length: u32,
+}
+
+impl MessageBoundaries {
+    /// The total size of the messages that `chunk` completes.
+    pub fn completed_by(&mut self, mut chunk: &[u8]) -> usize {
+        let mut completed = 0;
+        while let Some(&byte) = chunk.first() {
+            let step = if self.seen < PREFIX {
+                self.length = self.length << 8 | u32::from(byte);
+                1
+            } else {
+                chunk.len().min(PREFIX + self.length as usize - self.seen)
+            };
+            self.seen += step;
+            chunk = &chunk[step..];
+            if self.seen == PREFIX + self.length as usize {
+                completed += std::mem::take(self).seen;
+            }
+        }
+        completed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::MessageBoundaries;
+
+    #[test]
+    fn a_message_is_released_only_when_whole_however_it_is_cut() {
+        let stream = [&[0, 0, 0, 0, 3, 7, 7, 7][..], &[0; 5], &[0, 0, 0, 1, 0, 9]].concat();
+        for size in 1..stream.len() {
+            let mut ends = MessageBoundaries::default();
+            assert_eq!(stream.chunks(size).map(|c| ends.completed_by(c)).sum::<usize>(), 13);
+        }
+    }
+}
