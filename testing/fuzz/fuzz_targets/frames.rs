@@ -15,8 +15,9 @@ use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_protocol::testing::{Testnet, replica_key};
 use tidewater_protocol::{Decode, Encode, Height, LedgerId};
-use tidewater_ledger_node::message::Frame;
-use tidewater_ledger_node::{ConsensusWal, Links, Replica, Setup};
+use tidewater_ledger_node::hooks::message::Frame;
+use tidewater_ledger_node::hooks::{ConsensusWal, Links, Setup};
+use tidewater_ledger_node::Replica;
 use tidewater_ledger_store::{MemoryDisk, Options, Store};
 use tokio::sync::mpsc;
 
@@ -53,7 +54,7 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
         let edits = if me == GARBLER { edits.to_vec() } else { Vec::new() };
         let options = Options::new(CHARTER.genesis.network, LEDGER, 2);
         let setup = Setup {
-            charter: CHARTER.clone(),
+            config: CHARTER.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),
             wal: ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),

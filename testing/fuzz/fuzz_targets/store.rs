@@ -31,7 +31,7 @@ static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
         let (parent, items) = (books.header().block, vec![signed.into()]);
         let block = Block { parent, height, time_ms: height.0, items, ..Block::default() };
         let executed = books.execute(&block, &mut UncachedVerifier);
-        store.keep_block(&block).and(store.commit(&executed)).unwrap();
+        store.persist_block(&block).and(store.commit(&executed)).unwrap();
         store.seal(&finalize(&executed.header)).unwrap();
         store.save_snapshot(height, books.snapshot()).and(store.prune(0, &[])).unwrap();
     }
@@ -50,17 +50,17 @@ fn answers(store: &Store) -> Result<Vec<Vec<u8>>> {
     let mut answers = vec![store.latest_snapshot()?.to_bytes().to_vec()];
     for height in 1..=HEIGHTS {
         let (at, size) = (Height(height), height * 40);
-        let record = store.record(at)?.here().map(|record| (record.header, record.entries));
+        let record = store.record(at)?.found().map(|record| (record.header, record.events));
         let range = Sequence(size - 40)..Sequence(size);
         let answer = (
-            (record, store.block_at(at)?.here()),
+            (record, store.block_at(at)?.found()),
             (
-                store.find_transaction(AccountId(0), height)?.here(),
-                store.find_sent(LANE, range.start)?.here(),
+                store.find_transaction(AccountId(0), height)?.found(),
+                store.find_sent(LANE, range.start)?.found(),
             ),
             (
-                store.excerpt(LANE, range, size, usize::MAX)?.here(),
-                store.consistency(LANE, 1, size)?.here(),
+                store.read_messages(LANE, range, size, usize::MAX)?.found(),
+                store.consistency(LANE, 1, size)?.found(),
             ),
         );
         answers.push(answer.to_bytes().to_vec());

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tidewater_connector::pb;
-use tidewater_ledger_node::Sealed;
+use tidewater_ledger_node::SealedBlock;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Digest, Encode, Header, Height, Lane, LedgerId, MemoryTree,
@@ -45,7 +45,7 @@ impl LaneTree {
         let mut copy = Self { lane, tree: MemoryTree::new(), first, bodies: Vec::new() };
         while copy.end() < size {
             let wanted = Sequence(copy.end())..Sequence(size);
-            let excerpt = store.excerpt(lane.destination, wanted, size, 1 << 20)?.here();
+            let excerpt = store.read_messages(lane.destination, wanted, size, 1 << 20)?.found();
             let BatchWithProof { messages: run, proof } =
                 excerpt.context("the messages are pruned")?;
             if copy.bodies.is_empty() {
@@ -69,7 +69,7 @@ impl LaneTree {
 
 impl Branch {
     /// Starts a branch from the honest ledger's `tip`.
-    pub fn resume(store: &Store, tip: &Sealed, keys: Arc<[SigningKey]>) -> Result<Self> {
+    pub fn resume(store: &Store, tip: &SealedBlock, keys: Arc<[SigningKey]>) -> Result<Self> {
         let header = tip.finality.header();
         let heads = (0..).map(LedgerId).zip(header.outbound.iter().zip(&tip.executed.acknowledged));
         let lanes = heads.map(|(destination, (head, &acknowledged))| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tidewater_ledger_node::{IoHooks, Links, fits};
+use tidewater_ledger_node::hooks::{IoHooks, Links, fits};
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::{Block, Item};
 use tidewater_protocol::{

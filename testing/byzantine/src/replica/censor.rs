@@ -1,7 +1,8 @@
 //! `censor`: accepts whatever is submitted to it, and drops it.
 
 use futures::{TryStreamExt, future::ready};
-use tidewater_ledger_node::{IoHooks, Replica};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::IoHooks;
 use tidewater_ledger_rpc::pb;
 use tidewater_net::tonic::{Streaming, service::Routes};
 

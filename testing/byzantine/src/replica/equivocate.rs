@@ -15,7 +15,7 @@ use commonware_consensus::simplex::types::{Finalize, Notarize, Proposal, Vote};
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tidewater_ledger_node::{Channel, IoHooks, Links, SigningScheme, message::Frame};
+use tidewater_ledger_node::hooks::{Channel, IoHooks, Links, SigningScheme, message::Frame};
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::Block;
 use tidewater_protocol::{Decode, Encode, Genesis, LedgerId, SigningKey};

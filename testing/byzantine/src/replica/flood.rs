@@ -3,8 +3,8 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
-use tidewater_ledger_node::message::Frame;
-use tidewater_ledger_node::{IoHooks, Links, fits};
+use tidewater_ledger_node::hooks::message::Frame;
+use tidewater_ledger_node::hooks::{IoHooks, Links, fits};
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Transaction};
 use tidewater_net::MAX_FRAME;

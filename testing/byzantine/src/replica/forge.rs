@@ -3,7 +3,8 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tidewater_ledger_node::{IoHooks, Links, Replica};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::{IoHooks, Links};
 use tidewater_ledger_rpc::Mesh;
 use tidewater_ledger_state::{Block, Item};
 use tidewater_net::tonic::service::Routes;
@@ -43,13 +44,13 @@ impl IoHooks for Forger {
 
     fn routes(&self, replica: Replica) -> Routes {
         let _ = self.replica.set(replica.clone());
-        tidewater_ledger_node::service(replica)
+        tidewater_ledger_node::hooks::service(replica)
     }
 }
 
 /// False deliveries, each of which costs its own check of a BLS signature.
 fn forgeries(replica: &Replica, view: u64) -> Vec<Item> {
-    let books = replica.books().clone();
+    let books = replica.state().clone();
     let sources = books.config().genesis.ledger_ids();
     let clients = Vec::from_iter(sources.filter_map(|source| books.light_client(source)));
     let committee = books.relay_state().committee();

@@ -2,7 +2,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tidewater_connector::pb::relay_server::{Relay, RelayServer};
-use tidewater_ledger_node::{Api, Replica};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::Api;
 use tidewater_ledger_rpc::pb::{
     self,
     ledger_server::{Ledger, LedgerServer},

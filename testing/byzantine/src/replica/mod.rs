@@ -20,7 +20,8 @@ use flood::Flooder;
 use forge::Forger;
 use lie::Falsifier;
 use starve::Starve;
-use tidewater_ledger_node::{Config, run_with};
+use tidewater_ledger_node::Config;
+use tidewater_ledger_node::hooks::run_with;
 use tidewater_net::{Network, keyfile};
 
 use super::Counters;

@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidewater_connector::pb;
-use tidewater_ledger_node::{IoHooks, Replica};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::IoHooks;
 use tidewater_net::tonic::service::Routes;
 use tokio::time::{Instant, sleep};
 
@@ -50,7 +51,7 @@ impl Starver {
     }
 
     pub fn grant(&self, pb::ClaimRequest { source, size }: pb::ClaimRequest) -> pb::ClaimReply {
-        let cursor = self.replica.books().header().applied.get(source as usize).copied();
+        let cursor = self.replica.state().header().applied.get(source as usize).copied();
         let (now, mut grants) = (Instant::now(), self.grants.lock());
         let (granted, due) = grants.entry(source).or_insert((0, now));
         let start = cursor.unwrap_or(size).max(*granted);

@@ -96,7 +96,7 @@ impl Invariants {
         for height in (audited.0 + 1..=tip.height.0).map(Height) {
             if !self.waiting.contains_key(&(tip.ledger, height))
                 && let (Ok(block), Ok(header)) = (store.block_at(height), store.header(height))
-                && let Some((block, header)) = block.here().zip(header.here())
+                && let Some((block, header)) = block.found().zip(header.found())
             {
                 self.on_final(&header)?;
                 self.waiting.insert((tip.ledger, height), (block, header));

@@ -86,7 +86,7 @@ pub(super) async fn retry_until(
         let is_chosen = |to| matches!(to, Name::Replica { index, .. } if index == chosen);
         world.post(*me, |to| to.is_replica_of(ledger) && is_chosen(to), packet());
         world.sleep(REPEAT / 2).await;
-        if caller.ask(ledger, |replica, _| Ok(Lookup::Found(is_done(&replica.books())))).await
+        if caller.ask(ledger, |replica, _| Ok(Lookup::Found(is_done(&replica.state())))).await
             == Ok(true)
         {
             return;

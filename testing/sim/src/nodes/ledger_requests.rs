@@ -76,7 +76,7 @@ impl Caller {
 
     pub async fn header_at(&self, ledger: LedgerId, height: Height) -> Answer<VerifiedHeader> {
         let read = |replica: &Replica, tip: &Header| {
-            let books = replica.books();
+            let books = replica.state();
             let ending =
                 books.relay_state().epoch_changes().iter().find(|it| it.header.height == height);
             match ending.and_then(|ending| ending.signed_header.clone()) {
@@ -107,7 +107,9 @@ impl Caller {
     ) -> Option<BatchWithProof> {
         let bytes = self.world.rng.one_of([1000, 100_000, 100_000]);
         let read = |replica: &Replica, tip: &Header| match is_sealed(tip, lane, head.size) {
-            true => replica.store().excerpt(lane.destination, range.clone(), head.size, bytes),
+            true => {
+                replica.store().read_messages(lane.destination, range.clone(), head.size, bytes)
+            }
             false => Ok(Lookup::NotYet),
         };
         self.ask(lane.source, read).await.ok().filter(|excerpt| excerpt.verify(&head).is_ok())
@@ -118,12 +120,12 @@ impl Caller {
     /// replica.
     pub async fn read_roster(&self, mut roster: CommitteeHistory) -> Answer<CommitteeHistory> {
         let read = |replica: &Replica, tip: &Header| {
-            let (mut handovers, books) = (Handovers::default(), replica.books());
+            let (mut handovers, books) = (Handovers::default(), replica.state());
             if books.header().height > tip.height {
                 return Ok(Lookup::NotYet);
             }
             if let Some(start) = books.relay_state().recoveries().last() {
-                let stored = replica.store().finality(start.header.height)?.here();
+                let stored = replica.store().finality(start.header.height)?.found();
                 let (recovery, finality) =
                     (start.recovery.clone(), start.signed_header.clone().or(stored));
                 handovers.recoveries.extend(
@@ -132,7 +134,7 @@ impl Caller {
             }
             for ending in books.relay_state().epoch_changes() {
                 self.world.check_invariants(|invariants| invariants.on_final(&ending.header));
-                let stored = replica.store().finality(ending.header.height)?.here();
+                let stored = replica.store().finality(ending.header.height)?.found();
                 let finality = ending.signed_header.clone().or(stored);
                 handovers.changes.push(ending.change.clone());
                 match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {

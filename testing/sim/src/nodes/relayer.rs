@@ -211,7 +211,7 @@ impl Relayer {
         }
         self.call(async move |caller| {
             let trusted = caller.ask(other(source), |replica, _| {
-                let books = replica.books();
+                let books = replica.state();
                 let client = &books.light_clients()[source.index()];
                 let with_committee = |certificate: &Certificate| {
                     let claimed = &certificate.checkpoint;

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use parking_lot::Mutex;
-use tidewater_ledger_node::message::Frame;
-use tidewater_ledger_node::{Channel, ConsensusWal, Links, Replica, Setup};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::message::Frame;
+use tidewater_ledger_node::hooks::{Channel, ConsensusWal, Links, Setup};
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::testing::replica_key;
@@ -51,7 +52,7 @@ pub async fn live(
     };
     let (inlet, inbox) = mpsc::channel(1024);
     let setup = Setup {
-        charter: world.setup.charter(ledger),
+        config: world.setup.charter(ledger),
         key: replica_key(ledger, index),
         store,
         wal: ConsensusWal::with_laps_of(64 << 10, &drive.votes)?,

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_ledger_node::{Replica, Sealed};
+use tidewater_ledger_node::{Replica, SealedBlock};
 use tidewater_ledger_state::{Item, LedgerEvent};
 use tidewater_protocol::{BatchWithProof, Certificate, Height, Sequence, SignedHeader, Submission};
 
@@ -30,7 +30,7 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
             // A replica that is still catching up may prune a signed header before it publishes
             // any, so that header is checked here.
             let sealed = Height(replica.store().first_unsealed().0.saturating_sub(1));
-            if let Some(proof) = replica.store().finality(sealed).ok().and_then(|it| it.here()) {
+            if let Some(proof) = replica.store().finality(sealed).ok().and_then(|it| it.found()) {
                 world.check_invariants(|invariants| {
                     invariants.on_tip(&proof.header, replica.store())
                 });
@@ -40,7 +40,7 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         world.check_invariants(|invariants| {
             invariants.on_tip(tip.finality.header(), replica.store())
         });
-        let evidence = replica.books().relay_state().evidence().to_vec();
+        let evidence = replica.state().relay_state().evidence().to_vec();
         world.check_invariants(|invariants| {
             evidence.iter().try_for_each(|it| invariants.on_evidence(it))
         });
@@ -54,7 +54,7 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
             certificates.extend(relied_on(&tip).map(|it| (seen, it.clone())));
             certificates.drain(..certificates.len().saturating_sub(RECENT));
         }
-        let stored = |height| replica.store().finality(Height(height)).ok()?.here();
+        let stored = |height| replica.store().finality(Height(height)).ok()?.found();
         let fresh = unseen.rev().map_while(stored).find(|finality| finality.header.is_checkpoint);
         let batches = newest.iter().zip(&fresh).filter_map(|(old, new)| gain(replica, old, new));
         let (batches, is_fresh) = (batches.collect(), fresh.is_some());
@@ -75,11 +75,11 @@ fn gain(replica: &Replica, old: &SignedHeader, new: &SignedHeader) -> Option<Bat
     let destination = other(new.header.ledger);
     let [old, new] = [old, new].map(|it| it.header.outbound[destination.index()].size);
     let range = (new - old <= EXCERPT_MESSAGES).then_some(Sequence(old)..Sequence(new))?;
-    replica.store().excerpt(destination, range, new, usize::MAX).ok()?.here()
+    replica.store().read_messages(destination, range, new, usize::MAX).ok()?.found()
 }
 
 /// The certificates of a block that applied or followed anything.
-fn relied_on(tip: &Sealed) -> impl Iterator<Item = &Certificate> {
+fn relied_on(tip: &SealedBlock) -> impl Iterator<Item = &Certificate> {
     let relies =
         |entry| matches!(entry, &LedgerEvent::Applied(_) | &LedgerEvent::HandoverFollowed { .. });
     let relied = tip.executed.events.iter().any(relies);

@@ -157,7 +157,7 @@ fn show(world: &World, header: &Header, batches: Vec<BatchWithProof>, percent: u
 
 fn on_honest_ledger(world: &World, check: impl Fn(&LedgerState) -> Result<()>) -> Result<()> {
     let replicas = world.replicas.lock();
-    replicas.iter().filter(|it| it.0.is_replica_of(HONEST)).try_for_each(|it| check(&it.1.books()))
+    replicas.iter().filter(|it| it.0.is_replica_of(HONEST)).try_for_each(|it| check(&it.1.state()))
 }
 
 /// The attacker serves no consistency proofs, so it starts from lanes that a quorum has signed.

@@ -63,7 +63,7 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
         let replicas = cluster.world.replicas.lock();
         let mut ours = replicas.iter().filter(|it| it.0.is_replica_of(DESTINATION));
         let has_followed =
-            ours.any(|it| it.1.books().light_clients()[SOURCE.index()].epoch() == Epoch(1));
+            ours.any(|it| it.1.state().light_clients()[SOURCE.index()].epoch() == Epoch(1));
         has_followed.then_some(()).context("the destination does not follow")
     };
     cluster.reach(LIMIT, is_followed).await?;
@@ -86,7 +86,7 @@ fn is_convicted(world: &World) -> Result<()> {
     ensure!(is_named, "nobody has evidence from two certificates");
     for (name, replica) in world.replicas.lock().iter().filter(|it| it.0.is_replica_of(DESTINATION))
     {
-        let is_frozen = replica.books().light_clients()[SOURCE.index()].is_frozen();
+        let is_frozen = replica.state().light_clients()[SOURCE.index()].is_frozen();
         ensure!(is_frozen, "{name:?} has not frozen");
     }
     Ok(())

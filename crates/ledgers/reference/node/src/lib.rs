@@ -8,12 +8,13 @@
 //!
 //! Start reading at `wiring`, which creates the tasks and gives each the parts that it needs.
 //! Except for `rpc`, `metrics` and `process`, the code reaches sockets and clocks only through
-//! traits, so the simulation runs it unchanged.
+//! traits, so the simulation runs it unchanged. Those traits are in [`hooks`].
 
 mod clock;
 mod consensus;
 mod error;
 mod execution;
+pub mod hooks;
 mod ledger;
 mod ledger_time;
 mod maintenance;
@@ -30,21 +31,12 @@ mod rpc;
 mod runtime;
 mod sync;
 mod timing;
-mod validators;
+mod validator_reports;
 mod view;
 mod wiring;
 
-pub use consensus::simplex::{ConsensusWal, SigningScheme};
 pub use error::FatalError;
-pub use execution::committer::Timings;
 pub use mempool::admission::AdmissionError;
-pub use mempool::block_limits::fits;
-pub use p2p::message::{self, Channel};
-pub use p2p::peers::Links;
-pub use process::{Config, IoHooks, run, run_with};
-pub use progress::{RestartRefusal, Sealed};
+pub use process::{Config, run};
+pub use progress::{RestartRefusal, SealedBlock};
 pub use replica::Replica;
-pub use rpc::{Api, service};
-pub use runtime::Runtime;
-pub use view::leader_of;
-pub use wiring::Setup;

@@ -7,7 +7,7 @@ use tidewater_net::{Gauge, Metrics};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::progress::RestartRefusal;
-use crate::reason_counter::Reasons;
+use crate::reason_counter::ReasonCounter;
 use crate::replica::Replica;
 use crate::timing::TIMERS;
 
@@ -36,7 +36,7 @@ async fn report_health(replica: &Replica, metrics: &Metrics) {
         "How far the clock is ahead of the validators', if beyond the skew",
     );
     loop {
-        lost.set(matches!(replica.hold(), Some(RestartRefusal::Restored(_))).into());
+        lost.set(matches!(replica.restart_refusal(), Some(RestartRefusal::Restored(_))).into());
         clock.set(replica.clock_error_ms());
         repairing.set(replica.store().salvageable().is_some().into());
         passes.inc_by(replica.scrub_passes.load(Ordering::Relaxed) - passes.get());
@@ -99,10 +99,10 @@ async fn report_failures(replica: &Replica, metrics: &Metrics) {
     metrics.register("submissions_invalid", help, replica.refused.0.clone());
     let help = "Transactions that were told to try later, by the limit that they met";
     metrics.register("transactions_rate_limited", help, replica.rate_limited.0.clone());
-    let refused = Reasons(
+    let refused = ReasonCounter(
         metrics.labelled("messages_refused", "Messages that this ledger refused, by reason"),
     );
-    let failed = Reasons(
+    let failed = ReasonCounter(
         metrics.labelled("transactions_failed", "Transactions that failed in execution, by reason"),
     );
     let mut blocks = replica.sealed();

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_rpc::{Class, Mesh, pb::diagnostics_server::DiagnosticsServer};
 use tidewater_ledger_state::LedgerConfig;
-use tidewater_ledger_store::{Disk, Folder, Options, Store};
+use tidewater_ledger_store::{Directory, Disk, Options, Store};
 use tidewater_net::tonic::service::Routes;
 use tidewater_net::{
     Access, Dialer, Limits, Listing, Metrics, Network, Proxy, PublicAccess, Runtimes,
@@ -21,8 +21,13 @@ use tidewater_net::{
 use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::consensus::simplex::ConsensusWal;
+use crate::error::FatalError;
+use crate::execution::committer::Timings;
+use crate::p2p::peers::Links;
+use crate::replica::Replica;
 use crate::runtime::tokio::TokioRuntime;
-use crate::{ConsensusWal, FatalError, Links, Replica, Setup, Timings};
+use crate::wiring::Setup;
 
 /// A replica's TOML file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,7 +92,7 @@ pub trait IoHooks {
 
     /// The gRPC services that the replica offers to clients.
     fn routes(&self, replica: Replica) -> Routes {
-        crate::service(replica)
+        crate::rpc::service(replica)
     }
 }
 
@@ -121,7 +126,7 @@ pub fn run_with(config: &Config, hooks: &impl IoHooks) -> FatalError {
 struct Process<'a> {
     config: &'a Config,
     network: Network,
-    charter: LedgerConfig,
+    ledger_config: LedgerConfig,
     key: SigningKey,
     disk: Arc<dyn Disk>,
 }
@@ -132,20 +137,21 @@ impl<'a> Process<'a> {
         let key = keyfile::read_signing_key(&config.key)?;
         let keys = network.read_keys(&config.network, config.ledger)?;
         let rules = network.file().parameters;
-        let mut charter = LedgerConfig::new((**network.genesis()).clone(), config.ledger, keys);
-        charter.assets = rules.assets;
-        charter.opening_balance = rules.opening_balance;
-        charter.lane_limit = rules.lane_limit;
-        charter.limits.cap = rules.limits.cap.into();
-        charter.limits.budget = rules.limits.budget();
-        charter.state_bytes = rules.state_bytes;
-        charter.state_quota = rules.state_quota;
-        charter.max_payloads =
+        let mut ledger_config =
+            LedgerConfig::new((**network.genesis()).clone(), config.ledger, keys);
+        ledger_config.assets = rules.assets;
+        ledger_config.opening_balance = rules.opening_balance;
+        ledger_config.lane_limit = rules.lane_limit;
+        ledger_config.limits.cap = rules.limits.cap.into();
+        ledger_config.limits.budget = rules.limits.budget();
+        ledger_config.state_bytes = rules.state_bytes;
+        ledger_config.state_quota = rules.state_quota;
+        ledger_config.max_payloads =
             network.file().ledgers.iter().map(|it| it.max_payload as usize).collect();
-        charter.checkpoint_ms = rules.checkpoint_ms.get();
-        charter.snapshots.ms = rules.snapshot_ms;
-        let disk = Arc::new(Folder::open(config.data.join("store"))?);
-        Ok(Self { config, network, charter, key, disk })
+        ledger_config.checkpoint_ms = rules.checkpoint_ms.get();
+        ledger_config.snapshots.ms = rules.snapshot_ms;
+        let disk = Arc::new(Directory::open(config.data.join("store"))?);
+        Ok(Self { config, network, ledger_config, key, disk })
     }
 
     fn run(&self, hooks: &impl IoHooks) -> FatalError {
@@ -171,7 +177,7 @@ impl<'a> Process<'a> {
         hooks: &impl IoHooks,
         threads: &SocketThreads,
     ) -> Result<std::convert::Infallible, FatalError> {
-        let Self { config, network, charter, key, disk } = self;
+        let Self { config, network, ledger_config, key, disk } = self;
         let contacts = network.replica_contacts(config.ledger);
         let me = contacts.iter().position(|contact| contact.identity == key.verifying_key());
         let me = me.ok_or(FatalError::ForeignKey(config.ledger))? as u16;
@@ -190,8 +196,8 @@ impl<'a> Process<'a> {
         // Both versions are checked before either folder is changed.
         Store::check_versions(disk.clone(), options)?;
         let votes = config.data.join("engine");
-        let wal =
-            ConsensusWal::open(&Folder::open(&votes)?).map_err(|e| FatalError::File(votes, e))?;
+        let wal = ConsensusWal::open(&Directory::open(&votes)?)
+            .map_err(|e| FatalError::File(votes, e))?;
         if wal.was_damaged() {
             checksummed_file::DAMAGE.inc();
             tracing::error!(
@@ -207,10 +213,19 @@ impl<'a> Process<'a> {
             peers: threads.peers.handle().clone(),
             peer_throttles: mesh.throttles(),
         };
-        let (charter, links, timings) = (charter.clone(), hooks.links(mesh), timings(config)?);
+        let (ledger_config, links, timings) =
+            (ledger_config.clone(), hooks.links(mesh), timings(config)?);
         let validators = (!config.skip_validator_checks).then(|| Arc::new(dialer.clone()) as _);
-        let setup =
-            Setup { charter, key: key.clone(), store, wal, links, inbox, validators, timings };
+        let setup = Setup {
+            config: ledger_config,
+            key: key.clone(),
+            store,
+            wal,
+            links,
+            inbox,
+            validators,
+            timings,
+        };
         let (replica, failure) = Replica::start(TokioRuntime::new(), setup)?;
 
         let there = threads.nodes.enter();
@@ -228,7 +243,7 @@ impl<'a> Process<'a> {
             // erases its key.
             let was_validator = || {
                 replica
-                    .books()
+                    .state()
                     .relay_state()
                     .committees()
                     .flat_map(|it| it.members())

@@ -41,7 +41,7 @@ impl BlockRef {
 
 /// A sealed block: one that a quorum has executed, synced and signed.
 #[derive(Debug)]
-pub struct Sealed {
+pub struct SealedBlock {
     /// The header, with its verified finality proof.
     pub finality: VerifiedHeader,
     /// The block.
@@ -85,8 +85,8 @@ pub struct VotingLimits {
 
 pub struct Progress {
     executed: watch::Sender<BlockRef>,
-    tip: watch::Sender<Option<Arc<Sealed>>>,
-    sealed: broadcast::Sender<Arc<Sealed>>,
+    tip: watch::Sender<Option<Arc<SealedBlock>>>,
+    sealed: broadcast::Sender<Arc<SealedBlock>>,
     wakeups: Arc<Wakeups>,
     state: Mutex<State>,
 }
@@ -96,7 +96,7 @@ struct State {
     dispatched: Height,
     executed_view: View,
     sealed: Height,
-    newest_sealed: Option<Arc<Sealed>>,
+    newest_sealed: Option<Arc<SealedBlock>>,
     /// This replica's recovery nonce, until it votes. See [`crate::sync::rejoin`].
     nonce: Option<u64>,
     /// The view of the first executed block that carries `nonce`.
@@ -111,7 +111,7 @@ struct State {
 }
 
 impl State {
-    fn may_publish(&self, sealed: &Sealed) -> bool {
+    fn may_publish(&self, sealed: &SealedBlock) -> bool {
         let (view, height) = self.joined_at;
         self.nonce.is_none()
             && sealed.finality.header().era >= self.limits.min_era
@@ -151,12 +151,12 @@ impl Progress {
     }
 
     /// The newest block that clients may see, or `None` until this replica has caught up.
-    pub fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
+    pub fn tip(&self) -> watch::Receiver<Option<Arc<SealedBlock>>> {
         self.tip.subscribe()
     }
 
     /// Every new tip, in order.
-    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Sealed>> {
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<SealedBlock>> {
         self.sealed.subscribe()
     }
 
@@ -239,7 +239,7 @@ impl Progress {
         self.wakeups.progress.notify_one();
     }
 
-    pub fn on_sealed(&self, sealed: Sealed) {
+    pub fn on_sealed(&self, sealed: SealedBlock) {
         let (sealed, mut state) = (Arc::new(sealed), self.state.lock());
         state.sealed = sealed.block.height;
         state.newest_sealed = Some(sealed.clone());

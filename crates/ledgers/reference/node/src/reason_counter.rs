@@ -6,9 +6,9 @@ use tidewater_net::{Counter, Labelled};
 
 /// A count for each variant of an enum, under the variant's name.
 #[derive(Clone, Default)]
-pub struct Reasons(pub Labelled<Counter>);
+pub struct ReasonCounter(pub Labelled<Counter>);
 
-impl Reasons {
+impl ReasonCounter {
     pub fn count(&self, reason: &impl Debug) {
         let name = format!("{reason:?}").chars().take_while(char::is_ascii_alphanumeric).collect();
         self.0.get_or_create(&vec![("reason", name)]).inc();

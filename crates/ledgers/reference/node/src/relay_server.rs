@@ -1,4 +1,5 @@
-//! Shows a [`Replica`] to [`tidewater_server`], which serves validators and relayers for it.
+//! Implements the traits of [`tidewater_server`] for a [`Replica`], so that it can serve validators
+//! and relayers.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use tidewater_server::{
 };
 use tokio::sync::{broadcast, watch};
 
-use crate::progress::{MAX_LAG, Sealed};
+use crate::progress::{MAX_LAG, SealedBlock};
 use crate::replica::Replica;
 use crate::runtime::workers::Workers;
 
@@ -86,13 +87,13 @@ impl LiveState for Replica {
 }
 
 impl FinalChain for Replica {
-    type Block = Sealed;
+    type Block = SealedBlock;
 
-    fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
+    fn tip(&self) -> watch::Receiver<Option<Arc<SealedBlock>>> {
         self.progress.tip()
     }
 
-    fn subscribe(&self) -> broadcast::Receiver<Arc<Sealed>> {
+    fn subscribe(&self) -> broadcast::Receiver<Arc<SealedBlock>> {
         self.progress.subscribe()
     }
 
@@ -111,7 +112,9 @@ impl FinalChain for Replica {
         size: u64,
         max_bytes: usize,
     ) -> Result<BatchWithProof, LedgerError> {
-        found(self.read_store(|store| store.excerpt(destination, sequences, size, max_bytes))?)
+        found(
+            self.read_store(|store| store.read_messages(destination, sequences, size, max_bytes))?,
+        )
     }
 
     fn consistency_proof(
@@ -141,7 +144,7 @@ impl FinalChain for Replica {
     }
 }
 
-impl FinalBlock for Sealed {
+impl FinalBlock for SealedBlock {
     type Transaction = TransactionEvent;
 
     fn header(&self) -> &VerifiedHeader {

@@ -16,8 +16,8 @@ use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::mempool::admission::{self, AdmissionError};
 use crate::p2p::peers::Peers;
-use crate::progress::{Progress, RestartRefusal, Sealed, Wakeups};
-use crate::reason_counter::Reasons;
+use crate::progress::{Progress, RestartRefusal, SealedBlock, Wakeups};
+use crate::reason_counter::ReasonCounter;
 use crate::runtime::workers::Workers;
 
 /// A replica is ready while it is at most this many blocks behind, which is a few seconds.
@@ -35,8 +35,8 @@ pub struct Replica {
     pub(crate) clock: LedgerClock,
     pub(crate) workers: Workers,
     pub(crate) intake: Arc<Intake>,
-    pub(crate) refused: Reasons,
-    pub(crate) rate_limited: Reasons,
+    pub(crate) refused: ReasonCounter,
+    pub(crate) rate_limited: ReasonCounter,
     pub(crate) scrub_passes: Arc<AtomicU64>,
 }
 
@@ -52,10 +52,11 @@ impl Replica {
 
     /// Like [`Self::submit`], but checks the signatures on the calling thread.
     pub(crate) fn admit(&self, transactions: Vec<Transaction>) -> Vec<(usize, AdmissionError)> {
+        let (clock_ms, now_ms) = (self.clock.now().as_millis() as u64, self.clock.time_ms());
         let (has_grown, declined) =
-            admission::admit(&self.ledger, &self.mempool, &self.clock, transactions);
+            admission::admit(&self.ledger, &self.mempool, clock_ms, now_ms, transactions);
         for (_, error) in &declined {
-            if let AdmissionError::TurnedAway(InvalidTransaction::OverLimit(over)) = error {
+            if let AdmissionError::Invalid(InvalidTransaction::OverLimit(over)) = error {
                 self.rate_limited.count(&over.limit);
             }
         }
@@ -76,7 +77,7 @@ impl Replica {
     }
 
     /// The ledger's genesis and configuration.
-    pub fn charter(&self) -> &LedgerConfig {
+    pub fn config(&self) -> &LedgerConfig {
         &self.ledger.config
     }
 
@@ -87,12 +88,12 @@ impl Replica {
 
     /// The ledger state, which may be ahead of the disk. Wait for the [tip](Self::tip) to reach its
     /// height before showing it to a client. Execution is blocked while the guard is held.
-    pub fn books(&self) -> RwLockReadGuard<'_, LedgerState> {
+    pub fn state(&self) -> RwLockReadGuard<'_, LedgerState> {
         self.ledger.state.read()
     }
 
     /// The newest sealed block, or `None` while this replica has not caught up.
-    pub fn tip(&self) -> watch::Receiver<Option<Arc<Sealed>>> {
+    pub fn tip(&self) -> watch::Receiver<Option<Arc<SealedBlock>>> {
         self.progress.tip()
     }
 
@@ -122,7 +123,7 @@ impl Replica {
     }
 
     /// Subscribes to each new tip. Heights jump after a state sync.
-    pub fn sealed(&self) -> broadcast::Receiver<Arc<Sealed>> {
+    pub fn sealed(&self) -> broadcast::Receiver<Arc<SealedBlock>> {
         self.progress.subscribe()
     }
 
@@ -137,7 +138,7 @@ impl Replica {
     }
 
     /// Why this replica refuses to restart its ledger, if it does.
-    pub fn hold(&self) -> Option<RestartRefusal> {
+    pub fn restart_refusal(&self) -> Option<RestartRefusal> {
         self.progress.refusal()
     }
 

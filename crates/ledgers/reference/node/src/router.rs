@@ -21,7 +21,7 @@ use crate::execution::candidate::Candidate;
 use crate::execution::finality;
 use crate::ledger::Ledger;
 use crate::mempool::{Mempool, block_limits};
-use crate::p2p::message::{Answer, Channel, CompactBlock, Frame, Question};
+use crate::p2p::message::{Channel, CompactBlock, Frame, PeerRequest, PeerResponse};
 use crate::p2p::peers::Peers;
 use crate::p2p::quota::{PeerQuota, Permit};
 use crate::p2p::rate_limit::SMALL;
@@ -106,8 +106,10 @@ impl Router {
                 }
             }
             Frame::Block(block) => self.on_block(quota, Arc::unwrap_or_clone(block), size),
-            Frame::Outline(digest, compact) => self.on_compact_block(quota, digest, *compact, size),
-            Frame::Wanted(digest) => self.send_block(quota, digest),
+            Frame::CompactBlock(digest, compact) => {
+                self.on_compact_block(quota, digest, *compact, size)
+            }
+            Frame::GetBlock(digest) => self.send_block(quota, digest),
             Frame::Signature { height, signature, again } => {
                 if height > self.progress.sealed_height() {
                     let _ = self
@@ -120,19 +122,23 @@ impl Router {
             Frame::Proof(proof) => {
                 let _ = self.sealer.try_send(finality::SealerInput::Proof(proof));
             }
-            Frame::Ask(number, Question::Status(nonce)) => {
-                let status = Answer::Status(self.status.respond(peer, nonce));
-                self.peers.send([peer], &Frame::Answer(number, status));
+            Frame::Request(number, PeerRequest::Status(nonce)) => {
+                let status = PeerResponse::Status(self.status.respond(peer, nonce));
+                self.peers.send([peer], &Frame::Response(number, status));
             }
-            Frame::Ask(number, Question::Transfer(request)) => {
+            Frame::Request(number, PeerRequest::StateSync(request)) => {
                 self.on_worker(quota, move |router| {
-                    match state_sync::serve(&router.ledger.store, &request).map(Answer::Transfer) {
-                        Ok(answer) => router.peers.send([peer], &Frame::Answer(number, answer)),
+                    match state_sync::serve(&router.ledger.store, &request)
+                        .map(PeerResponse::StateSync)
+                    {
+                        Ok(response) => {
+                            router.peers.send([peer], &Frame::Response(number, response))
+                        }
                         Err(error) => router.ledger.fail(error),
                     }
                 })
             }
-            Frame::Answer(number, answer) => self.peers.on_answer(peer, number, answer),
+            Frame::Response(number, response) => self.peers.on_response(peer, number, response),
         }
     }
 
@@ -152,7 +158,7 @@ impl Router {
         let requester = quota.clone();
         self.on_worker(quota, move |router| match router.ledger.store.block(&digest) {
             Ok(Some(block)) => router.peers.send([requester.peer], &Frame::Block(block.into())),
-            Ok(None) => drop(router.driver.try_send(Arrival::Wanted(requester, digest))),
+            Ok(None) => drop(router.driver.try_send(Arrival::Requested(requester, digest))),
             Err(error) => router.ledger.fail(error),
         });
     }
@@ -185,7 +191,7 @@ impl Router {
                 unfilled = again;
                 router.workers.sleep(TIMERS.compact_block_retry).await;
             }
-            router.peers.send([peer], &Frame::Wanted(digest));
+            router.peers.send([peer], &Frame::GetBlock(digest));
         });
     }
 

@@ -34,7 +34,7 @@ use crate::mempool::Mempool;
 use crate::p2p::peers::{Links, Peers};
 use crate::p2p::quota::PeerQuota;
 use crate::progress::{Progress, Wakeups};
-use crate::reason_counter::Reasons;
+use crate::reason_counter::ReasonCounter;
 use crate::replica::Replica;
 use crate::router::Router;
 use crate::runtime::Runtime;
@@ -43,12 +43,12 @@ use crate::sync::catch_up::CatchUp;
 use crate::sync::rejoin::Rejoin;
 use crate::sync::status::{self, StatusResponder};
 use crate::timing::Timing;
-use crate::validators::{self, ReportListener};
+use crate::validator_reports::{self, ReportListener};
 
 /// The inputs of [`Replica::start`].
 pub struct Setup {
     /// The ledger's genesis and configuration.
-    pub charter: LedgerConfig,
+    pub config: LedgerConfig,
     /// This replica's key, which is one of those in the genesis.
     pub key: SigningKey,
     /// The store of blocks, history and snapshots.
@@ -73,21 +73,21 @@ impl Replica {
         mut context: R,
         setup: Setup,
     ) -> Result<(Self, impl Future<Output = FatalError> + Send + use<R>), FatalError> {
-        let Setup { charter, key, store, wal, links, inbox, validators, timings } = setup;
-        let (genesis, id) = (&charter.genesis, charter.ledger);
+        let Setup { config, key, store, wal, links, inbox, validators, timings } = setup;
+        let (genesis, id) = (&config.genesis, config.ledger);
         let replicas = &genesis.ledger(id)?.replicas;
         let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
         let (Some((me, _)), Some(scheme)) = (me, SigningScheme::new(genesis, id, &key)) else {
             return Err(FatalError::ForeignKey(id));
         };
         let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
-        let state = load_state(&charter, &store)?;
+        let state = load_state(&config, &store)?;
         let view = view_at(&store, state.header().height)?;
         let decisions = watch::Sender::new(stored_decision(&store, &scheme, &mut context)?);
         let (nonce, mut secret) = (context.next_u64(), [0; 32]);
         context.fill_bytes(&mut secret);
         let (fatal_errors, mut failed) = mpsc::channel(1);
-        let (timing, wakeups) = (Timing::new(charter.checkpoint_ms), Arc::<Wakeups>::default());
+        let (timing, wakeups) = (Timing::new(config.checkpoint_ms), Arc::<Wakeups>::default());
         let workers = Workers::new(context.child("workers"));
         let replica = Self {
             mempool: Arc::new(Mutex::new(Mempool::new(&state))),
@@ -95,7 +95,7 @@ impl Replica {
             pacemaker: Arc::new(Mutex::new(Pacemaker::new(timing, replicas.len()))),
             clock: LedgerClock::new(workers.clone(), peers.clone(), genesis.max_clock_skew_ms),
             ledger: Arc::new(Ledger {
-                config: charter,
+                config,
                 store,
                 state: RwLock::new(state),
                 relay_state_snapshot: Mutex::default(),
@@ -106,8 +106,8 @@ impl Replica {
             peers,
             workers,
             intake: Arc::default(),
-            refused: Reasons::default(),
-            rate_limited: Reasons::default(),
+            refused: ReasonCounter::default(),
+            rate_limited: ReasonCounter::default(),
             scrub_passes: Arc::default(),
         };
 
@@ -117,7 +117,8 @@ impl Replica {
         context.child("witness").spawn(|_| conflicts);
         let check =
             if validators.is_some() { RestoreCheck::Undecided } else { RestoreCheck::Current };
-        let findings = Arc::new(Mutex::new(validators::Findings { check, recovery: None }));
+        let findings =
+            Arc::new(Mutex::new(validator_reports::RestoreFindings { check, recovery: None }));
         if let Some(validators) = validators {
             let listener = ReportListener { replica: replica.clone(), findings: findings.clone() };
             let poll = poll_validators(replica.clone(), Arc::new(listener), validators);
@@ -156,7 +157,7 @@ struct Pipeline {
     timings: Timings,
     timing: Timing,
     decisions: watch::Sender<Option<Decision>>,
-    findings: Arc<Mutex<validators::Findings>>,
+    findings: Arc<Mutex<validator_reports::RestoreFindings>>,
 }
 
 impl Pipeline {
@@ -238,7 +239,7 @@ impl Pipeline {
             return Err(cause_of(executor.await));
         }
 
-        let stored = ledger.store.unsettled_blocks()?.into_iter();
+        let stored = ledger.store.uncommitted_blocks()?.into_iter();
         let stored =
             stored.map(|block| Candidate::new(mempool, block)).collect::<Result<_, _>>()?;
         let deps = Dependencies {
@@ -330,7 +331,7 @@ pub fn stored_decision(
     scheme: &SigningScheme,
     rng: &mut impl Runtime,
 ) -> Result<Option<Decision>, FatalError> {
-    let bytes = store.decision(store.committed())?.here();
+    let bytes = store.decision(store.committed())?.found();
     let Some(decision) = bytes.and_then(|bytes| scheme.read_decision(rng, bytes)) else {
         return Ok(None);
     };

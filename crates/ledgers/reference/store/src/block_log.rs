@@ -127,11 +127,11 @@ impl BlockLog {
             full => {
                 // The next segment can then reuse the full one's page cache. See
                 // journal/backlog.md.
-                full.iter().for_each(|full| full.frames.retire());
+                full.iter().for_each(|full| full.frames.evict_from_cache());
                 let name = self.volume.name(Kind::Blocks, &[writer.segment + 1, highest_before]);
-                let draft = Log::draft(&self.volume, &name)?;
+                let create = Log::create(&self.volume, &name)?;
                 writer.segment += 1;
-                full.insert(draft)
+                full.insert(create)
             }
         };
         let mut locations = Vec::with_capacity(new.len());

@@ -23,7 +23,7 @@ pub const OVERHEAD: usize = 20;
 const LARGE_READ: usize = 1 << 20;
 
 #[derive(Clone)]
-pub struct Frames {
+pub struct FrameFile {
     pub volume: Volume,
     pub name: String,
     file: Arc<dyn File>,
@@ -42,7 +42,7 @@ impl FrameHeader {
     }
 }
 
-impl Frames {
+impl FrameFile {
     fn new(volume: Volume, name: &str, file: Arc<dyn File>) -> Self {
         let mut key = Hasher::new();
         key.update(&volume.salt.to_be_bytes());
@@ -122,7 +122,7 @@ impl Frames {
 
     /// Truncates the file to `size`, and syncs it, because what a killed process wrote may be
     /// readable but not durable.
-    pub fn cut(&self, size: u64) -> Result<()> {
+    pub fn truncate_and_sync(&self, size: u64) -> Result<()> {
         if self.size()? < size {
             return Err(Error::corrupt(&self.name, "it is too short"));
         }
@@ -130,8 +130,8 @@ impl Frames {
         self.sync()
     }
 
-    pub fn retire(&self) {
-        self.file.retire();
+    pub fn evict_from_cache(&self) {
+        self.file.evict_from_cache();
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -140,14 +140,14 @@ impl Frames {
 }
 
 impl Volume {
-    pub fn open(&self, name: &str) -> Result<Frames> {
+    pub fn open(&self, name: &str) -> Result<FrameFile> {
         let file = self.disk().open(name).map_err(|cause| Error::reading(name, cause))?;
-        Ok(Frames::new(self.clone(), name, file))
+        Ok(FrameFile::new(self.clone(), name, file))
     }
 
     /// Creates a file as `working_name`, with checksums for its final name, `name`.
-    pub fn create(&self, name: &str, working_name: &str) -> Result<Frames> {
+    pub fn create(&self, name: &str, working_name: &str) -> Result<FrameFile> {
         let file = self.change(name, |disk| disk.create(working_name))?;
-        Ok(Frames::new(self.clone(), name, file))
+        Ok(FrameFile::new(self.clone(), name, file))
     }
 }

@@ -7,7 +7,7 @@
 use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
 use crate::history::History;
-use crate::outbox::{self, LaneLog, Mark};
+use crate::outbox::{self, LaneLog, LanePosition};
 use crate::snapshots::{Manifest, Snapshots, WriteSpeed};
 use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
@@ -27,23 +27,23 @@ impl Generation {
         let corrupt = |problem| Error::corrupt("the folder", problem);
         let lanes = (0..options.ledgers)
             .map(|destination| Lane { source: options.ledger, destination: LedgerId(destination) });
-        let marks = match snapshots.newest() {
-            Some(newest) => newest.marks()?,
+        let positions = match snapshots.newest() {
+            Some(newest) => newest.positions()?,
             None if volume.generation == PERMANENT + 1 && history.view().oldest() == Height(1) => {
-                lanes.clone().map(|lane| Mark::at(lane, Frontier::new())).collect()
+                lanes.clone().map(|lane| LanePosition::at(lane, Frontier::new())).collect()
             }
             None => return Err(corrupt("neither a snapshot nor the first block is there")),
         };
-        if !marks.iter().map(|mark| mark.run.lane()).eq(lanes) {
+        if !positions.iter().map(|position| position.batch.lane()).eq(lanes) {
             return Err(corrupt("the snapshot has other lanes than the ledger"));
         }
-        let open = |mark| LaneLog::open(volume.clone(), options.segment_bytes, mark);
-        let lanes = marks.into_iter().map(open).collect::<Result<_>>()?;
+        let open = |position| LaneLog::open(volume.clone(), options.segment_bytes, position);
+        let lanes = positions.into_iter().map(open).collect::<Result<_>>()?;
 
         let generation = Self { volume, history, lanes, snapshots };
         for snapshot in generation.snapshots.kept() {
             let Manifest { height, header, acknowledged, .. } = &snapshot.manifest;
-            let stored = generation.history.view().stored(*height)?.here();
+            let stored = generation.history.view().stored(*height)?.found();
             let commit =
                 stored.map(|stored| stored.commit).filter(|at| at.header.digest() == *header);
             let commit = commit.ok_or_else(|| corrupt("the history does not reach a snapshot"))?;
@@ -59,13 +59,16 @@ impl Generation {
     pub fn salvage(volume: Volume, options: Options) -> Result<Self> {
         let history = History::salvage(volume.clone(), options)?;
         let snapshots = Snapshots::salvage(volume.clone())?;
-        let open = |mark| LaneLog::open(volume.clone(), options.segment_bytes, mark);
+        let open = |position| LaneLog::open(volume.clone(), options.segment_bytes, position);
         let lane = |destination: u16| {
             let newest_first = snapshots.kept().into_iter().rev();
-            let marks =
-                newest_first.filter_map(|it| it.marks().ok()?.into_iter().nth(destination.into()));
+            let positions = newest_first
+                .filter_map(|it| it.positions().ok()?.into_iter().nth(destination.into()));
             let lane = Lane { source: options.ledger, destination: LedgerId(destination) };
-            marks.flat_map(open).next().map_or_else(|| open(Mark::at(lane, Frontier::new())), Ok)
+            positions
+                .flat_map(open)
+                .next()
+                .map_or_else(|| open(LanePosition::at(lane, Frontier::new())), Ok)
         };
         let lanes = (0..options.ledgers).map(lane).collect::<Result<_>>()?;
         Ok(Self { volume, history, lanes, snapshots })
@@ -81,7 +84,7 @@ impl Generation {
         self.lanes.iter().zip(counts.map(|(head, &count)| outbox::first_needed(count, head.size)))
     }
 
-    pub fn sync_lanes(&self) -> Result<Vec<Mark>> {
+    pub fn sync_lanes(&self) -> Result<Vec<LanePosition>> {
         self.lanes.iter().map(LaneLog::sync).collect()
     }
 

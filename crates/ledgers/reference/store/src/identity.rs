@@ -7,7 +7,7 @@
 
 use tidewater_protocol::{LedgerId, NetworkId, canonical};
 
-use crate::log::{DRAFT, Log};
+use crate::log::{Log, TEMP_SUFFIX};
 use crate::volume::{self, Kind, PERMANENT, Volume};
 use crate::{Error, Options, Result};
 
@@ -39,8 +39,9 @@ impl Identity {
         Log::replay(&root.open(&name)?, |_, _| Ok(()))?;
         // A killed process may have left directory entries that are visible but not durable.
         root.sync()?;
-        let is_draft = |name: &&String| name.strip_suffix(DRAFT).and_then(volume::parse).is_some();
-        names.iter().filter(is_draft).try_for_each(|name| root.remove(name))?;
+        let is_temporary =
+            |name: &&String| name.strip_suffix(TEMP_SUFFIX).and_then(volume::parse).is_some();
+        names.iter().filter(is_temporary).try_for_each(|name| root.remove(name))?;
         Ok(found)
     }
 
@@ -67,7 +68,7 @@ impl Identity {
     }
 
     pub fn save(&self, root: &Volume) -> Result<()> {
-        let mut log = Log::draft(root, &root.name(Kind::Identity, &[]))?;
+        let mut log = Log::create(root, &root.name(Kind::Identity, &[]))?;
         for _ in 0..COPIES {
             log.push(&(VERSION, self));
         }

@@ -33,7 +33,7 @@ pub mod state_sync;
 mod store;
 mod volume;
 
-pub use disk::{Disk, Fault, File, Folder, MemoryDisk};
+pub use disk::{Directory, Disk, Fault, File, MemoryDisk};
 pub use error::{Error, Result};
 pub use lookup::{Lookup, Notice, Notices, Record};
 pub use options::Options;

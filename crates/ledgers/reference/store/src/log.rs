@@ -9,12 +9,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewater_protocol::Encode;
 
-use crate::frame::{Frames, OVERHEAD};
+use crate::frame::{FrameFile, OVERHEAD};
 use crate::volume::Volume;
 use crate::{Error, Result};
 
 /// The suffix of an incomplete file. Such files are removed at the next start.
-pub const DRAFT: &str = ".draft";
+pub const TEMP_SUFFIX: &str = ".draft";
 
 /// The write buffer shrinks back to this size when writes become small again.
 const RETAINED_BUFFER_BYTES: usize = 256 << 10;
@@ -23,27 +23,27 @@ const RETAINED_BUFFER_BYTES: usize = 256 << 10;
 const SYNC_BYTES: u64 = 256 << 10;
 
 pub struct Log {
-    pub frames: Frames,
+    pub frames: FrameFile,
     pending: Vec<u8>,
     written: u64,
     durable: u64,
-    is_draft: bool,
+    is_temporary: bool,
 }
 
 impl Log {
     /// Creates a file under a temporary name. The first sync renames it to `name`.
-    pub fn draft(volume: &Volume, name: &str) -> Result<Self> {
-        let frames = volume.create(name, &format!("{name}{DRAFT}"))?;
-        Ok(Self { is_draft: true, ..Self::at(frames, 0) })
+    pub fn create(volume: &Volume, name: &str) -> Result<Self> {
+        let frames = volume.create(name, &format!("{name}{TEMP_SUFFIX}"))?;
+        Ok(Self { is_temporary: true, ..Self::at(frames, 0) })
     }
 
     /// Continues a file that is durable up to `end`.
-    pub fn at(frames: Frames, end: u64) -> Self {
-        Self { frames, pending: Vec::new(), written: end, durable: end, is_draft: false }
+    pub fn at(frames: FrameFile, end: u64) -> Self {
+        Self { frames, pending: Vec::new(), written: end, durable: end, is_temporary: false }
     }
 
     /// Recovers a log after a crash: visits each frame with its offset, and truncates a torn tail.
-    pub fn recover(frames: Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<Self> {
+    pub fn recover(frames: FrameFile, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<Self> {
         let (contents, end) = walk(&frames, visit)?;
         let proves_synced = |at: usize| {
             frames
@@ -53,18 +53,18 @@ impl Log {
         if end == 0 || (end..contents.len()).any(proves_synced) {
             return Err(frames.damaged(end as u64));
         }
-        frames.cut(end as u64)?;
+        frames.truncate_and_sync(end as u64)?;
         Ok(Self::at(frames, end as u64))
     }
 
     /// Visits each frame of a file that was completely synced. Any invalid frame is corruption.
-    pub fn replay(frames: &Frames, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
+    pub fn replay(frames: &FrameFile, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<()> {
         let (contents, end) = walk(frames, visit)?;
         if end == contents.len() && end > 0 { Ok(()) } else { Err(frames.damaged(end as u64)) }
     }
 
     /// Visits each intact frame of a damaged file, searching byte by byte after an invalid one.
-    pub fn salvage(frames: &Frames, mut visit: impl FnMut(u64, Bytes)) -> Result<()> {
+    pub fn salvage(frames: &FrameFile, mut visit: impl FnMut(u64, Bytes)) -> Result<()> {
         let (contents, mut at) = (contents(frames)?, 0);
         while at < contents.len() {
             match payload_at(frames, &contents, at) {
@@ -108,7 +108,7 @@ impl Log {
     }
 
     /// Syncs a large file in steps as it grows, so that no other writer waits for all of it.
-    pub fn sync_if_burdened(&mut self) -> Result<()> {
+    pub fn sync_if_large(&mut self) -> Result<()> {
         if self.end() - self.durable >= SYNC_BYTES { self.sync_contents() } else { Ok(()) }
     }
 
@@ -124,9 +124,9 @@ impl Log {
     /// Makes all frames durable, and gives a new file its final name.
     pub fn sync(&mut self) -> Result<()> {
         self.sync_contents()?;
-        if std::mem::take(&mut self.is_draft) {
-            let Frames { volume, name, .. } = &self.frames;
-            volume.change(name, |disk| disk.rename(&format!("{name}{DRAFT}"), name))?;
+        if std::mem::take(&mut self.is_temporary) {
+            let FrameFile { volume, name, .. } = &self.frames;
+            volume.change(name, |disk| disk.rename(&format!("{name}{TEMP_SUFFIX}"), name))?;
             volume.sync()?;
         }
         Ok(())
@@ -136,7 +136,7 @@ impl Log {
 /// Visits the valid frames, and returns the file's contents and the offset at which those frames
 /// end.
 fn walk(
-    frames: &Frames,
+    frames: &FrameFile,
     mut visit: impl FnMut(u64, Bytes) -> Result<()>,
 ) -> Result<(Bytes, usize)> {
     let (contents, mut at) = (contents(frames)?, 0);
@@ -147,13 +147,13 @@ fn walk(
     Ok((contents, at))
 }
 
-fn contents(frames: &Frames) -> Result<Bytes> {
+fn contents(frames: &FrameFile) -> Result<Bytes> {
     let size = usize::try_from(frames.size()?);
     frames.bytes(0, size.map_err(|huge| Error::corrupt(&frames.name, huge))?)
 }
 
 /// The range of the payload, if an intact frame begins at `at`.
-fn payload_at(frames: &Frames, contents: &[u8], at: usize) -> Option<Range<usize>> {
+fn payload_at(frames: &FrameFile, contents: &[u8], at: usize) -> Option<Range<usize>> {
     let header = frames.header(at as u64, &contents[at..])?;
     let payload = at + OVERHEAD..at + OVERHEAD + header.length;
     header.matches(contents.get(payload.clone())?).then_some(payload)

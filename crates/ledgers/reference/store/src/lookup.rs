@@ -19,7 +19,7 @@ pub enum Lookup<T> {
 
 impl<T> Lookup<T> {
     /// The value, if it was found.
-    pub fn here(self) -> Option<T> {
+    pub fn found(self) -> Option<T> {
         match self {
             Self::Found(value) => Some(value),
             Self::Pruned | Self::NotYet => None,
@@ -61,7 +61,7 @@ pub struct Record {
     /// The finality proof, once the block is sealed.
     pub finality: Option<SignedHeader>,
     /// The events that the header commits to.
-    pub entries: Vec<LedgerEvent>,
+    pub events: Vec<LedgerEvent>,
 }
 
 /// The position of a notice in its recipient's list. Its body is in the block at that height.

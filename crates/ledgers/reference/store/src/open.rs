@@ -28,7 +28,7 @@ impl Store {
         let store = Self::assemble(options, identity, root, blocks, current);
         *store.background.lock() = replaced;
         // This read detects a block log that is older than the history.
-        store.block_at(committed)?.here();
+        store.block_at(committed)?.found();
         *store.quarantined.write() = Quarantined::open_all(&disk, options)?;
         store.recover_unsealed_blocks()?;
         Ok(store)

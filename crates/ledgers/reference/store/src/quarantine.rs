@@ -117,7 +117,7 @@ impl Store {
     /// and they cannot be fetched by height.
     pub(crate) fn recover_unsealed_blocks(&self) -> Result<()> {
         for old in self.quarantined.read().iter().flat_map(|it| &it.store) {
-            self.keep_blocks(&old.blocks.intact_above(self.committed()))?;
+            self.persist_blocks(&old.blocks.intact_above(self.committed()))?;
         }
         Ok(())
     }

@@ -42,7 +42,7 @@ impl Store {
     }
 
     /// The stored blocks above the last commit, lowest first.
-    pub fn unsettled_blocks(&self) -> Result<Vec<Block>> {
+    pub fn uncommitted_blocks(&self) -> Result<Vec<Block>> {
         self.root.read(|| self.blocks.above(self.committed()))
     }
 
@@ -51,7 +51,7 @@ impl Store {
         self.query_history(|view| match self.blocks.location(digest) {
             Some(location) => self.blocks.read(location, digest).map(Some),
             None => {
-                let tip = view.stored(view.committed)?.here();
+                let tip = view.stored(view.committed)?.found();
                 let tip = tip.filter(|tip| tip.commit.header.block == *digest);
                 tip.map(|tip| self.block_of(&tip)).transpose()
             }
@@ -86,8 +86,8 @@ impl Store {
     pub fn record(&self, height: Height) -> Result<Lookup<Record>> {
         self.query_history(|view| {
             view.stored(height)?.try_map(|stored| {
-                let (finality, entries) = (sealed(view, &stored)?, stored.outcomes()?.entries);
-                Ok(Record { header: stored.commit.header, finality, entries })
+                let (finality, events) = (sealed(view, &stored)?, stored.outcomes()?.events);
+                Ok(Record { header: stored.commit.header, finality, events })
             })
         })
     }
@@ -136,14 +136,16 @@ impl Store {
 
     /// A prefix of `range`, with a range proof for the lane at `size`. It has as many messages as
     /// fit in `max_bytes`, and at least one. A range with none of the lane's messages is `NotYet`.
-    pub fn excerpt(
+    pub fn read_messages(
         &self,
         destination: LedgerId,
         range: Range<Sequence>,
         size: u64,
         max_bytes: usize,
     ) -> Result<Lookup<BatchWithProof>> {
-        self.ask_lane(destination, |lane| lane.excerpt(range.start.0..range.end.0, size, max_bytes))
+        self.ask_lane(destination, |lane| {
+            lane.read_messages(range.start.0..range.end.0, size, max_bytes)
+        })
     }
 
     /// The consistency proof between a lane at size `old` and at size `new`.

@@ -6,7 +6,7 @@
 
 use bytes::Buf;
 
-use crate::frame::{Frames, OVERHEAD};
+use crate::frame::{FrameFile, OVERHEAD};
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Error, Result, Store};
 
@@ -78,7 +78,7 @@ fn is_complete(name: &str, names: &[String]) -> bool {
 
 /// Checks the frames that begin within `budget` bytes of `start`. Returns the next frame's offset,
 /// and whether that is the end of the file.
-fn frames(file: &Frames, is_complete: bool, start: u64, budget: u64) -> Result<(u64, bool)> {
+fn frames(file: &FrameFile, is_complete: bool, start: u64, budget: u64) -> Result<(u64, bool)> {
     let size = file.size()?;
     let rest =
         size.checked_sub(start).ok_or_else(|| Error::corrupt(&file.name, "it has shrunk"))?;
@@ -104,7 +104,7 @@ fn frames(file: &Frames, is_complete: bool, start: u64, budget: u64) -> Result<(
     } else if is_complete && !file.name.starts_with("index") {
         // Evicting the file keeps scrubbing from filling the page cache, and makes the next pass
         // read the disk.
-        file.retire();
+        file.evict_from_cache();
     }
     Ok((at, true))
 }
@@ -113,7 +113,7 @@ fn frames(file: &Frames, is_complete: bool, start: u64, budget: u64) -> Result<(
 /// valid frame header.
 fn offsets(
     volume: &Volume,
-    file: &Frames,
+    file: &FrameFile,
     numbers: &str,
     start: u64,
     budget: u64,

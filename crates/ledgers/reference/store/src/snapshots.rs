@@ -11,9 +11,9 @@ use parking_lot::RwLock;
 use tidewater_ledger_state::SNAPSHOT_VERSION;
 use tidewater_protocol::{Digest, Height, MAX_LEDGERS, canonical};
 
-use crate::frame::{Frames, OVERHEAD};
+use crate::frame::{FrameFile, OVERHEAD};
 use crate::log::Log;
-use crate::outbox::Mark;
+use crate::outbox::LanePosition;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
 
@@ -68,7 +68,7 @@ impl Manifest {
 #[derive(Clone)]
 pub struct Snapshot {
     pub manifest: Manifest,
-    file: Frames,
+    file: FrameFile,
     first_chunk: u64,
 }
 
@@ -94,7 +94,7 @@ impl Snapshot {
         Ok(state.into())
     }
 
-    pub fn marks(&self) -> Result<Vec<Mark>> {
+    pub fn positions(&self) -> Result<Vec<LanePosition>> {
         let frames = (self.manifest.chunks.len() * OVERHEAD) as u64;
         self.file.get((self.first_chunk + frames).saturating_add(self.manifest.length))
     }
@@ -152,21 +152,21 @@ impl Snapshots {
         &self,
         manifest: &Manifest,
         state: &[u8],
-        marks: &[Mark],
+        positions: &[LanePosition],
         speed: WriteSpeed,
     ) -> Result<()> {
         self.volume.sync()?;
         let name = self.volume.name(Kind::Snapshot, &[manifest.height.0]);
-        let mut log = Log::draft(&self.volume, &name)?;
+        let mut log = Log::create(&self.volume, &name)?;
         log.push(manifest);
         for chunk in state.chunks(CHUNK_BYTES) {
             log.push_with(|payload| payload.extend_from_slice(chunk));
-            log.sync_if_burdened()?;
+            log.sync_if_large()?;
             if speed == WriteSpeed::Throttled && chunk.len() == CHUNK_BYTES {
                 self.volume.pause(PAUSE.min(MAX_TOTAL_PAUSE.div_f64(manifest.chunks.len() as f64)));
             }
         }
-        log.push(&marks);
+        log.push(&positions);
         log.sync()?;
         let snapshot = Snapshot::open(&self.volume, manifest.height.0)?;
         self.kept.write().push(snapshot);

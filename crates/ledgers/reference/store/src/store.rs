@@ -64,12 +64,12 @@ impl Store {
 
     /// Durably stores a block that may or may not become final. Storing it again does nothing. The
     /// caller must have checked its height and the range proofs of its deliveries.
-    pub fn keep_block(&self, block: &Block) -> Result<()> {
-        self.keep_blocks([block])
+    pub fn persist_block(&self, block: &Block) -> Result<()> {
+        self.persist_blocks([block])
     }
 
-    /// Like [`Self::keep_block`], for several blocks with one sync.
-    pub fn keep_blocks<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
+    /// Like [`Self::persist_block`], for several blocks with one sync.
+    pub fn persist_blocks<'a>(&self, blocks: impl IntoIterator<Item = &'a Block>) -> Result<()> {
         self.root.healthy()?;
         self.blocks.write(blocks)
     }
@@ -128,14 +128,14 @@ impl Store {
     /// Appends a committed block's messages to the outbox.
     fn append_to_outbox(current: &Generation, executed: &ExecutedBlock) -> Result<()> {
         let height = executed.header.height;
-        for run in &executed.sent {
-            let destination = run.lane().destination.index();
-            let lane = current.lanes.get(destination).filter(|lane| lane.size() >= run.first().0);
+        for batch in &executed.sent {
+            let destination = batch.lane().destination.index();
+            let lane = current.lanes.get(destination).filter(|lane| lane.size() >= batch.first().0);
             let lane = lane.ok_or(Error::OutOfOrder { height, missing: "the replay before it" })?;
-            if lane.size() < run.end().0 {
-                lane.append(run, Boundaries::AtEnd)?;
+            if lane.size() < batch.end().0 {
+                lane.append(batch, Boundaries::AtEnd)?;
                 let head = executed.header.outbound.get(destination);
-                if head.is_none_or(|head| head.size == run.end().0 && *head != lane.head()) {
+                if head.is_none_or(|head| head.size == batch.end().0 && *head != lane.head()) {
                     return Err(current.volume.poison(Error::Diverged { height }));
                 }
             }

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use tidewater_ledger_node::{IoHooks, Links, Replica};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::{IoHooks, Links};
 use tidewater_ledger_rpc::{Mesh, pb};
 use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::tonic::{Streaming, service::Routes};

@@ -2,8 +2,8 @@
 //! catching up.
 
 use bytes::Bytes;
-use tidewater_ledger_node::Links;
-use tidewater_ledger_node::message::{Answer, Frame, Status};
+use tidewater_ledger_node::hooks::Links;
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse, Status};
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_store::state_sync::{HistoricBlock, Manifest, Response};
 use tidewater_protocol::{Decode, Encode, Height};
@@ -20,8 +20,10 @@ impl Links for LyingLinks {
         let Ok(mut frame) = Frame::from_bytes(bytes.clone()) else { return };
         match &mut frame {
             Frame::Proof(proof) => self.falsifier.retell(&mut **proof),
-            Frame::Answer(_, Answer::Status(status)) => self.falsifier.retell(status),
-            Frame::Answer(_, Answer::Transfer(response)) => self.falsifier.retell(response),
+            Frame::Response(_, PeerResponse::Status(status)) => self.falsifier.retell(status),
+            Frame::Response(_, PeerResponse::StateSync(response)) => {
+                self.falsifier.retell(response)
+            }
             _ => return self.mesh.send(peer, class, bytes),
         }
         self.mesh.send(peer, class, frame.to_bytes());
@@ -44,7 +46,7 @@ impl Falsify for Response {
         match self {
             Self::Manifests(manifests) => manifests.falsify(falsifier),
             Self::Chunk(chunk) => chunk.falsify(falsifier),
-            Self::Excerpt(excerpt) => excerpt.falsify(falsifier),
+            Self::Messages(excerpt) => excerpt.falsify(falsifier),
             Self::Blocks(heights) | Self::History(heights) => heights.falsify(falsifier),
             Self::Pruned => *self = Self::NotYet,
             Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
@@ -64,7 +66,7 @@ impl Falsify for Manifest {
 impl Falsify for HistoricBlock {
     fn falsify(&mut self, falsifier: &Falsifier) {
         match rand::random_range(0..4) {
-            0 if !self.entries.is_empty() => self.entries.falsify(falsifier),
+            0 if !self.events.is_empty() => self.events.falsify(falsifier),
             1 => self.finality.falsify(falsifier),
             2 => self.block.falsify(falsifier),
             _ => {

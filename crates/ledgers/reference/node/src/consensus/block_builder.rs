@@ -78,9 +78,9 @@ impl BlockBuilder<'_> {
 
         // A parent with a timestamp in the future must not delay the proposal.
         let parent_ms = parent.time_ms.min(slot.since_ms);
-        let tick_ms =
-            (mempool.cut_ms(&pending).min(parent_ms) + 1).next_multiple_of(timing.tick_ms);
-        let (cut, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
+        let tick_ms = (mempool.last_checkpoint_ms(&pending).min(parent_ms) + 1)
+            .next_multiple_of(timing.tick_ms);
+        let (checkpoint_requested, is_heartbeat) = (now_ms >= tick_ms, now_ms >= heartbeat_ms);
 
         let mut items = mempool.select_submissions(&pending, &delivered, max_bytes);
         let proposed: usize = pending.iter().map(|block| block.items.len()).sum();
@@ -93,11 +93,17 @@ impl BlockBuilder<'_> {
             return BuildResult::NotBefore { due_ms: due_ms.min(heartbeat_ms), is_idle: false };
         }
         mempool.select_transactions(&pending, now_ms, max_bytes, &mut items);
-        let is_uncut =
-            pending.last().map_or(mempool.is_uncut(), |newest| !newest.checkpoint_requested);
-        if items.is_empty() && nonces.is_empty() && !(cut && is_uncut) && !is_heartbeat {
-            let due_ms = if cut { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
-            return BuildResult::NotBefore { due_ms, is_idle: cut };
+        let needs_checkpoint = pending
+            .last()
+            .map_or(mempool.needs_checkpoint(), |newest| !newest.checkpoint_requested);
+        if items.is_empty()
+            && nonces.is_empty()
+            && !(checkpoint_requested && needs_checkpoint)
+            && !is_heartbeat
+        {
+            let due_ms =
+                if checkpoint_requested { heartbeat_ms } else { heartbeat_ms.min(tick_ms) };
+            return BuildResult::NotBefore { due_ms, is_idle: checkpoint_requested };
         }
         // The clock is read again, so that no block is older than a transaction in it.
         let (view, time_ms) = (slot.view, self.clock.time_ms().max(parent.time_ms));
@@ -107,7 +113,7 @@ impl BlockBuilder<'_> {
             height,
             view,
             time_ms,
-            checkpoint_requested: cut,
+            checkpoint_requested,
             recovery_nonces: nonces,
             items,
         };

@@ -45,7 +45,7 @@ pub enum Arrival {
     /// A peer has proposed this block, or has sent it on request.
     Offered(u16, Arc<Candidate>, Permit),
     /// A peer requests the block with this digest.
-    Wanted(Arc<PeerQuota>, Digest),
+    Requested(Arc<PeerQuota>, Digest),
 }
 
 /// A block that catch-up has downloaded, with its finality proof.
@@ -161,7 +161,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             Arrival::Offered(peer, candidate, _permit) => {
                 self.tree.insert_unconfirmed(peer, candidate)
             }
-            Arrival::Wanted(quota, digest) => {
+            Arrival::Requested(quota, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
                     // Encoding a large block is slow, and a peer can request it repeatedly.
                     let (peer, block) = (quota.peer, Frame::Block(candidate.block.clone()));
@@ -368,7 +368,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             return None;
         }
         self.deps.peers.broadcast_proposal(&match CompactBlock::of(&candidate.block) {
-            Some(compact) => Frame::Outline(candidate.digest, compact.into()),
+            Some(compact) => Frame::CompactBlock(candidate.digest, compact.into()),
             None => Frame::Block(candidate.block.clone()),
         });
         self.deps.pacemaker.lock().on_proposed(view, candidate.bytes, self.deps.clock.now());
@@ -434,7 +434,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + wait_ms, 0));
             if now_ms >= *due_ms {
                 let peer = self.deps.peers.others().cycle().nth(*asked % 64);
-                self.deps.peers.send(peer, &Frame::Wanted(digest));
+                self.deps.peers.send(peer, &Frame::GetBlock(digest));
                 (*due_ms, *asked) = (now_ms + wait_ms * (2 + *asked as u64).min(16), *asked + 1);
             }
             self.wake_ms = self.wake_ms.min(*due_ms);

@@ -109,9 +109,9 @@ impl Candidate {
         candidates: &[Arc<Self>],
         ledger: &Ledger,
     ) -> Result<(), tidewater_ledger_store::Error> {
-        ledger
-            .store
-            .keep_blocks(candidates.iter().filter(|it| !it.is_persisted()).map(|it| &*it.block))?;
+        ledger.store.persist_blocks(
+            candidates.iter().filter(|it| !it.is_persisted()).map(|it| &*it.block),
+        )?;
         candidates.iter().for_each(|it| it.is_persisted.store(true, Ordering::Release));
         Ok(())
     }

@@ -100,7 +100,8 @@ impl Committer {
         let candidates = batch.iter().map(|it| &it.candidate).chain(later);
         tracing::debug_span!("commit", %height, blocks = batch.len()).in_scope(|| {
             let store = &self.ledger.store;
-            store.keep_blocks(candidates.filter(|it| !it.is_persisted()).map(|it| &*it.block))?;
+            store
+                .persist_blocks(candidates.filter(|it| !it.is_persisted()).map(|it| &*it.block))?;
             store.commit_all(batch.iter().map(|it| &it.block.executed), decision)?;
             batch.iter().for_each(|it| log_events(&it.block.executed));
             Ok::<_, FatalError>(())
@@ -126,7 +127,7 @@ impl Committer {
         let ids = Vec::from_iter(durable.block.items.iter().map(Item::id));
         let _removed = {
             let mut mempool = self.mempool.lock();
-            mempool.follow_rates(rate_limiter, header.time_ms);
+            mempool.update_rates(rate_limiter, header.time_ms);
             mempool.transactions.on_drained(durable.block.items.len(), queue, self.clock.now());
             let removed = mempool.on_executed(&durable.block, &ids, header, &durable.inbound);
             mempool.transactions.remove_rivals(&durable.executed.events);

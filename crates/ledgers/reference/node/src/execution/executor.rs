@@ -55,7 +55,7 @@ pub fn load_state(config: &LedgerConfig, store: &Store) -> Result<LedgerState, F
 /// The view of the block at a snapshot's height, which is stored as long as the snapshot is.
 /// Genesis has no block, so the height is used, which is a lower bound on the view.
 pub fn view_at(store: &Store, height: Height) -> Result<View, FatalError> {
-    Ok(store.block_at(height)?.here().map_or(height.0, |block| block.view))
+    Ok(store.block_at(height)?.found().map_or(height.0, |block| block.view))
 }
 
 pub struct Executor {
@@ -81,7 +81,7 @@ impl Executor {
                 else {
                     return Err(FatalError::MissingBlock(height));
                 };
-                let candidate = Candidate::new(&self.mempool, block)?.with_events(&record.entries);
+                let candidate = Candidate::new(&self.mempool, block)?.with_events(&record.events);
                 drop(candidate.check(&self.ledger, &self.mempool));
                 Ok((
                     candidate,

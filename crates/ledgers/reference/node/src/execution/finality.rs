@@ -17,7 +17,7 @@ use crate::error::FatalError;
 use crate::ledger::Ledger;
 use crate::p2p::message::Frame;
 use crate::p2p::peers::Peers;
-use crate::progress::{Progress, Sealed};
+use crate::progress::{Progress, SealedBlock};
 use crate::runtime::Runtime;
 use crate::runtime::workers::Workers;
 use crate::timing::TIMERS;
@@ -160,7 +160,7 @@ impl Sealer {
             if is_live && block.items.is_empty() {
                 self.ledger.store.sync_seals()?;
             }
-            self.progress.on_sealed(Sealed {
+            self.progress.on_sealed(SealedBlock {
                 finality,
                 block,
                 executed,

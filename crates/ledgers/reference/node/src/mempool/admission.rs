@@ -6,7 +6,6 @@
 use parking_lot::Mutex;
 use tidewater_ledger_state::{InvalidTransaction, Transaction, budget::OverLimit};
 
-use crate::clock::LedgerClock;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 
@@ -23,19 +22,21 @@ pub enum AdmissionError {
     BadSignature,
     /// The ledger state rejects the transaction. If it only exceeds a rate limit, it can be
     /// retried.
-    TurnedAway(InvalidTransaction),
+    Invalid(InvalidTransaction),
 }
 
 /// Adds valid transactions to the mempool. Returns whether any was new, and the position and error
 /// of each that was declined. The cheap checks run before the signature checks, which hold no lock.
+/// `clock_ms` is this machine's time, and `now_ms` is the ledger's.
 pub fn admit(
     ledger: &Ledger,
     mempool: &Mutex<Mempool>,
-    clock: &LedgerClock,
+    clock_ms: u64,
+    now_ms: u64,
     transactions: Vec<Transaction>,
 ) -> (bool, Vec<(usize, AdmissionError)>) {
     let mut declined = Vec::new();
-    let (clock_ms, now_ms) = (clock.now().as_millis() as u64, clock.time_ms());
+
     let mut batch = Vec::from_iter(transactions.into_iter().enumerate());
     let mut passes = |position, check: Result<(), AdmissionError>| {
         check.map_err(|error| declined.push((position, error))).is_ok()
@@ -43,10 +44,10 @@ pub fn admit(
     {
         let state = ledger.state.read();
         batch.retain(|(at, it)| {
-            passes(*at, state.check_transaction(it).map_err(AdmissionError::TurnedAway))
+            passes(*at, state.check_transaction(it).map_err(AdmissionError::Invalid))
         });
     }
-    let over_limit = |over: OverLimit| AdmissionError::TurnedAway(over.into());
+    let over_limit = |over: OverLimit| AdmissionError::Invalid(over.into());
     {
         let Mempool { transactions: held, rates, .. } = &mut *mempool.lock();
         let (limiter, mut room) = (rates.admission(clock_ms), 0..held.room());

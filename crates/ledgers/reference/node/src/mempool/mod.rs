@@ -1,7 +1,7 @@
-//! What waits for a block: transactions, deliveries, and the rarer submissions.
+//! The mempool: the transactions, deliveries and other submissions that wait for a block.
 //!
-//! Everything here is bounded, and none of it is promised: whoever handed it in sends it again.
-//! An item leaves when a block that holds it has been executed, or when it is of no more use.
+//! It is bounded and not durable, so senders resend what is lost. An item is removed when a block
+//! that holds it has been executed, or when it has become obsolete.
 
 pub mod admission;
 mod arrival_times;
@@ -23,9 +23,9 @@ pub use transactions::{Removed, Transactions};
 
 pub struct Mempool {
     executed: Height,
-    is_uncut: bool,
-    /// The time of the last executed block that cut.
-    cut_ms: u64,
+    needs_checkpoint: bool,
+    /// The timestamp of the last executed block that requested a checkpoint.
+    last_checkpoint_ms: u64,
     pub transactions: Transactions,
     pub rates: RateForecast,
     pub waits: ArrivalTimes,
@@ -33,80 +33,84 @@ pub struct Mempool {
 }
 
 impl Mempool {
-    /// An empty pool for the ledger as `books` has it.
-    pub fn new(books: &LedgerState) -> Self {
-        let header = books.header();
+    /// An empty mempool for a ledger in this state.
+    pub fn new(state: &LedgerState) -> Self {
+        let header = state.header();
         Self {
             executed: header.height,
-            is_uncut: !header.is_checkpoint,
-            cut_ms: header.time_ms,
+            needs_checkpoint: !header.is_checkpoint,
+            last_checkpoint_ms: header.time_ms,
             transactions: Transactions::default(),
-            rates: RateForecast::new(books),
+            rates: RateForecast::new(state),
             waits: ArrivalTimes::default(),
             submissions: SubmissionPool::new(header),
         }
     }
 
-    /// Learns of the accounts and rates as an executed block has left them.
-    pub fn follow_rates(&mut self, limiter: RateLimiter, time_ms: u64) {
+    /// Updates the sponsors and rate limits from the rate limiter after an executed block.
+    pub fn update_rates(&mut self, limiter: RateLimiter, time_ms: u64) {
         self.transactions.sponsors = limiter.sponsors().clone();
         self.rates.on_executed(limiter, time_ms);
     }
 
-    /// The height that the pool has been brought up to.
+    /// The height of the last executed block that the mempool has been told of.
     pub fn executed(&self) -> Height {
         self.executed
     }
 
-    /// Whether the last executed block left its changes for a later checkpoint.
-    pub fn is_uncut(&self) -> bool {
-        self.is_uncut
+    /// Whether the last executed block has changes that no checkpoint covers yet.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.needs_checkpoint
     }
 
-    /// The time of the last block that cut, among the executed ones and `pending`.
-    pub fn cut_ms(&self, pending: &[Arc<Block>]) -> u64 {
+    /// The timestamp of the last block that requested a checkpoint, among the executed and
+    /// `pending` ones.
+    pub fn last_checkpoint_ms(&self, pending: &[Arc<Block>]) -> u64 {
         pending
             .iter()
             .rfind(|block| block.checkpoint_requested)
-            .map_or(self.cut_ms, |block| block.time_ms)
+            .map_or(self.last_checkpoint_ms, |block| block.time_ms)
     }
 
-    /// The submissions of a block that follows `pending`, the blocks not yet executed, oldest first.
-    /// Its backlog gets `most_bytes` at most. Of their deliveries only the `delivered` messages count,
-    /// which the caller has verified: a faulty leader's block may hold anything.
+    /// Selects the submissions for a block that follows the unexecuted blocks `pending`, oldest
+    /// first. Backlog gets at most `max_bytes`. Of the pending deliveries, only the verified ones
+    /// in `delivered` count, because a faulty leader's block may hold anything.
     pub fn select_submissions(
         &self,
         pending: &[Arc<Block>],
         delivered: &[&MessageBatch],
-        most_bytes: usize,
+        max_bytes: usize,
     ) -> Vec<Item> {
         let is_pending = |submission: &_| {
             let mut items = pending.iter().flat_map(|block| &block.items);
             items.any(|item| item.submission() == Some(submission))
         };
-        let selected = self.submissions.select(is_pending, delivered, most_bytes);
+        let selected = self.submissions.select(is_pending, delivered, max_bytes);
         selected.into_iter().map(Item::from).collect()
     }
 
-    /// Fills the rest of such a block with transactions. Those over a rate limit at `time_ms` wait.
+    /// Fills the rest of a block with transactions, except those that exceed a rate limit at
+    /// `time_ms`.
     pub fn select_transactions(
         &mut self,
         pending: &[Arc<Block>],
         time_ms: u64,
-        most_bytes: usize,
+        max_bytes: usize,
         items: &mut Vec<Item>,
     ) {
         self.transactions.set_pending(pending);
-        // Only what this pool has checked counts against a sponsor, and only once.
+        // Only transactions that this mempool has verified are charged to a sponsor, and each only
+        // once.
         let mut counted = HashSet::new();
         let counts = |id| self.transactions.contains(&id) && counted.insert(id);
         let mut limiter = self.rates.after(pending, time_ms, counts);
         let admit = move |transaction: &_| limiter.admit(transaction).is_ok();
-        let chosen = self.transactions.select(most_bytes, admit);
+        let chosen = self.transactions.select(max_bytes, admit);
         items.extend(chosen.map(Item::Transaction));
     }
 
-    /// Drops what an executed block held, and what it overtook. `ids` are those of its items.
+    /// Removes the items of an executed block, whose ids are `ids`, and the items that it made
+    /// obsolete.
     pub fn on_executed(
         &mut self,
         block: &Block,
@@ -114,9 +118,9 @@ impl Mempool {
         header: &Header,
         inbound: &[InboundLane],
     ) -> Removed {
-        (self.executed, self.is_uncut) = (header.height, !block.checkpoint_requested);
+        (self.executed, self.needs_checkpoint) = (header.height, !block.checkpoint_requested);
         if block.checkpoint_requested {
-            self.cut_ms = header.time_ms;
+            self.last_checkpoint_ms = header.time_ms;
         }
         self.transactions.on_executed(block);
         let removed = self.transactions.remove(ids);
@@ -139,7 +143,7 @@ mod tests {
 
     use super::*;
 
-    fn pool(net: &Testnet) -> Mempool {
+    fn mempool(net: &Testnet) -> Mempool {
         let accounts = Bytes::from(net.genesis.ledgers[0].replicas[0].0.to_vec());
         Mempool::new(&LedgerState::new(LedgerConfig::new(
             net.genesis.clone(),
@@ -148,34 +152,34 @@ mod tests {
         )))
     }
 
-    fn select(pool: &Mempool, pending: &[Arc<Block>]) -> Vec<Item> {
+    fn select(mempool: &Mempool, pending: &[Arc<Block>]) -> Vec<Item> {
         let runs = pending.iter().flat_map(|block| block.deliveries()).map(|it| &it.batch.messages);
-        pool.select_submissions(pending, &Vec::from_iter(runs), usize::MAX)
+        mempool.select_submissions(pending, &Vec::from_iter(runs), usize::MAX)
     }
 
     #[test]
     fn a_backlog_leaves_a_live_lane_only_a_few_blocks_to_wait_behind() {
         let net = Testnet::new(4, 3);
-        let mut pool = pool(&net);
-        let hold = |pool: &mut Mempool, id, chunks, body: &[u8]| {
+        let mut mempool = mempool(&net);
+        let hold = |mempool: &mut Mempool, id, chunks, body: &[u8]| {
             let mut source = net.source(LedgerId(id));
             (0..16 * chunks).for_each(|_| _ = source.send(LedgerId(0), body));
             let checkpoint = source.cut().checkpoint();
             for first in (0..chunks).map(|chunk| 16 * chunk) {
                 let delivery = source.delivery(&checkpoint, LedgerId(0), first..first + 16);
-                pool.submissions.lane(LedgerId(id)).unwrap().insert(delivery.prove().unwrap());
+                mempool.submissions.lane(LedgerId(id)).unwrap().insert(delivery.prove().unwrap());
             }
         };
-        hold(&mut pool, 1, 50, &[0; 65_000]);
+        hold(&mut mempool, 1, 50, &[0; 65_000]);
         let mut pending = Vec::new();
         for _ in 0..8 {
-            let items = select(&pool, &pending);
+            let items = select(&mempool, &pending);
             pending.push(Arc::new(Block { items, ..Block::default() }));
         }
         let sizes = Vec::from_iter(pending.iter().map(|block| block.items.len()));
         assert_eq!(sizes, [12, 12, 12, 0, 0, 0, 0, 0]);
-        hold(&mut pool, 2, 1, &[0; 65_000]);
-        assert_eq!(select(&pool, &pending).len(), 1);
+        hold(&mut mempool, 2, 1, &[0; 65_000]);
+        assert_eq!(select(&mempool, &pending).len(), 1);
     }
 
     #[test]
@@ -186,10 +190,10 @@ mod tests {
         use tidewater_protocol::Encode;
 
         let net = Testnet::new(4, 3);
-        let mut charter = LedgerConfig::new(net.genesis.clone(), LedgerId(0), Bytes::new());
-        charter.contracts = vec![costly_modules::plain_loop().code];
-        let mut books = LedgerState::new(charter);
-        let mut pool = Mempool::new(&books);
+        let mut config = LedgerConfig::new(net.genesis.clone(), LedgerId(0), Bytes::new());
+        config.contracts = vec![costly_modules::plain_loop().code];
+        let mut state = LedgerState::new(config);
+        let mut mempool = Mempool::new(&state);
         let content = Content::Call { fuel: MAX_FUEL, hops: 0, input: &[] };
         let call = Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content };
         for (id, calls) in [(LedgerId(1), 150), (LedgerId(2), 10)] {
@@ -197,19 +201,19 @@ mod tests {
             (0..calls).for_each(|_| _ = source.send(LedgerId(0), &call.to_bytes()));
             let checkpoint = source.cut().checkpoint();
             let delivery = source.delivery(&checkpoint, LedgerId(0), 0..calls);
-            pool.submissions.lane(id).unwrap().insert(delivery.prove().unwrap());
+            mempool.submissions.lane(id).unwrap().insert(delivery.prove().unwrap());
         }
         let mut stored = Vec::new();
         for _ in 0..5 {
-            let block = Block { items: select(&pool, &[]), time_ms: 1000, ..Block::default() };
-            let executed = books.execute(&block, &mut UncachedVerifier);
+            let block = Block { items: select(&mempool, &[]), time_ms: 1000, ..Block::default() };
+            let executed = state.execute(&block, &mut UncachedVerifier);
             let applied = executed.events.iter().filter_map(|entry| match entry {
                 LedgerEvent::Applied(applied) => Some(applied.sequences.clone()),
                 _ => None,
             });
             assert!(applied.eq(block.deliveries().map(Delivery::range)));
             stored.push(Vec::from_iter(block.deliveries().map(|it| it.batch.messages.len())));
-            pool.on_executed(&block, &[], &executed.header, &[]);
+            mempool.on_executed(&block, &[], &executed.header, &[]);
         }
         assert_eq!(stored, [&[48, 4][..], &[48, 4], &[48, 2], &[6], &[]]);
     }

@@ -22,8 +22,8 @@ pub struct RateForecast {
 }
 
 impl RateForecast {
-    pub fn new(books: &LedgerState) -> Self {
-        let (limiter, executed_ms) = (books.rate_limiter(), books.header().time_ms);
+    pub fn new(state: &LedgerState) -> Self {
+        let (limiter, executed_ms) = (state.rate_limiter(), state.header().time_ms);
         let (executed, admitted) = (limiter.clone(), limiter);
         Self { executed, executed_ms, admitted, admitted_ms: 0, ahead: None }
     }

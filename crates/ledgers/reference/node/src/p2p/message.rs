@@ -15,12 +15,12 @@ pub use crate::p2p::compact_block::CompactBlock;
 pub enum Frame {
     /// An opaque message of the consensus engine.
     Engine(Channel, Bytes),
-    /// A proposal, or the response to [`Frame::Wanted`].
+    /// A proposal, or the response to [`Frame::GetBlock`].
     Block(Arc<Block>),
     /// A compact proposal, with the digest of the full block.
-    Outline(Digest, Box<CompactBlock>),
+    CompactBlock(Digest, Box<CompactBlock>),
     /// A request for the block with this digest.
-    Wanted(Digest),
+    GetBlock(Digest),
     /// The sender's signature on a header whose block is on its disk.
     Signature {
         /// The block's height.
@@ -33,9 +33,9 @@ pub enum Frame {
     /// A finality proof, in response to a resent signature.
     Proof(Box<SignedHeader>),
     /// A request and its id.
-    Ask(u64, Question),
+    Request(u64, PeerRequest),
     /// The response to the request with this id.
-    Answer(u64, Answer),
+    Response(u64, PeerResponse),
 }
 
 /// One of the consensus engine's three channels.
@@ -51,19 +51,19 @@ pub enum Channel {
 
 /// A request from one replica to another.
 #[derive(Debug)]
-pub enum Question {
+pub enum PeerRequest {
     /// Requests the peer's [`Status`]. A replica that is rejoining adds its recovery nonce.
     Status(Option<u64>),
     /// Requests blocks, or part of a snapshot.
-    Transfer(state_sync::Request),
+    StateSync(state_sync::Request),
 }
 
-/// The response to the [`Question`] variant of the same name.
+/// The response to the [`PeerRequest`] variant of the same name.
 #[derive(Debug)]
-#[expect(missing_docs, reason = "documented by the questions")]
-pub enum Answer {
+#[expect(missing_docs, reason = "documented by the requests")]
+pub enum PeerResponse {
     Status(Status),
-    Transfer(state_sync::Response),
+    StateSync(state_sync::Response),
 }
 
 /// A replica's report of its own progress.
@@ -88,26 +88,26 @@ pub struct Status {
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status { sealed, snapshot, clock_ms, is_running, is_new, decision, your_vote });
-canonical!(enum Question { 0 => Status(nonce), 1 => Transfer(request) });
-canonical!(enum Answer { 0 => Status(status), 1 => Transfer(response) });
+canonical!(enum PeerRequest { 0 => Status(nonce), 1 => StateSync(request) });
+canonical!(enum PeerResponse { 0 => Status(status), 1 => StateSync(response) });
 canonical!(enum Frame {
     0 => Engine(channel, message),
     2 => Block(block),
-    3 => Wanted(digest),
+    3 => GetBlock(digest),
     4 => Signature { height, signature, again },
     5 => Proof(proof),
-    6 => Ask(number, question),
-    7 => Answer(number, answer),
-    8 => Outline(digest, compact),
+    6 => Request(number, request),
+    7 => Response(number, response),
+    8 => CompactBlock(digest, compact),
 });
 
 impl Frame {
     /// The priority class in which the links carry this message.
     pub fn class(&self) -> Class {
         match self {
-            Self::Block(_) | Self::Outline(..) | Self::Answer(_, Answer::Transfer(_)) => {
-                Class::Bulk
-            }
+            Self::Block(_)
+            | Self::CompactBlock(..)
+            | Self::Response(_, PeerResponse::StateSync(_)) => Class::Bulk,
             // A certificate can share the next write: a peer that got the votes has built it
             // already, and a vote or signature always follows.
             Self::Engine(Channel::Certificates, _) => Class::Passenger,

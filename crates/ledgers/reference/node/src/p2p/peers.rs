@@ -18,7 +18,7 @@ use tidewater_protocol::{Encode, faults, quorum};
 use tidewater_server::median_offset_ms;
 use tokio::sync::oneshot;
 
-use crate::p2p::message::{Answer, Frame, Question, Status};
+use crate::p2p::message::{Frame, PeerRequest, PeerResponse, Status};
 use crate::runtime::unix_us;
 use crate::timing::TIMERS;
 use crate::view::ViewEnd;
@@ -52,7 +52,7 @@ pub struct PeerStatus {
 #[derive(Default)]
 struct PeerState {
     next_request_id: u64,
-    pending: BTreeMap<(u16, u64), oneshot::Sender<Answer>>,
+    pending: BTreeMap<(u16, u64), oneshot::Sender<PeerResponse>>,
     statuses: BTreeMap<u16, PeerStatus>,
     /// This replica's encoded proposal for the current view.
     proposal: Option<Bytes>,
@@ -128,10 +128,10 @@ impl Peers {
         &self,
         clock: &impl Clock,
         peer: u16,
-        question: Question,
+        request: PeerRequest,
         timeout: Duration,
-    ) -> Option<Answer> {
-        let (reply, answer) = oneshot::channel();
+    ) -> Option<PeerResponse> {
+        let (reply, response) = oneshot::channel();
         let number = {
             let mut state = self.state.lock();
             let number = state.next_request_id.wrapping_add(1);
@@ -140,13 +140,13 @@ impl Peers {
             state.pending.insert((peer, number), reply);
             number
         };
-        self.send([peer], &Frame::Ask(number, question));
-        clock.timeout(timeout, answer).await.ok()?.ok()
+        self.send([peer], &Frame::Request(number, request));
+        clock.timeout(timeout, response).await.ok()?.ok()
     }
 
-    pub fn on_answer(&self, peer: u16, number: u64, answer: Answer) {
+    pub fn on_response(&self, peer: u16, number: u64, response: PeerResponse) {
         if let Some(reply) = self.state.lock().pending.remove(&(peer, number)) {
-            let _ = reply.send(answer);
+            let _ = reply.send(response);
         }
     }
 
@@ -199,10 +199,10 @@ pub struct StateSyncClient<'a, C> {
 
 impl<C: Clock> state_sync::Peers for StateSyncClient<'_, C> {
     async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
-        let question = Question::Transfer(request);
-        match self.peers.ask(self.clock, peer, question, TIMERS.transfer_timeout).await? {
-            Answer::Transfer(response) => Some(response),
-            Answer::Status(_) => None,
+        let request = PeerRequest::StateSync(request);
+        match self.peers.ask(self.clock, peer, request, TIMERS.transfer_timeout).await? {
+            PeerResponse::StateSync(response) => Some(response),
+            PeerResponse::Status(_) => None,
         }
     }
 

@@ -34,8 +34,8 @@ impl RateLimiter {
             Frame::Engine(Channel::Certificates, _) => (1, 500),
             Frame::Engine(Channel::Repairs, _) => (2, 500),
             Frame::Signature { .. } | Frame::Proof(_) => (3, 1000),
-            Frame::Block(_) | Frame::Outline(..) | Frame::Wanted(_) => (4, 1500),
-            Frame::Ask(..) | Frame::Answer(..) => return true,
+            Frame::Block(_) | Frame::CompactBlock(..) | Frame::GetBlock(_) => (4, 1500),
+            Frame::Request(..) | Frame::Response(..) => return true,
         };
         self.pay(now, queue, price_us)
     }

@@ -10,33 +10,15 @@ use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::LedgerEvent;
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::{Encode, Height, SignedHeader};
-use tidewater_server::rpc::subscription::{BUFFER, final_blocks, newest_then_later};
-use tokio::sync::broadcast;
+use tidewater_server::rpc::subscription::{final_blocks, newest_then_later};
+
+use tidewater_server::rpc::Connection;
 use tokio_stream::StreamExt;
 
+use super::context::{ReplyStream, RpcResult, RpcState, found_or_status};
 use super::reply_queue::reply_queue;
-use super::{Answer, Connection, Frames, RpcState, here};
-use crate::Sealed;
+
 use crate::timing::TIMERS;
-
-type Frame = (Height, Option<Arc<pb::FinalBlock>>);
-
-pub struct Blocks(broadcast::Sender<Frame>);
-
-impl Default for Blocks {
-    fn default() -> Self {
-        Self(broadcast::Sender::new(BUFFER))
-    }
-}
-
-impl Blocks {
-    pub fn publish(&self, sealed: &Sealed) {
-        if self.0.receiver_count() > 0 {
-            let frame = encode(sealed.finality.proof(), &sealed.executed.events);
-            _ = self.0.send((sealed.block.height, Some(Arc::new(frame))));
-        }
-    }
-}
 
 /// Encodes a block's events into one shared buffer.
 fn encode(finality: &SignedHeader, entries: &[LedgerEvent]) -> pb::FinalBlock {
@@ -61,26 +43,29 @@ impl RpcState {
     pub(super) async fn publish_blocks(self: Arc<Self>) {
         let mut blocks = final_blocks(&self.replica).await;
         while let Some(block) = blocks.next().await {
-            self.blocks.publish(&block);
+            if self.blocks.receiver_count() > 0 {
+                let frame = encode(block.finality.proof(), &block.executed.events);
+                _ = self.blocks.send((block.block.height, Some(Arc::new(frame))));
+            }
         }
     }
 
     pub(super) fn follow(
         self: Arc<Self>,
-        visitor: Arc<Connection>,
+        connection: Arc<Connection>,
         request: pb::FollowRequest,
-    ) -> Answer<Frames<pb::FinalBlock>> {
-        let room = visitor.stream_permit()?;
-        let later = self.blocks.0.subscribe();
+    ) -> RpcResult<ReplyStream<pb::FinalBlock>> {
+        let permit = connection.stream_permit()?;
+        let later = self.blocks.subscribe();
         let tip = self.frontend.tip()?.block.height;
         let mut next = if request.from_height == 0 { tip } else { Height(request.from_height) };
         if next < self.replica.store().oldest() {
-            return here(Lookup::Pruned);
+            return found_or_status(Lookup::Pruned);
         }
         let mut sealed = newest_then_later(Some((tip, None)), later, |(height, _)| height.0);
         let (frames, sent) = reply_queue(1);
-        visitor.quota.clone().spawn(async move {
-            let _room = room;
+        connection.quota.clone().spawn(async move {
+            let _permit = permit;
             while let Some((height, mut shared)) = tokio::select! {
                 newer = sealed.next() => newer,
                 () = frames.closed() => None,
@@ -93,11 +78,11 @@ impl RpcState {
                     };
                     let frame = match shared.take_if(|_| next == height && !request.with_blocks) {
                         Some(frame) => Ok(Arc::unwrap_or_clone(frame)),
-                        None => self.read_block(&visitor, next, request.with_blocks).await,
+                        None => self.read_block(&connection, next, request.with_blocks).await,
                     };
                     let has_failed = frame.is_err();
                     slot.send(frame.map(|frame| {
-                        let charge = visitor.quota.charge(size(&frame));
+                        let charge = connection.quota.charge(size(&frame));
                         (frame, charge)
                     }));
                     if has_failed {
@@ -112,15 +97,16 @@ impl RpcState {
 
     async fn read_block(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         height: Height,
         with_items: bool,
-    ) -> Answer<pb::FinalBlock> {
-        let read = self.query(visitor, move |parts| {
-            let (finality, entries) = here(parts.outcomes(height)?)?;
+    ) -> RpcResult<pb::FinalBlock> {
+        let read = self.query(connection, move |rpc| {
+            let (finality, entries) = found_or_status(rpc.outcomes(height)?)?;
             let mut frame = encode(&finality, &entries);
             if with_items {
-                frame.block = here(parts.stored(|store| store.block_at(height))?)?.to_bytes();
+                frame.block =
+                    found_or_status(rpc.read_store(|store| store.block_at(height))?)?.to_bytes();
             }
             Ok(frame)
         });

@@ -15,11 +15,11 @@ impl Diagnostics for Replica {
         &self,
         _: Request<pb::ConditionRequest>,
     ) -> Result<Response<pb::ConditionReply>, Status> {
-        let hold = self.hold();
+        let refusal = self.restart_refusal();
         let failed_views = self.pacemaker.lock().failed_views;
         Ok(Response::new(pb::ConditionReply {
-            awaits_validators: hold == Some(RestartRefusal::AwaitsValidators),
-            lost: match hold {
+            awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators),
+            lost: match refusal {
                 Some(RestartRefusal::Restored(proof)) => Some(proof.proof().to_bytes()),
                 _ => None,
             },

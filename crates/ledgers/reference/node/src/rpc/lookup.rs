@@ -1,15 +1,14 @@
-//! Questions about the past: receipts. "Not yet" and "pruned" are told apart wherever
-//! the replica can know, which it cannot for a transaction id once any history is gone.
+//! The `Lookup` query, which finds the receipt of a transaction or a message.
 //!
-//! A replica says "not yet" only of what is in no block that it has signed. A receipt has a quorum's
-//! signatures, so a quorum of such answers cannot contradict one.
+//! "Not yet" and "pruned" are distinguished wherever possible, which excludes a transaction id once
+//! any history is pruned. A replica answers "not yet" only for what is in no block that it has
+//! signed. A receipt has a quorum's signatures, so a quorum of such answers cannot contradict one.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_ledger_state::{
     AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, event_leaves,
@@ -17,35 +16,23 @@ use tidewater_ledger_state::{
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_net::tonic::Status;
 use tidewater_protocol::{
-    Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, MemoryTree, Sequence,
-    SignedHeader,
+    Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, Sequence, SignedHeader,
 };
+use tidewater_server::rpc::Connection;
 
-use super::{Answer, Connection, RpcState};
+use super::context::{RpcResult, RpcState};
+use super::receipt_cache::EventTree;
 
-/// Most questions are about the last few blocks, whose trees are then built once.
-const PAGES: usize = 32;
-const PAGE_ENTRIES: usize = 1 << 16;
-/// How many deliveries are kept ready for inclusion proofs. Each may be a few megabytes.
-const PROVERS: usize = 16;
-/// No more receipts follow in one reply once their entries have so many bytes.
+/// The limits of the cache of event trees. Most lookups concern the last few blocks.
+const MAX_CACHED_TREES: usize = 32;
+const MAX_CACHED_EVENTS: usize = 1 << 16;
+/// The number of deliveries that are cached for inclusion proofs. Each may be a few megabytes.
+const MAX_CACHED_PROVERS: usize = 16;
+/// A reply gets no further receipts once their events have this many bytes.
 const FOLLOWING_BYTES: usize = 256 << 10;
-/// Nor once they have taken this long, so that a busy replica still replies before its caller gives up.
+/// A reply also gets no further receipts after this time, so that it arrives before the caller
+/// times out.
 const FOLLOWING_TIME: Duration = Duration::from_millis(250);
-
-/// One sealed block's entries, ready to be proved.
-struct Page {
-    finality: SignedHeader,
-    entries: Vec<LedgerEvent>,
-    tree: MemoryTree,
-}
-
-#[derive(Default)]
-pub struct Pages(Mutex<VecDeque<Arc<Page>>>);
-
-/// The deliveries most recently asked about, by the height and the index of their entry.
-#[derive(Default)]
-pub struct Provers(Mutex<VecDeque<(Height, u64, Arc<InclusionProver>)>>);
 
 #[derive(Clone, Copy)]
 pub enum Subject {
@@ -87,7 +74,7 @@ impl Subject {
     }
 }
 
-/// For what has no index, since that would cost every block something.
+/// Searches blocks one by one, for subjects that are too rare to be worth an index.
 fn scan(
     store: &Store,
     subject: Subject,
@@ -95,7 +82,7 @@ fn scan(
 ) -> tidewater_ledger_store::Result<Lookup<Height>> {
     for height in (from..from.saturating_add(ACKNOWLEDGEMENT_BLOCKS)).map(Height) {
         match store.record(height)? {
-            Lookup::Found(record) if !record.entries.iter().any(|entry| subject.is_in(entry)) => {}
+            Lookup::Found(record) if !record.events.iter().any(|entry| subject.is_in(entry)) => {}
             found => return Ok(found.map(|_| height)),
         }
     }
@@ -105,32 +92,34 @@ fn scan(
 impl RpcState {
     pub(super) async fn lookup(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         request: pb::LookupRequest,
-    ) -> Answer<pb::LookupReply> {
+    ) -> RpcResult<pb::LookupReply> {
         let signed = self.replica.progress.executed().height;
         let subject = self.subject(request.subject.clone())?;
-        // A block that is signed and not yet sealed may be sealed elsewhere. Its absence is no answer.
+        // A block that this replica has signed may already be sealed elsewhere, so "not yet" must
+        // wait for it.
         let is_sealed = self.frontend.tip()?.block.height >= signed;
-        let mut reply = self.search(visitor, subject, request.clone()).await?;
+        let mut reply = self.search(connection, subject, request.clone()).await?;
         if request.with_following {
-            reply.following = self.following(visitor, reply.entry.clone()).await;
+            reply.following = self.following(connection, reply.entry.clone()).await;
         }
         if is_sealed || reply.held() == pb::Held::Here {
             return Ok(reply);
         }
         match self.frontend.wait_until_final(signed).await {
-            Ok(()) => self.search(visitor, subject, request).await,
-            // That a transaction has arrived stays true, and says nothing of its outcome.
+            Ok(()) => self.search(connection, subject, request).await,
+            // The arrival time is still valid, and implies nothing about the outcome.
             Err(_) if request.with_arrival => self.absent(pb::Held::Unknown, reply.arrived_ms),
             Err(behind) => Err(behind),
         }
     }
 
-    /// The receipts that come after `entry` on its lane. Each takes its own turn for a thread.
+    /// The receipts that follow `entry` on its lane. Each is a separate query against the caller's
+    /// quota.
     async fn following(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         mut entry: Bytes,
     ) -> Vec<pb::FollowingReceipt> {
         let (mut replies, mut bytes, began) = (Vec::new(), 0, Instant::now());
@@ -139,7 +128,7 @@ impl RpcState {
             && began.elapsed() < FOLLOWING_TIME
             && let Ok(LedgerEvent::Applied(last)) = LedgerEvent::from_bytes(entry)
             && let next = Subject::Message(last.source, last.sequences.end)
-            && let Ok(reply) = self.search(visitor, next, Default::default()).await
+            && let Ok(reply) = self.search(connection, next, Default::default()).await
             && reply.held() == pb::Held::Here
         {
             (bytes, entry) = (bytes + reply.entry.len(), reply.entry.clone());
@@ -151,28 +140,32 @@ impl RpcState {
 
     async fn search(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         subject: Subject,
         request: pb::LookupRequest,
-    ) -> Answer<pb::LookupReply> {
+    ) -> RpcResult<pb::LookupReply> {
         let has_happened = match subject {
             Subject::Nonce(account, nonce) => {
-                self.settled(visitor, move |books| books.has_used(account, nonce)).await?.1
+                self.read_sealed_state(connection, move |state| state.has_used(account, nonce))
+                    .await?
+                    .1
             }
             Subject::Message(source, sequence) => {
                 sequence.0 < self.frontend.tip()?.finality.header().applied[source.index()]
             }
             _ => true,
         };
-        // Before the search, so that a transaction is seen that leaves the pool meanwhile.
+        // This is read before the search, so that a transaction which leaves the mempool meanwhile
+        // is not missed.
         let arrived_ms = match subject {
             Subject::Transaction(id) if request.with_arrival => {
                 self.replica.mempool.lock().transactions.arrived_ms(&id)
             }
             _ => None,
         };
-        let find = move |parts: &Self| parts.find(subject, &request);
-        let found = if has_happened { self.query(visitor, find).await?? } else { Lookup::NotYet };
+        let find = move |rpc: &Self| rpc.find(subject, &request);
+        let found =
+            if has_happened { self.query(connection, find).await?? } else { Lookup::NotYet };
         match found {
             Lookup::Found(reply) => Ok(reply),
             Lookup::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
@@ -180,7 +173,7 @@ impl RpcState {
         }
     }
 
-    fn absent(&self, held: pb::Held, arrived_ms: Option<u64>) -> Answer<pb::LookupReply> {
+    fn absent(&self, held: pb::Held, arrived_ms: Option<u64>) -> RpcResult<pb::LookupReply> {
         Ok(pb::LookupReply {
             held: held.into(),
             finality: self.frontend.tip()?.finality.proof().to_bytes(),
@@ -189,7 +182,7 @@ impl RpcState {
         })
     }
 
-    fn subject(&self, subject: Option<lookup_request::Subject>) -> Answer<Subject> {
+    fn subject(&self, subject: Option<lookup_request::Subject>) -> RpcResult<Subject> {
         match subject.ok_or_else(|| Status::invalid_argument("say what to look up"))? {
             lookup_request::Subject::Nonce(used) => {
                 Ok(Subject::Nonce(AccountId(used.account), used.nonce))
@@ -209,7 +202,7 @@ impl RpcState {
         &self,
         place: pb::LanePlace,
         kind: fn(LedgerId, Sequence) -> Subject,
-    ) -> Answer<Subject> {
+    ) -> RpcResult<Subject> {
         Ok(kind(self.frontend.other_ledger(place.ledger)?, Sequence(place.sequence)))
     }
 
@@ -217,27 +210,27 @@ impl RpcState {
         &self,
         subject: Subject,
         request: &pb::LookupRequest,
-    ) -> Answer<Lookup<pb::LookupReply>> {
-        let height = self.stored(|store| match subject {
+    ) -> RpcResult<Lookup<pb::LookupReply>> {
+        let height = self.read_store(|store| match subject {
             Subject::Nonce(account, nonce) => store.find_transaction(account, nonce),
             Subject::Transaction(id) => store.find_transaction_id(&id),
             Subject::Message(source, sequence) => store.find_applied(source, sequence),
             Subject::Sender(destination, sequence) => store.find_sent(destination, sequence),
             Subject::Acknowledgement(..) => scan(store, subject, request.from_height),
         })?;
-        let mut page = height.and_then(|height| self.page(height))?;
-        while let (Subject::Message(source, sequence), Lookup::Found(passed)) = (subject, &page)
+        let mut tree = height.and_then(|height| self.tree(height))?;
+        while let (Subject::Message(source, sequence), Lookup::Found(passed)) = (subject, &tree)
             && !passed.entries.iter().any(|entry| subject.is_in(entry))
         {
             let passed = passed.finality.header.height;
             let height =
-                self.stored(|store| store.find_applied_earlier(source, sequence, passed))?;
-            page = height.and_then(|height| self.page(height))?;
+                self.read_store(|store| store.find_applied_earlier(source, sequence, passed))?;
+            tree = height.and_then(|height| self.tree(height))?;
         }
-        page.and_then(|page| {
-            let index = page.entries.iter().rposition(|entry| subject.is_in(entry));
+        tree.and_then(|tree| {
+            let index = tree.entries.iter().rposition(|entry| subject.is_in(entry));
             let receipt = index.and_then(|index| {
-                Receipt::from_tree(&page.finality, &page.entries, &page.tree, index)
+                Receipt::from_tree(&tree.finality, &tree.entries, &tree.merkle, index)
             });
             let Some(Receipt { signed_header: finality, index, event: entry, path }) = receipt
             else {
@@ -278,36 +271,36 @@ impl RpcState {
         })
     }
 
-    fn arrived_ms(&self, id: Digest, header: &Header) -> Answer<Option<u64>> {
-        let block = self.stored(|store| store.block_at(header.height))?.here();
+    fn arrived_ms(&self, id: Digest, header: &Header) -> RpcResult<Option<u64>> {
+        let block = self.read_store(|store| store.block_at(header.height))?.found();
         let item = block.and_then(|block| block.items.iter().position(|item| item.id() == id));
         let wait_ms =
             item.and_then(|item| self.replica.mempool.lock().waits.of(header.height, item));
         Ok(wait_ms.and_then(|wait_ms| header.time_ms.checked_sub(wait_ms.into())))
     }
 
-    fn certificate(&self, applied: &Applied, height: Height) -> Answer<Option<Bytes>> {
-        let block = self.stored(|store| store.block_at(height))?.here();
-        let trust = self.replica.books().relay_state().clone();
+    fn certificate(&self, applied: &Applied, height: Height) -> RpcResult<Option<Bytes>> {
+        let block = self.read_store(|store| store.block_at(height))?.found();
+        let trust = self.replica.state().relay_state().clone();
         Ok(block.and_then(|block| {
             trust.certificate_of(applied, block.deliveries()).map(Encode::to_bytes)
         }))
     }
 
-    /// The delivery from which `applied` took its messages. It is entry `index` under `header`.
+    /// The prover for the delivery that produced `applied`, which is event `index` under `header`.
     fn prover(
         &self,
         applied: &Applied,
         header: &Header,
         index: u64,
-    ) -> Answer<Option<Arc<InclusionProver>>> {
+    ) -> RpcResult<Option<Arc<InclusionProver>>> {
         let provers = &self.provers.0;
         if let Some((.., prover)) =
             provers.lock().iter().find(|it| (it.0, it.1) == (header.height, index))
         {
             return Ok(Some(prover.clone()));
         }
-        let block = self.stored(|store| store.block_at(header.height))?.here();
+        let block = self.read_store(|store| store.block_at(header.height))?.found();
         let prover = block.and_then(|block| {
             let mut carriers =
                 block.deliveries().filter(|it| applied.is_carried_by(it, header.ledger));
@@ -315,40 +308,41 @@ impl RpcState {
         });
         let mut provers = provers.lock();
         provers.extend(prover.clone().map(|prover| (header.height, index, prover)));
-        if provers.len() > PROVERS {
+        if provers.len() > MAX_CACHED_PROVERS {
             provers.pop_front();
         }
         Ok(prover)
     }
 
-    /// A block's finality proof and entries, which are `NotYet` until it is sealed.
+    /// A block's finality proof and events, which are `NotYet` until the block is sealed.
     pub(super) fn outcomes(
         &self,
         height: Height,
-    ) -> Answer<Lookup<(SignedHeader, Vec<LedgerEvent>)>> {
-        self.stored(|store| store.record(height))?.and_then(|record| {
+    ) -> RpcResult<Lookup<(SignedHeader, Vec<LedgerEvent>)>> {
+        self.read_store(|store| store.record(height))?.and_then(|record| {
             Ok(record
                 .finality
-                .map_or(Lookup::NotYet, |finality| Lookup::Found((finality, record.entries))))
+                .map_or(Lookup::NotYet, |finality| Lookup::Found((finality, record.events))))
         })
     }
 
-    fn page(&self, height: Height) -> Answer<Lookup<Arc<Page>>> {
-        if let Some(page) =
-            self.pages.0.lock().iter().find(|page| page.finality.header.height == height)
+    fn tree(&self, height: Height) -> RpcResult<Lookup<Arc<EventTree>>> {
+        if let Some(tree) =
+            self.trees.0.lock().iter().find(|tree| tree.finality.header.height == height)
         {
-            return Ok(Lookup::Found(page.clone()));
+            return Ok(Lookup::Found(tree.clone()));
         }
         Ok(self.outcomes(height)?.map(|(finality, entries)| {
-            let page = Arc::new(Page { finality, tree: event_leaves(&entries).collect(), entries });
-            let mut pages = self.pages.0.lock();
-            pages.push_back(page.clone());
-            while pages.len() > PAGES
-                || pages.iter().map(|page| page.entries.len()).sum::<usize>() > PAGE_ENTRIES
+            let tree =
+                Arc::new(EventTree { finality, merkle: event_leaves(&entries).collect(), entries });
+            let mut trees = self.trees.0.lock();
+            trees.push_back(tree.clone());
+            while trees.len() > MAX_CACHED_TREES
+                || trees.iter().map(|tree| tree.entries.len()).sum::<usize>() > MAX_CACHED_EVENTS
             {
-                pages.pop_front();
+                trees.pop_front();
             }
-            page
+            tree
         }))
     }
 }

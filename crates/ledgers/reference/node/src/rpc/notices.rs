@@ -7,9 +7,10 @@ use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_ledger_store::Notice;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
+use tidewater_server::rpc::Connection;
 
+use super::context::{RpcResult, RpcState};
 use super::lookup::Subject;
-use super::{Answer, Connection, RpcState};
 
 const NOTICES: usize = 256;
 /// A reply ends once it exceeds this many bytes, or this many blocks have been read.
@@ -19,10 +20,10 @@ const NOTICE_BLOCKS: usize = 32;
 impl RpcState {
     pub(super) async fn notices(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         request: pb::NoticesRequest,
-    ) -> Answer<pb::NoticesReply> {
-        let (tip, destination) = (self.frontend.tip()?.block.height, self.replica.charter().ledger);
+    ) -> RpcResult<pb::NoticesReply> {
+        let (tip, destination) = (self.frontend.tip()?.block.height, self.replica.config().ledger);
         let after = request.after.map(|place| {
             let source = LedgerId(place.source.try_into().unwrap_or(u16::MAX));
             let id = MessageId {
@@ -32,20 +33,20 @@ impl RpcState {
             Notice { height: Height(place.height), id }
         });
         let (account, limit) = (AccountId(request.account), NOTICES.min(request.limit as usize));
-        let read = self.query(visitor, move |parts| {
-            let mut found = parts.stored(|store| store.notices(account, after, limit))?.notices;
+        let read = self.query(connection, move |rpc| {
+            let mut found = rpc.read_store(|store| store.notices(account, after, limit))?.notices;
             found.retain(|notice| notice.height <= tip);
-            Ok(pb::NoticesReply { height: tip.0, notices: parts.bodies(&found)? })
+            Ok(pb::NoticesReply { height: tip.0, notices: rpc.bodies(&found)? })
         });
         read.await?
     }
 
-    fn bodies(&self, found: &[Notice]) -> Answer<Vec<pb::Notice>> {
+    fn bodies(&self, found: &[Notice]) -> RpcResult<Vec<pb::Notice>> {
         let (mut notices, mut bytes) = (Vec::new(), 0);
         for of_block in found.chunk_by(|a, b| a.height == b.height).take(NOTICE_BLOCKS) {
             let height = of_block[0].height;
-            let block = self.stored(|store| store.block_at(height))?.here();
-            let Some((block, (_, entries))) = block.zip(self.outcomes(height)?.here()) else {
+            let block = self.read_store(|store| store.block_at(height))?.found();
+            let Some((block, (_, entries))) = block.zip(self.outcomes(height)?.found()) else {
                 continue;
             };
             for MessageId { lane, sequence } in of_block.iter().map(|notice| notice.id) {

@@ -5,12 +5,12 @@ use tidewater_net::Charge;
 use tokio::sync::mpsc;
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 
-use super::{Answer, Frames};
+use super::context::{ReplyStream, RpcResult};
 
 /// A reply, and its charge against the connection's quota.
-pub type Queued<T> = Answer<(T, Charge)>;
+pub type Queued<T> = RpcResult<(T, Charge)>;
 
-pub fn reply_queue<T: Send + 'static>(length: usize) -> (mpsc::Sender<Queued<T>>, Frames<T>) {
+pub fn reply_queue<T: Send + 'static>(length: usize) -> (mpsc::Sender<Queued<T>>, ReplyStream<T>) {
     let (sender, queued) = mpsc::channel::<Queued<T>>(length);
     (sender, Box::pin(ReceiverStream::new(queued).map(|queued| queued.map(|(reply, _)| reply))))
 }

@@ -1,23 +1,25 @@
-//! Questions about the books as they stand. The answers carry no proof, only their height.
+//! Queries on the current ledger state. The responses carry their height, but no proof.
 
 use std::sync::Arc;
 
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::AccountId;
 use tidewater_protocol::Encode;
+use tidewater_server::rpc::Connection;
 
-use super::{Answer, Connection, RpcState};
+use super::context::{RpcResult, RpcState};
 
-/// Execution waits while a page of balances is read, so a page is short.
-const ACCOUNTS_A_PAGE: usize = 4096;
+/// The accounts in one page of balances. Pages are short, because reading one blocks execution.
+const ACCOUNTS_PER_PAGE: usize = 4096;
 
 impl RpcState {
     pub(super) async fn account(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         request: pb::AccountRequest,
-    ) -> Answer<pb::AccountReply> {
-        let asked = self.settled(visitor, move |books| books.account(AccountId(request.account)));
+    ) -> RpcResult<pb::AccountReply> {
+        let asked = self
+            .read_sealed_state(connection, move |state| state.account(AccountId(request.account)));
         let (height, account) = asked.await?;
         let absent = pb::AccountReply { height: height.0, ..Default::default() };
         Ok(account.map_or(absent, |account| pb::AccountReply {
@@ -31,12 +33,12 @@ impl RpcState {
 
     pub(super) async fn balances(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         request: pb::BalancesRequest,
-    ) -> Answer<pb::BalancesReply> {
-        let asked = self.settled(visitor, move |books| {
-            let numbers = (request.first..=u64::MAX).take(ACCOUNTS_A_PAGE);
-            let accounts = numbers.map_while(|number| books.account(AccountId(number)));
+    ) -> RpcResult<pb::BalancesReply> {
+        let asked = self.read_sealed_state(connection, move |state| {
+            let numbers = (request.first..=u64::MAX).take(ACCOUNTS_PER_PAGE);
+            let accounts = numbers.map_while(|number| state.account(AccountId(number)));
             let (mut balances, mut next_nonces) = (Vec::new(), Vec::new());
             for account in accounts {
                 balances.extend(account.balances);
@@ -50,11 +52,11 @@ impl RpcState {
 
     pub(super) async fn contract(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         request: pb::ContractRequest,
-    ) -> Answer<pb::ContractReply> {
-        let asked = self.settled(visitor, move |books| {
-            books
+    ) -> RpcResult<pb::ContractReply> {
+        let asked = self.read_sealed_state(connection, move |state| {
+            state
                 .contract(AccountId(request.contract))
                 .map(|contract| contract.get(&request.key).cloned())
         });

@@ -1,7 +1,7 @@
 //! The `SubmitTransactions` stream, which decodes transactions and passes them to the mempool.
 //!
-//! Each stream has a task of its own, so a caller that stops reading its answers holds no permit.
-//! The bytes that a connection has in hand count against its quota.
+//! Each stream has its own task, so a caller that stops reading its responses holds no permit. The
+//! bytes that are being processed count against the connection's quota.
 
 use std::sync::Arc;
 
@@ -11,22 +11,23 @@ use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{InvalidTransaction, Transaction};
 use tidewater_net::tonic::Streaming;
 use tidewater_protocol::{Decode, Digest, Encode};
+use tidewater_server::rpc::Connection;
 use tokio::task::unconstrained;
 
+use super::context::{ReplyStream, RpcResult, RpcState};
 use super::reply_queue::reply_queue;
-use super::{Answer, Connection, Frames, RpcState};
 use crate::mempool::admission;
 use crate::{AdmissionError, Replica};
 
-/// About what an item takes beside its bytes, as a transaction or as the reason why it is none.
+/// The approximate memory overhead of one transaction, or of the error that declines it.
 const OVERHEAD: usize = 256;
-/// So few bytes are parsed sooner than another thread wakes.
+/// Up to this many bytes are decoded on the calling thread, which is faster than waking a worker.
 const INLINE: usize = 128 << 10;
 /// How many of one stream's full batches are checked at once.
 const BATCHES_AT_ONCE: usize = 6;
-/// So many are checked at a time: a signature then costs half as much as among 200.
+/// The size of a signature batch. A signature then costs half as much as in a batch of 200.
 const CHUNK: usize = 1024;
-/// The same for the public, whose steps must be short.
+/// The batch size for unauthenticated clients, whose steps of work must be short.
 const PUBLIC_CHUNK: usize = 64;
 
 fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decline {
@@ -38,7 +39,7 @@ fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decli
     }
 }
 
-fn explain(id: Digest, declined: AdmissionError) -> pb::Decline {
+fn to_decline(id: Digest, declined: AdmissionError) -> pb::Decline {
     match declined {
         AdmissionError::TryLater => {
             let detail =
@@ -48,42 +49,45 @@ fn explain(id: Digest, declined: AdmissionError) -> pb::Decline {
         AdmissionError::BadSignature => {
             decline(id, pb::Declined::BadSignature, "the signature is invalid")
         }
-        AdmissionError::TurnedAway(why @ InvalidTransaction::NonceUsed { .. }) => {
-            decline(id, pb::Declined::NonceUsed, why)
+        AdmissionError::Invalid(error @ InvalidTransaction::NonceUsed { .. }) => {
+            decline(id, pb::Declined::NonceUsed, error)
         }
-        AdmissionError::TurnedAway(why @ InvalidTransaction::UnknownAccount { .. }) => {
-            decline(id, pb::Declined::UnknownAccount, why)
+        AdmissionError::Invalid(error @ InvalidTransaction::UnknownAccount { .. }) => {
+            decline(id, pb::Declined::UnknownAccount, error)
         }
-        AdmissionError::TurnedAway(InvalidTransaction::OverLimit(over)) => pb::Decline {
+        AdmissionError::Invalid(InvalidTransaction::OverLimit(over)) => pb::Decline {
             retry_after_ms: over.retry_after_ms,
             ..decline(id, pb::Declined::TryLater, over)
         },
-        AdmissionError::TurnedAway(why) => decline(id, pb::Declined::Invalid, why),
+        AdmissionError::Invalid(error) => decline(id, pb::Declined::Invalid, error),
     }
 }
 
-/// Parses and checks a batch on one thread, and returns the refusals.
+/// Decodes and admits a batch on the calling thread, and returns the declined transactions.
 fn admit(replica: &Replica, batch: Vec<Bytes>) -> Vec<pb::Decline> {
     let (mut transactions, mut declines) = (Vec::with_capacity(batch.len()), Vec::new());
     for bytes in batch {
-        // A copy, or one transaction in the pool would keep its whole batch in memory.
+        // The bytes are copied, or one transaction in the mempool would keep its whole batch in
+        // memory.
         match Transaction::from_bytes(Bytes::copy_from_slice(&bytes)) {
             Ok(transaction) => transactions.push(transaction),
-            Err(why) => declines.push(decline(Digest::of(&bytes), pb::Declined::Malformed, why)),
+            Err(error) => {
+                declines.push(decline(Digest::of(&bytes), pb::Declined::Malformed, error))
+            }
         }
     }
     let ids = Vec::from_iter(transactions.iter().map(Transaction::id));
     let declined = replica.admit(transactions);
-    declines.extend(declined.into_iter().map(|(position, why)| explain(ids[position], why)));
+    declines.extend(declined.into_iter().map(|(position, error)| to_decline(ids[position], error)));
     declines
 }
 
-/// Adds the batches that have already arrived, so that a stream which falls behind gets cheaper
-/// to serve and catches up.
-fn with_those_ready(
+/// Merges in the batches that have already arrived, so that a stream which falls behind becomes
+/// cheaper to serve and catches up.
+fn merge_ready_batches(
     first: pb::Transactions,
     batches: &mut Streaming<pb::Transactions>,
-) -> Answer<Vec<Bytes>> {
+) -> RpcResult<Vec<Bytes>> {
     let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + size_of::<Bytes>()).sum();
     let mut all = first.transactions;
     let mut bytes: usize = size(&all);
@@ -101,39 +105,39 @@ fn with_those_ready(
 impl RpcState {
     pub(super) fn submit(
         self: Arc<Self>,
-        visitor: Arc<Connection>,
+        connection: Arc<Connection>,
         mut batches: Streaming<pb::Transactions>,
-    ) -> Answer<Frames<pb::Declines>> {
-        let room = visitor.stream_permit()?;
-        // A replica that is catching up must not look to the client as if it could be used.
+    ) -> RpcResult<ReplyStream<pb::Declines>> {
+        let permit = connection.stream_permit()?;
+        // A replica that is catching up must not appear usable to the client.
         self.frontend.tip()?;
         let (answers, sent) = reply_queue(BATCHES_AT_ONCE);
-        visitor.quota.clone().spawn(async move {
-            let _room = room;
+        connection.quota.clone().spawn(async move {
+            let _permit = permit;
             while let Ok(slot) = answers.clone().reserve_owned().await
                 && let Some(batch) = batches.message().await.transpose()
             {
-                let batch = match batch.and_then(|first| with_those_ready(first, &mut batches)) {
+                let batch = match batch.and_then(|first| merge_ready_batches(first, &mut batches)) {
                     Ok(batch) => batch,
                     Err(status) => return drop(slot.send(Err(status))),
                 };
-                let (parts, its_visitor, count) = (self.clone(), visitor.clone(), batch.len());
+                let (rpc, its_connection, count) = (self.clone(), connection.clone(), batch.len());
                 let answer = async move {
-                    match parts.take_batch(&its_visitor, batch).await {
+                    match rpc.take_batch(&its_connection, batch).await {
                         Ok(declines) if declines.is_empty() => {}
                         taken => {
                             slot.send(taken.map(|declines| {
-                                let charge = its_visitor.quota.charge(declines.len() * OVERHEAD);
+                                let charge = its_connection.quota.charge(declines.len() * OVERHEAD);
                                 (pb::Declines { declines }, charge)
                             }));
                         }
                     }
                 };
-                // While a smaller batch is checked, the next one grows.
+                // A partial batch is awaited, so that the next one grows meanwhile.
                 if count < CHUNK {
                     answer.await;
                 } else {
-                    visitor.quota.spawn(answer);
+                    connection.quota.spawn(answer);
                 }
             }
         });
@@ -142,27 +146,27 @@ impl RpcState {
 
     async fn take_batch(
         self: &Arc<Self>,
-        visitor: &Connection,
+        connection: &Connection,
         batch: Vec<Bytes>,
-    ) -> Answer<Vec<pb::Decline>> {
+    ) -> RpcResult<Vec<pb::Decline>> {
         self.frontend.tip()?;
         let size = |batch: &[Bytes]| batch.iter().map(|bytes| bytes.len() + OVERHEAD).sum();
         let (total, mut rest) = (size(&batch), batch.into_iter());
-        let chunk_size = if visitor.identity.is_some() { CHUNK } else { PUBLIC_CHUNK };
+        let chunk_size = if connection.identity.is_some() { CHUNK } else { PUBLIC_CHUNK };
         let take_chunks = async {
             let mut declines = Vec::new();
             while rest.len() > 0 {
                 let chunk = Vec::from_iter(rest.by_ref().take(chunk_size));
                 let is_small = chunk.len() <= admission::INLINE && size(&chunk) <= INLINE;
-                let parts = self.clone();
-                let admit = move || admit(&parts.replica, chunk);
+                let rpc = self.clone();
+                let admit = move || admit(&rpc.replica, chunk);
                 declines.extend(match is_small {
                     true => admit(),
-                    false => visitor.run_blocking(admit).await?,
+                    false => connection.run_blocking(admit).await?,
                 });
             }
             Ok(declines)
         };
-        visitor.charged(total, take_chunks).await
+        connection.charged(total, take_chunks).await
     }
 }

@@ -24,7 +24,7 @@ use crate::execution::candidate::Candidate;
 use crate::execution::executor::ExecutorJob;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
-use crate::p2p::message::{Answer, Question};
+use crate::p2p::message::{PeerRequest, PeerResponse};
 use crate::p2p::peers::Peers;
 use crate::progress::{MAX_LAG, Progress};
 use crate::runtime::Runtime;
@@ -163,12 +163,12 @@ impl<R: Runtime> CatchUp<R> {
             let ledger = ledger.clone();
             Some(workers.run(move || state_sync::serve_quarantined(&ledger.store, &request)).await)
         } else {
-            let (question, asked_at) = (Question::Transfer(request), self.context.current());
-            let answer = self.peers.ask(&self.context, peer, question, timeouts.of(peer)).await;
+            let (request, asked_at) = (PeerRequest::StateSync(request), self.context.current());
+            let response = self.peers.ask(&self.context, peer, request, timeouts.of(peer)).await;
             let took = self.context.current().duration_since(asked_at).unwrap_or_default();
             timeouts.on_request_ended(peer, took);
-            match answer {
-                Some(Answer::Transfer(response)) => Some(response),
+            match response {
+                Some(PeerResponse::StateSync(response)) => Some(response),
                 _ => None,
             }
         };
@@ -204,8 +204,8 @@ fn check(
     let proof = historic.finality.verify(ledger.genesis())?;
     let mut candidate = Candidate::new(mempool, historic.block)?;
     let (header, bytes) = (proof.header(), candidate.bytes);
-    if header.entries == events_head(&historic.entries) {
-        candidate = candidate.with_events(&historic.entries);
+    if header.entries == events_head(&historic.events) {
+        candidate = candidate.with_events(&historic.events);
     }
     let is_named =
         (header.ledger, header.height, header.block) == (ledger.id(), height, candidate.digest);

@@ -31,7 +31,7 @@ use crate::p2p::peers::Peers;
 use crate::progress::{Progress, RestartRefusal, VotingLimits};
 use crate::runtime::Runtime;
 use crate::timing::TIMERS;
-use crate::validators;
+use crate::validator_reports;
 use crate::view::View;
 
 /// What a restarting replica has observed. Every view here is proven by signatures.
@@ -106,7 +106,7 @@ pub struct Rejoin {
     pub ledger: Arc<Ledger>,
     pub progress: Arc<Progress>,
     pub peers: Peers,
-    pub validators: Arc<Mutex<validators::Findings>>,
+    pub validators: Arc<Mutex<validator_reports::RestoreFindings>>,
 }
 
 impl Rejoin {
@@ -146,7 +146,8 @@ impl Rejoin {
             }
             observed.stalled = context.current().duration_since(progress.0).unwrap_or_default();
             self.progress.set_ledger_stalled(observed.stalled >= TIMERS.stalled_ledger_wait);
-            let validators::Findings { check, recovery, .. } = self.validators.lock().clone();
+            let validator_reports::RestoreFindings { check, recovery, .. } =
+                self.validators.lock().clone();
             observed.is_current = matches!(check, RestoreCheck::Current);
             observed.recovery =
                 recovery.filter(|_| !observed.is_current && !observed.are_peers_voting);

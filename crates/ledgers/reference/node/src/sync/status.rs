@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::clock::LedgerClock;
 use crate::consensus::simplex::{Decision, VoteKind};
 use crate::ledger::Ledger;
-use crate::p2p::message::{Answer, Question, Status};
+use crate::p2p::message::{PeerRequest, PeerResponse, Status};
 use crate::p2p::peers::{PeerStatus, Peers};
 use crate::progress::Progress;
 use crate::runtime::{Runtime, unix_us};
@@ -53,9 +53,9 @@ async fn ask_status(
     progress: &Progress,
     peer: u16,
 ) -> (u64, Option<PeerStatus>) {
-    let (question, asked_us) = (Question::Status(progress.own_nonce()), unix_us(clock));
-    let Some(Answer::Status(status)) =
-        peers.ask(clock, peer, question, TIMERS.status_timeout).await
+    let (request, asked_us) = (PeerRequest::Status(progress.own_nonce()), unix_us(clock));
+    let Some(PeerResponse::Status(status)) =
+        peers.ask(clock, peer, request, TIMERS.status_timeout).await
     else {
         return (asked_us, None);
     };

@@ -9,8 +9,8 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Nullify, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
-use tidewater_ledger_node::message::{Answer, Frame, Question};
-use tidewater_ledger_node::{Channel, SigningScheme, leader_of};
+use tidewater_ledger_node::hooks::message::{Frame, PeerRequest, PeerResponse};
+use tidewater_ledger_node::hooks::{Channel, SigningScheme, leader_of};
 use tidewater_ledger_state::{AccountId, Action, Block, Item, Payload, SendRequest, Transaction};
 use tidewater_ledger_store::state_sync::{HistoricBlock, Request, Response};
 use tidewater_protocol::Submission;
@@ -65,7 +65,7 @@ fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
             let (divert, diverted) = channel();
             cluster.tamper(move |from, to, frame| {
                 let is_proposal = match (&frame, vote_in(&frame)) {
-                    (Frame::Wanted(_), _) => return divert.send((to, frame)).ok().and(None),
+                    (Frame::GetBlock(_), _) => return divert.send((to, frame)).ok().and(None),
                     _ if from != BYZANTINE => return Some(frame),
                     (Frame::Block(block), _) => leader_of(block.view, 4) == BYZANTINE,
                     (_, Some(Vote::Notarize(it))) => leader_of(it.view().get(), 4) == BYZANTINE,
@@ -78,7 +78,7 @@ fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
             let (mut held, mut released_ms, mut late_ms) = (Vec::new(), None, 0);
             let attack = async |cluster: &Cluster| {
                 for (to, frame) in diverted.try_iter() {
-                    if let Frame::Wanted(_) = frame {
+                    if let Frame::GetBlock(_) = frame {
                         late_ms = released_ms.take().map_or(late_ms, |it| cluster.now_ms() - it);
                         cluster.send(left_out, to.into(), &frame);
                     } else {
@@ -294,8 +294,7 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
         let mut record = async |_: &Cluster| {
             for it in std::iter::from_fn(|| sealed.try_recv().ok()) {
                 let (finality, block) = (it.finality.proof().clone(), Block::clone(&it.block));
-                archive
-                    .insert(block.height, HistoricBlock { finality, entries: Vec::new(), block });
+                archive.insert(block.height, HistoricBlock { finality, events: Vec::new(), block });
             }
         };
         longest_stall_ms(cluster, 500, &mut record).await;
@@ -305,12 +304,12 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
         let (divert, requests) = channel();
         let mut has_failed = [false; 4];
         cluster.tamper(move |from, to, frame| match &frame {
-            Frame::Ask(number, Question::Transfer(Request::Blocks { heights }))
+            Frame::Request(number, PeerRequest::StateSync(Request::Blocks { heights }))
                 if to == BYZANTINE =>
             {
                 divert.send((*number, heights.start)).ok().and(None)
             }
-            Frame::Answer(_, Answer::Transfer(Response::Blocks(_))) => {
+            Frame::Response(_, PeerResponse::StateSync(Response::Blocks(_))) => {
                 std::mem::replace(&mut has_failed[usize::from(from)], true).then_some(frame)
             }
             _ => Some(frame),
@@ -320,7 +319,11 @@ fn a_peer_that_supplies_one_block_a_second_does_not_keep_a_replica_from_the_othe
             cluster.sleep(1000).await;
             for (number, height) in requests.try_iter() {
                 let blocks = Response::Blocks(Vec::from_iter(archive.get(&height).cloned()));
-                cluster.send(BYZANTINE, 2, &Frame::Answer(number, Answer::Transfer(blocks)));
+                cluster.send(
+                    BYZANTINE,
+                    2,
+                    &Frame::Response(number, PeerResponse::StateSync(blocks)),
+                );
             }
         }
         assert!(cluster.replica(2).is_ready());
@@ -341,7 +344,9 @@ fn a_peer_that_is_slow_to_supply_a_snapshot_does_not_keep_a_replica_from_restori
         cluster.wipe(2);
         let (divert, answers) = channel();
         cluster.tamper(move |from, _, frame| match &frame {
-            Frame::Answer(_, Answer::Transfer(Response::Chunk(_))) if from == BYZANTINE => {
+            Frame::Response(_, PeerResponse::StateSync(Response::Chunk(_)))
+                if from == BYZANTINE =>
+            {
                 divert.send(frame).ok().and(None)
             }
             _ => Some(frame),

@@ -1,7 +1,7 @@
 //! Tests of a ledger with one Byzantine replica out of four. Time is simulated.
 
-use tidewater_ledger_node::leader_of;
-use tidewater_ledger_node::message::{Frame, Question};
+use tidewater_ledger_node::hooks::leader_of;
+use tidewater_ledger_node::hooks::message::{Frame, PeerRequest};
 use tidewater_ledger_state::{Block, Item, Transaction};
 use tidewater_protocol::{Decode, Submission};
 use tidewater_server::Reputation;
@@ -48,12 +48,12 @@ async fn a_payment_is_checkpointed_despite_a_byzantine_leader(cluster: &mut Clus
         (block.checkpoint_requested, block.items) = (cuts, Vec::new())
     });
     cluster.tamper(|from, _, frame| match frame {
-        Frame::Ask(_, Question::Status(None)) if from == BYZANTINE => None,
+        Frame::Request(_, PeerRequest::Status(None)) if from == BYZANTINE => None,
         _ => Some(frame),
     });
     let mut sealed = cluster.replica(0).sealed();
     for greeting in 0..2000 {
-        cluster.inject(BYZANTINE, &Frame::Ask(0, Question::Status(Some(greeting))));
+        cluster.inject(BYZANTINE, &Frame::Request(0, PeerRequest::Status(Some(greeting))));
         if greeting == 500 {
             let transfer = cluster.transfer();
             cluster.replica(0).submit(vec![transfer]).await;
@@ -99,7 +99,7 @@ fn a_leader_that_holds_time_still_stops_no_inbound_lane() {
                 cluster.replica(index).relay(delivery.clone(), &mut Reputation::Good).await;
             }
             cluster.sleep(1000).await;
-            assert_eq!(cluster.replica(1).books().header().applied[1], 1);
+            assert_eq!(cluster.replica(1).state().header().applied[1], 1);
         });
     }
 }

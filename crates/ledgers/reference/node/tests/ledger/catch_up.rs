@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidewater_ledger_node::message::{Answer, Frame};
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_store::state_sync::Response;
 
 use crate::cluster::{Cluster, run_test};
@@ -27,7 +27,7 @@ fn a_peer_that_never_answers_for_blocks_does_not_delay_catching_up() {
     for silent in 0..3 {
         run_test(async |cluster| {
             cluster.tamper(move |from, _, frame| {
-                let is_blocks = matches!(frame, Frame::Answer(_, Answer::Transfer(_)));
+                let is_blocks = matches!(frame, Frame::Response(_, PeerResponse::StateSync(_)));
                 (from != silent || !is_blocks).then_some(frame)
             });
             assert!(return_ms(cluster).await <= 500);
@@ -39,8 +39,10 @@ fn a_peer_that_never_answers_for_blocks_does_not_delay_catching_up() {
 fn events_that_the_header_does_not_commit_to_cause_no_transaction_to_be_skipped() {
     run_test(async |cluster| {
         cluster.tamper(|_, _, mut frame| {
-            if let Frame::Answer(_, Answer::Transfer(Response::Blocks(blocks))) = &mut frame {
-                blocks.iter_mut().for_each(|past| past.entries.clear());
+            if let Frame::Response(_, PeerResponse::StateSync(Response::Blocks(blocks))) =
+                &mut frame
+            {
+                blocks.iter_mut().for_each(|past| past.events.clear());
             }
             Some(frame)
         });
@@ -57,8 +59,8 @@ fn a_replica_that_is_far_behind_does_not_ask_for_its_finality_proofs_singly() {
         // Replica 3 receives the proposals and the decisions, but cannot execute them yet.
         let missed = cluster.replica(0).store().committed();
         cluster.tamper(move |_, to, frame| {
-            use Frame::{Answer as Answered, Block, Signature};
-            let is_lost = matches!(frame, Answered(..) | Signature { .. })
+            use Frame::{Block, Response, Signature};
+            let is_lost = matches!(frame, Response(..) | Signature { .. })
                 || matches!(&frame, Block(block) if block.height <= missed);
             (to != 3 || !is_lost).then_some(frame)
         });

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Config, Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Spawner, Supervisor};
 use parking_lot::Mutex;
-use tidewater_ledger_node::message::{Answer, Frame};
-use tidewater_ledger_node::{ConsensusWal, Links, Replica, Setup};
+use tidewater_ledger_node::Replica;
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
+use tidewater_ledger_node::hooks::{ConsensusWal, Links, Setup};
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::{
     AccountId, Action, Asset, Block, LedgerConfig, Payload, SendRequest, Transaction, netting,
@@ -56,11 +57,11 @@ impl Links for TestLinks {
     }
 
     fn send(&self, peer: u16, _class: Class, mut frame: Bytes) {
-        if let Ok(Frame::Answer(number, Answer::Status(mut status))) =
+        if let Ok(Frame::Response(number, PeerResponse::Status(mut status))) =
             Frame::from_bytes(frame.clone())
         {
             status.clock_ms += self.fast_ms.load(Relaxed);
-            frame = Frame::Answer(number, Answer::Status(status)).to_bytes();
+            frame = Frame::Response(number, PeerResponse::Status(status)).to_bytes();
         }
         if let Some(tamper) = &mut *self.tamper.lock() {
             let tampered = tamper(self.me, peer, Frame::from_bytes(frame).unwrap());
@@ -100,7 +101,7 @@ pub struct Cluster {
     pub is_flooded: Arc<AtomicBool>,
     /// The validators that replicas consult from their next start on.
     pub committee: Option<Arc<Committee>>,
-    charter: LedgerConfig,
+    config: LedgerConfig,
     delay: Delay,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,
@@ -121,9 +122,9 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
     Runner::new(config).start(async |context| {
         let network = Testnet::new(4, 2);
         let keys = Bytes::copy_from_slice(&payer().verifying_key().0);
-        let mut charter = LedgerConfig::new(network.genesis.clone(), HERE, keys);
-        charter.snapshots.blocks = 40;
-        charter.state_quota = 16 << 20;
+        let mut config = LedgerConfig::new(network.genesis.clone(), HERE, keys);
+        config.snapshots.blocks = 40;
+        config.state_quota = 16 << 20;
         let (fast_ms, is_flooded, inboxes, tamper, disks, running) = Default::default();
         let mut cluster = Cluster {
             context,
@@ -131,7 +132,7 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
             fast_ms,
             is_flooded,
             committee: None,
-            charter,
+            config,
             delay: Delay::default(),
             inboxes,
             tamper,
@@ -150,13 +151,13 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
 impl Cluster {
     pub async fn start(&mut self, me: u16) {
         let index = usize::from(me);
-        let mut options = Options::new(self.charter.genesis.network, HERE, 2);
+        let mut options = Options::new(self.config.genesis.network, HERE, 2);
         (options.retention_ms, options.segment_bytes) = (5000, 16 << 10);
         let (inlet, inbox) = mpsc::channel(1024);
         self.inboxes.lock()[index] = Some(inlet);
         let disk = Arc::new(self.disks[index][0].clone());
         let setup = Setup {
-            charter: self.charter.clone(),
+            config: self.config.clone(),
             key: replica_key(HERE, me),
             store: Store::open(disk, options).unwrap(),
             wal: ConsensusWal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
@@ -281,7 +282,7 @@ impl Cluster {
         let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo };
         let order = SendRequest { destination: THERE, to: AccountId(0), expires_ms: None, payload };
         self.nonce += 1;
-        let (network, action) = (self.charter.genesis.network, Action::Send(vec![order]));
+        let (network, action) = (self.config.genesis.network, Action::Send(vec![order]));
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
     }
 
@@ -291,7 +292,7 @@ impl Cluster {
         let length = [padding as u8 | 0x80, (padding >> 7) as u8 | 0x80, (padding >> 14) as u8];
         let code = [&netting::code()[..], &[0], &length, &vec![0; padding]].concat().into();
         self.nonce += 1;
-        let (network, action) = (self.charter.genesis.network, Action::Deploy { code });
+        let (network, action) = (self.config.genesis.network, Action::Deploy { code });
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()
     }
 

@@ -20,14 +20,14 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Accepted);
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, SubmitResult::Redundant);
         cluster.sleep(2000).await;
-        assert_eq!(replica.books().header().applied[1], 0);
+        assert_eq!(replica.state().header().applied[1], 0);
 
         let mut forged = source.delivery(&checkpoint, HERE, 0..5);
         forged.certificate.checkpoint.height.0 += 1;
         assert_eq!(relay(forged).await, SubmitResult::Invalid(VerifyError::BadSignature));
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, SubmitResult::Accepted);
         cluster.sleep(2000).await;
-        assert_eq!(cluster.replica(1).books().header().applied[1], 10);
+        assert_eq!(cluster.replica(1).state().header().applied[1], 10);
     });
 }
 
@@ -85,7 +85,7 @@ fn a_delivery_sent_to_one_replica_is_applied_though_the_other_leaders_lack_it_or
                 door.relay(Submission::Delivery(delivery), standing).await,
                 SubmitResult::Accepted
             );
-            while (0..3).any(|index| cluster.replica(index).books().header().applied[1] <= sequence)
+            while (0..3).any(|index| cluster.replica(index).state().header().applied[1] <= sequence)
             {
                 cluster.sleep(30).await;
             }
@@ -151,7 +151,7 @@ fn single_message_deliveries(cluster: &Cluster, count: u64) -> Vec<Delivery> {
 
 /// The number of applied messages, as replica 1 sees it.
 fn applied(cluster: &Cluster) -> u64 {
-    cluster.replica(1).books().header().applied[1]
+    cluster.replica(1).state().header().applied[1]
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_ledger_node::message::{Answer, Frame};
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_protocol::Sequence;
 use tidewater_server::FinalChain;
 
@@ -119,9 +119,9 @@ fn a_ledger_proves_its_first_checkpoint_after_pruning_it_and_losing_every_disk_i
         }
         for index in 0..4 {
             let (store, last) = (cluster.replica(index).store(), trail(cluster, index));
-            let message = store.excerpt(HERE, Sequence(0)..Sequence(1), last.size, 100);
-            assert!(message.unwrap().here().is_none());
-            let proof = store.consistency(HERE, first.size, last.size).unwrap().here();
+            let message = store.read_messages(HERE, Sequence(0)..Sequence(1), last.size, 100);
+            assert!(message.unwrap().found().is_none());
+            let proof = store.consistency(HERE, first.size, last.size).unwrap().found();
             proof.unwrap().verify(&first, &last).unwrap();
         }
     });
@@ -184,7 +184,7 @@ fn a_replica_that_floods_crowds_out_no_other_replicas_signature() {
 fn a_replica_that_its_ledger_has_left_behind_knows_it_until_it_has_caught_up() {
     run_test(async |cluster| {
         cluster.pay_through(0).await;
-        let is_status = |it: &Frame| matches!(it, Frame::Answer(_, Answer::Status(_)));
+        let is_status = |it: &Frame| matches!(it, Frame::Response(_, PeerResponse::Status(_)));
         cluster.tamper(move |_, to, frame| (to != 3 || is_status(&frame)).then_some(frame));
         cluster.sleep(6000).await;
         assert_eq!(

@@ -9,8 +9,8 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Notarize, Proposal, Vote};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256;
-use tidewater_ledger_node::message::Frame;
-use tidewater_ledger_node::{Channel, SigningScheme, leader_of};
+use tidewater_ledger_node::hooks::message::Frame;
+use tidewater_ledger_node::hooks::{Channel, SigningScheme, leader_of};
 use tidewater_ledger_state::Block;
 use tidewater_protocol::testing::replica_key;
 
@@ -35,7 +35,7 @@ async fn load(cluster: &mut Cluster, ms: u64) -> Vec<(u16, u64)> {
 /// Asserts that nine ticks in ten have a checkpoint, for `ms`. Returns the leaders of those blocks.
 async fn keeps_pace(cluster: &mut Cluster, ms: u64) -> BTreeSet<u16> {
     let checkpoints = load(cluster, ms).await;
-    let ticks = (ms / cluster.replica(1).charter().checkpoint_ms) as usize;
+    let ticks = (ms / cluster.replica(1).config().checkpoint_ms) as usize;
     assert!(checkpoints.len() * 10 >= ticks * 9, "{} of {ticks}", checkpoints.len());
     checkpoints.into_iter().map(|(leader, _)| leader).collect()
 }

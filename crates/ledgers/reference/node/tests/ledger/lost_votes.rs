@@ -7,8 +7,8 @@ use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
-use tidewater_ledger_node::Channel;
-use tidewater_ledger_node::message::Frame;
+use tidewater_ledger_node::hooks::Channel;
+use tidewater_ledger_node::hooks::message::Frame;
 
 use crate::cluster::run_test;
 

@@ -14,8 +14,9 @@ use commonware_runtime::{Clock, Supervisor};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidewater_connector::pb;
-use tidewater_ledger_node::message::{Answer, Frame};
-use tidewater_ledger_node::{Channel, RestartRefusal};
+use tidewater_ledger_node::RestartRefusal;
+use tidewater_ledger_node::hooks::Channel;
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_net::Contact;
 use tidewater_protocol::{Checkpoint, Encode, Height, LedgerId, VerifiedHeader, VerifyingKey};
 use tidewater_server::Validators;
@@ -100,7 +101,7 @@ fn a_ledger_that_was_restored_or_wiped_signs_nothing_until_one_replica_brings_th
                     replica.tip().borrow().is_none() && replica.store().committed() == committed
                 );
                 assert_eq!(
-                    replica.hold().unwrap() == RestartRefusal::AwaitsValidators,
+                    replica.restart_refusal().unwrap() == RestartRefusal::AwaitsValidators,
                     lack_proofs
                 );
             }
@@ -129,8 +130,8 @@ fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof
         cluster.sleep(500).await;
         let store = cluster.replica(3).store();
         let height = store.committed();
-        assert!(store.finality(height).unwrap().here().is_none());
-        let signed = store.header(height).unwrap().here();
+        assert!(store.finality(height).unwrap().found().is_none());
+        let signed = store.header(height).unwrap().found();
         for index in 0..4 {
             cluster.crash(index).await;
         }
@@ -139,7 +140,7 @@ fn restored_replicas_keep_the_blocks_that_the_intact_one_signed_and_has_no_proof
         (0..).zip(backups).for_each(|(index, backup)| cluster.restore(index, backup));
         start_all(cluster).await;
         cluster.pay_through(0).await;
-        assert_eq!(cluster.replica(0).store().header(height).unwrap().here(), signed);
+        assert_eq!(cluster.replica(0).store().header(height).unwrap().found(), signed);
         cluster.pay_through(3).await;
     });
 }
@@ -155,7 +156,9 @@ async fn hide_decisions_from(cluster: &Cluster, first: u16) -> VerifiedHeader {
                     Ok(Vote::Finalize(_))
                 )
             }
-            Frame::Engine(..) | Frame::Proof(_) | Frame::Answer(_, Answer::Transfer(_)) => true,
+            Frame::Engine(..)
+            | Frame::Proof(_)
+            | Frame::Response(_, PeerResponse::StateSync(_)) => true,
             _ => false,
         };
         (to < first || !decides).then_some(frame)
@@ -183,7 +186,7 @@ fn restored_replicas_keep_a_shown_block_even_if_the_intact_one_learnt_no_later_d
         (0..).zip(backups).for_each(|(index, backup)| cluster.restore(index, backup));
         start_all(cluster).await;
         cluster.pay_through(0).await;
-        let kept = cluster.replica(0).store().header(shown.header().height).unwrap().here();
+        let kept = cluster.replica(0).store().header(shown.header().height).unwrap().found();
         assert_eq!(kept.as_ref(), Some(shown.header()));
     });
 }
@@ -205,7 +208,11 @@ fn a_ledger_restarts_without_the_only_replica_that_learnt_the_newest_decisions()
             cluster.start(index).await;
         }
         cluster.sleep(10_000).await;
-        assert!(cluster.replica(1).hold().is_none(), "{:?}", cluster.replica(1).hold());
+        assert!(
+            cluster.replica(1).restart_refusal().is_none(),
+            "{:?}",
+            cluster.replica(1).restart_refusal()
+        );
         cluster.pay_through(1).await;
     });
 }

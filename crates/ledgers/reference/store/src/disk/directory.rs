@@ -21,13 +21,13 @@ const PIECES_PER_SYNC: usize = 2;
 
 /// The [`Disk`] of a running replica.
 #[derive(Debug)]
-pub struct Folder {
+pub struct Directory {
     path: PathBuf,
     directory: fs::File,
     _lock: fs::File,
 }
 
-impl Folder {
+impl Directory {
     /// Creates the directory if it is missing, and locks it. The lock is released when the process
     /// ends.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
@@ -57,7 +57,7 @@ fn make_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
-impl Disk for Folder {
+impl Disk for Directory {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path)? {
@@ -127,7 +127,7 @@ impl File for fs::File {
         self.sync_data()
     }
 
-    fn retire(&self) {
+    fn evict_from_cache(&self) {
         release(self, 0, 0);
     }
 }
@@ -149,7 +149,7 @@ mod tests {
     fn a_files_sync_reaches_the_kernel_and_its_failure_is_reported() {
         let path = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink("/dev/null", path.path().join("null")).unwrap();
-        let folder = Folder::open(&path).unwrap();
+        let folder = Directory::open(&path).unwrap();
         for file in [folder.open("null").unwrap(), folder.create("null").unwrap()] {
             file.write(0, b"block").unwrap();
             assert_eq!(file.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);
@@ -160,7 +160,7 @@ mod tests {
     #[test]
     fn a_folders_sync_reaches_the_kernel_and_its_failure_is_reported() {
         let path = tempfile::tempdir().unwrap();
-        let mut folder = Folder::open(&path).unwrap();
+        let mut folder = Directory::open(&path).unwrap();
         folder.sync().unwrap();
         folder.directory = fs::File::open("/dev/null").unwrap();
         assert_eq!(folder.sync().unwrap_err().kind(), io::ErrorKind::InvalidInput);

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use directory::Folder;
+pub use directory::Directory;
 pub use memory::{Fault, MemoryDisk};
 pub(crate) use read_only::ReadOnly;
 
@@ -49,5 +49,5 @@ pub trait File: Send + Sync {
     /// Makes the contents durable.
     fn sync(&self) -> io::Result<()>;
     /// Advises that the synced contents will rarely be read, so they can leave the page cache.
-    fn retire(&self) {}
+    fn evict_from_cache(&self) {}
 }

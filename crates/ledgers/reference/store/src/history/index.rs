@@ -10,7 +10,7 @@ use tidewater_protocol::Encode;
 use super::key::Key;
 use super::rows::Row;
 use crate::Result;
-use crate::frame::{Frames, OVERHEAD};
+use crate::frame::{FrameFile, OVERHEAD};
 use crate::log::Log;
 use crate::volume::Volume;
 
@@ -21,7 +21,7 @@ const FIRST_PAGE: u64 = OVERHEAD as u64 + 8;
 const PAGE_BYTES: u64 = (OVERHEAD + 1 + PAGE_ROWS * ROW_BYTES) as u64;
 
 pub fn write(volume: &Volume, name: &str, rows: &[Row]) -> Result<()> {
-    let (mut log, pages) = (Log::draft(volume, name)?, rows.len().div_ceil(PAGE_ROWS));
+    let (mut log, pages) = (Log::create(volume, name)?, rows.len().div_ceil(PAGE_ROWS));
     log.push(&(pages as u64));
     let mut rows = rows.iter();
     for _ in 0..pages {
@@ -29,13 +29,13 @@ pub fn write(volume: &Volume, name: &str, rows: &[Row]) -> Result<()> {
             (rows.len().min(PAGE_ROWS) as u8).encode(payload);
             rows.by_ref().take(PAGE_ROWS).for_each(|row| row.encode(payload));
         });
-        log.sync_if_burdened()?;
+        log.sync_if_large()?;
     }
     log.sync()
 }
 
 /// The values of the first `limit` rows of an index file whose keys are in the range.
-pub fn search(file: &Frames, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
+pub fn search(file: &FrameFile, keys: RangeInclusive<Key>, limit: usize) -> Result<Vec<u64>> {
     let pages = u64::from(u32::try_from(file.get::<u64>(0)?).map_err(|_| file.damaged(0))?);
     let page = |number: u64| -> Result<Vec<Row>> {
         let (payload, _) = file.payload(FIRST_PAGE + number * PAGE_BYTES)?;

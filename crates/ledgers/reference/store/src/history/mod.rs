@@ -75,20 +75,20 @@ impl History {
                 full.as_mut().map(|full| full.log.sync()).transpose()?;
                 let index = Index::Memory(Default::default());
                 let segment = Arc::new(Segment::new(&self.volume, first.header.height, index));
-                let log = Log::draft(&self.volume, &segment.name)?;
+                let log = Log::create(&self.volume, &segment.name)?;
                 full.insert(Active { log, segment, began_ms: first.header.time_ms })
             }
         };
         let first_unsealed = self.view.read().first_unsealed;
         let mut writer = SegmentWriter { log: &mut active.log, rows: Vec::new() };
         for &(executed, location) in batch {
-            let ExecutedBlock { header, events: entries, notices, acknowledged, .. } = executed;
+            let ExecutedBlock { header, events, notices, acknowledged, .. } = executed;
             let (header, acknowledged, location) =
                 (header.clone(), acknowledged.clone(), Some(location));
             let decision = decision.clone();
             let mut commit =
                 Commit { header, acknowledged, first_unsealed, location, outcomes: 0, decision };
-            writer.commit(&mut commit, entries, notices);
+            writer.commit(&mut commit, events, notices);
         }
         writer.log.sync()?;
         active.segment.extend(writer.rows);
@@ -171,7 +171,7 @@ impl History {
         let index = Index::Memory(Default::default());
         let segment = Segment::new(volume, oldest.finality.header.height, index);
         let mut writer =
-            SegmentWriter { log: &mut Log::draft(volume, &segment.name)?, rows: Vec::new() };
+            SegmentWriter { log: &mut Log::create(volume, &segment.name)?, rows: Vec::new() };
         for VerifiedBlock { finality, block, outcomes, acknowledged } in heights {
             let (header, acknowledged) = (finality.header.clone(), acknowledged.clone());
             let (first_unsealed, decision) = (header.height, Bytes::new());
@@ -183,10 +183,10 @@ impl History {
                 outcomes: 0,
                 decision,
             };
-            writer.commit(&mut commit, &outcomes.entries, &outcomes.notices);
+            writer.commit(&mut commit, &outcomes.events, &outcomes.notices);
             writer.block(block);
             writer.seal(finality.header.height, finality.signatures.clone());
-            writer.log.sync_if_burdened()?;
+            writer.log.sync_if_large()?;
         }
         writer.log.sync()?;
         segment.extend(writer.rows);

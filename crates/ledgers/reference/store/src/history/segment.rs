@@ -15,7 +15,7 @@ use super::index;
 use super::key::Key;
 use super::rows::{Row, Rows};
 use crate::block_log::BlockLocation;
-use crate::frame::Frames;
+use crate::frame::FrameFile;
 use crate::log::Log;
 use crate::volume::{Kind, Volume};
 use crate::{Error, Result};
@@ -46,19 +46,19 @@ pub struct Commit {
 canonical!(struct Commit { header, acknowledged, first_unsealed, location, outcomes, decision });
 
 pub struct Outcomes {
-    pub entries: Vec<LedgerEvent>,
+    pub events: Vec<LedgerEvent>,
     pub notices: Vec<(AccountId, MessageId)>,
 }
 
-canonical!(struct Outcomes { entries, notices });
+canonical!(struct Outcomes { events, notices });
 
 /// The index rows for a height's events and notices.
 fn rows(
-    entries: &[LedgerEvent],
+    events: &[LedgerEvent],
     notices: &[(AccountId, MessageId)],
     height: Height,
 ) -> impl Iterator<Item = Row> {
-    let entries = entries.iter().flat_map(move |entry| match *entry {
+    let events = events.iter().flat_map(move |event| match *event {
         LedgerEvent::Transaction(TransactionEvent { account, nonce, id, .. }) => {
             [Some(Key::nonce(account, nonce)), Some(Key::transaction(&id))]
         }
@@ -66,7 +66,7 @@ fn rows(
         _ => [None, None],
     });
     let notices = notices.iter().map(move |&(account, _)| Key::notice(account, height));
-    entries.flatten().chain(notices).map(move |key| (key, height.0))
+    events.flatten().chain(notices).map(move |key| (key, height.0))
 }
 
 /// Appends records to a segment, and collects their index rows.
@@ -86,13 +86,13 @@ impl SegmentWriter<'_> {
     pub fn commit(
         &mut self,
         commit: &mut Commit,
-        entries: &[LedgerEvent],
+        events: &[LedgerEvent],
         notices: &[(AccountId, MessageId)],
     ) {
-        commit.outcomes = self.frame(OUTCOMES, &(entries, notices));
+        commit.outcomes = self.frame(OUTCOMES, &(events, notices));
         let offset = self.frame(COMMIT, commit);
         self.rows.push((Key::commit(commit.header.height), offset));
-        self.rows.extend(rows(entries, notices, commit.header.height));
+        self.rows.extend(rows(events, notices, commit.header.height));
     }
 
     pub fn block(&mut self, block: &Block) {
@@ -114,7 +114,7 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub fn visit(&mut self, file: &Frames, offset: u64, payload: Bytes) -> Result<()> {
+    pub fn visit(&mut self, file: &FrameFile, offset: u64, payload: Bytes) -> Result<()> {
         let value = payload.slice(1..);
         match payload[0] {
             OUTCOMES => self.outcomes = Some(file.decode(value)?),
@@ -125,7 +125,7 @@ impl Scan {
                 let height = commit.header.height;
                 self.rows.extend([(Key::commit(height), offset)]);
                 let outcomes = self.outcomes.take().ok_or(file.damaged(offset))?;
-                self.rows.extend(rows(&outcomes.entries, &outcomes.notices, height));
+                self.rows.extend(rows(&outcomes.events, &outcomes.notices, height));
                 self.newest = Some(commit);
             }
             SEAL => {
@@ -146,7 +146,7 @@ pub enum IndexedRecord {
 }
 
 impl IndexedRecord {
-    pub fn read(file: &Frames, payload: Bytes) -> Option<Self> {
+    pub fn read(file: &FrameFile, payload: Bytes) -> Option<Self> {
         let value = payload.slice(1..);
         match payload[0] {
             COMMIT => Some(Self::Commit(file.decode::<Commit>(value).ok()?.header.height)),
@@ -235,7 +235,7 @@ impl Segment {
 /// A commit record that has been read, with access to the other records of its height.
 pub struct StoredCommit {
     pub commit: Commit,
-    file: Frames,
+    file: FrameFile,
     next: u64,
 }
 

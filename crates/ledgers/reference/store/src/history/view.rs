@@ -69,7 +69,7 @@ impl HistoryView {
     /// the last application counts.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
         let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
-        let covers = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
+        let covers = |event: &LedgerEvent| matches!(event, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
         let Some(found) = self.first_height_where(self.oldest(), past)? else {
             return Ok(Lookup::NotYet);
         };
@@ -81,7 +81,7 @@ impl HistoryView {
                     return Ok(self
                         .first_height_where(height, past)?
                         .map_or(Lookup::NotYet, Lookup::Found));
-                } else if stored.outcomes()?.entries.iter().any(covers) {
+                } else if stored.outcomes()?.events.iter().any(covers) {
                     return Ok(Lookup::Found(height));
                 }
             }
@@ -126,7 +126,7 @@ impl HistoryView {
         past: impl Fn(&Header) -> bool,
     ) -> Result<Option<Height>> {
         let before = |height| {
-            Ok(!self.stored(Height(height))?.here().is_some_and(|at| past(&at.commit.header)))
+            Ok(!self.stored(Height(height))?.found().is_some_and(|at| past(&at.commit.header)))
         };
         // Most queries concern the last few blocks, so this is an exponential search from the tip.
         let (mut low, mut high) = (self.committed.0, self.committed.0);

@@ -1,9 +1,9 @@
-//! The Merkle nodes that a lane keeps of its pruned messages, for consistency proofs.
+//! The archive: the Merkle nodes that a lane keeps of its pruned messages, for consistency proofs.
 //!
-//! A validator signs only with a proof from the last checkpoint that it signed, however old that is.
-//! Such a proof starts and ends where a block's messages end, so it never looks inside the largest
-//! perfect subtrees between two such boundaries. The archive keeps the roots of those subtrees, at 33
-//! bytes each, and hashes the nodes above them again on demand. No subtree spans more than a page.
+//! A validator signs only with a proof from the last checkpoint that it signed, however old that
+//! is. Such a proof starts and ends at block boundaries, so it never looks inside the largest
+//! perfect subtrees between two of them. The archive keeps the roots of those subtrees, at 33 bytes
+//! each, and recomputes the nodes above them on demand. No subtree spans more than a page.
 
 use std::ops::Range;
 
@@ -11,13 +11,13 @@ use tidewater_protocol::{Digest, Frontier, Nodes, canonical};
 
 use super::page::{self, LEVEL, MESSAGES};
 
-/// The most pages in a chunk that is made or sent. It bounds the hashing for one node of a proof.
+/// The most pages in one chunk. This bounds the hashing for one node of a proof.
 pub const CHUNK_PAGES: u64 = 1024;
 
-/// Consecutive whole pages of a lane, reduced to the roots of subtrees. Each is a file of its own.
+/// Consecutive full pages of a lane, reduced to subtree roots. Each chunk is stored as one file.
 #[derive(Clone, Debug)]
 pub struct ArchiveChunk {
-    /// The tree up to the first page.
+    /// The frontier of the tree before the first page.
     pub(crate) before: Frontier,
     /// Each subtree's level and root, from left to right.
     pub(crate) subtrees: Vec<(u8, Digest)>,
@@ -27,31 +27,32 @@ pub struct ArchiveChunk {
 
 canonical!(struct ArchiveChunk { before, subtrees, pruned_ms });
 
-/// What a lane knows of a chunk without reading it. These numbers are in the file's name.
+/// The metadata of a chunk, which is encoded in its file name.
 #[derive(Clone, Debug)]
 pub struct ChunkFile {
     pub pages: Range<u64>,
     pub pruned_ms: u64,
 }
 
-/// All nodes that follow from a chunk.
+/// All Merkle nodes that can be computed from a chunk.
 pub struct ChunkNodes {
     before: Frontier,
-    /// By last leaf and level, which is the order of their completion.
+    /// The nodes, sorted by last leaf and level, which is the order in which they were completed.
     nodes: Vec<((u64, u8), Digest)>,
-    /// The tree up to the end of the last page.
+    /// The frontier of the tree after the last page.
     pub after: Frontier,
 }
 
 impl ArchiveChunk {
-    /// The numbers of its pages.
+    /// The page numbers that the chunk covers.
     pub(crate) fn pages(&self) -> Range<u64> {
         let leaves: u64 = self.subtrees.iter().map(|(level, _)| 1 << level.min(&LEVEL)).sum();
         let first = self.before.size() / MESSAGES;
         first..first + leaves / MESSAGES
     }
 
-    /// Hashes the nodes above its subtrees. `None` unless they are aligned and make whole pages.
+    /// Computes the nodes above the subtrees. Returns `None` unless those are aligned and form full
+    /// pages.
     pub(crate) fn expand(&self) -> Option<ChunkNodes> {
         let (mut after, mut nodes) = (self.before.clone(), Vec::new());
         let is_at_a_page = |tree: &Frontier| tree.size().is_multiple_of(MESSAGES);
@@ -119,7 +120,7 @@ mod tests {
         assert_eq!(subtrees_of(0, u64::MAX).count(), 64);
     }
 
-    /// The figures of journal/consistency-archive.md.
+    /// Reproduces the measurements in journal/consistency-archive.md.
     #[test]
     fn the_archive_takes_a_few_bytes_for_each_message_of_a_busy_lane() {
         let bytes_per_message = |per_block: u64| {

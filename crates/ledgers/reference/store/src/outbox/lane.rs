@@ -1,8 +1,9 @@
-//! One lane's messages and tree. Full pages go to segment files, and the newest stay in memory too.
+//! The log of one outbound lane: its messages and its Merkle tree. Full pages are written to
+//! segment files, and the newest are also cached in memory.
 //!
-//! A `pages` file has two frames for each page: the tree before it with its crown and boundaries,
-//! then its bodies. The `offsets` file beside it says where each page begins.
-//! Neither is trusted beyond the last [`Mark`], so a start cuts them there and reads one page.
+//! A `pages` file has two frames for each page: its Merkle nodes and block boundaries, then its
+//! message bodies. The matching `offsets` file holds each page's offset. Neither is trusted beyond
+//! the last [`LanePosition`], so recovery truncates both there and reads one page.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,75 +11,77 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Frontier, Lane, MessageBatch, TreeHead, canonical};
 
-use super::archive::{ArchiveChunk, CHUNK_PAGES, ChunkFile};
+use super::archive::{ArchiveChunk, ChunkFile};
 use super::page::{MESSAGES, Page};
-use super::reader::Reader;
-use crate::frame::Frames;
+
+use crate::Result;
+use crate::frame::FrameFile;
 use crate::log::Log;
 use crate::volume::{Kind, Volume};
-use crate::{Error, Result};
 
-/// How much of a lane's end stays in memory: a second or more of the busiest lane.
+/// The bytes at the end of a lane that are cached in memory: at least a second of the busiest lane.
 const RECENT_BYTES: usize = 2 << 20;
 
-/// A lane's last, unfinished page. Everything before it is durable.
-pub struct Mark {
+/// A lane's position in a snapshot: its last, partial page. Everything before that page is durable.
+pub struct LanePosition {
     pub before: Frontier,
-    pub run: MessageBatch,
-    boundaries: u64,
+    pub batch: MessageBatch,
+    pub(super) boundaries: u64,
 }
 
-canonical!(struct Mark { before, run, boundaries });
+canonical!(struct LanePosition { before, batch, boundaries });
 
-/// Where blocks end within a run of messages. The archive keeps consistency proofs for those sizes.
+/// Where blocks end within a batch of messages. The archive keeps consistency proofs for those
+/// sizes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Boundaries {
-    /// The run is one block's.
+    /// The batch comes from one block.
     AtEnd,
-    /// The run came from a peer, so a block may end after any message.
+    /// The batch came from a peer, so a block may end after any message.
     Unknown,
 }
 
-impl Mark {
-    /// The mark of a lane that holds nothing before `before`, which ends with a full page.
+impl LanePosition {
+    /// The position of a lane that stores no messages and continues the tree `before`, which must
+    /// end at a page boundary.
     pub fn at(lane: Lane, before: Frontier) -> Self {
         Self::of(&Page::new(lane, before))
     }
 
     fn of(page: &Page) -> Self {
-        Self { before: page.before.clone(), run: page.run.clone(), boundaries: page.boundaries }
+        Self { before: page.before.clone(), batch: page.batch.clone(), boundaries: page.boundaries }
     }
 }
 
 pub struct LaneLog {
     pub(super) volume: Volume,
     pub(super) lane: Lane,
-    segment_bytes: u64,
-    writer: Mutex<Writer>,
+    pub(super) segment_bytes: u64,
+    pub(super) writer: Mutex<Writer>,
     pub(super) tail: RwLock<Tail>,
 }
 
 #[derive(Default)]
-struct Writer {
-    active: Option<Active>,
-    unsynced: Vec<Frames>,
+pub(super) struct Writer {
+    pub(super) active: Option<Active>,
+    unsynced: Vec<FrameFile>,
 }
 
-struct Active {
-    first: u64,
-    pages: Log,
-    offsets: Frames,
+pub(super) struct Active {
+    pub(super) first: u64,
+    pub(super) pages: Log,
+    pub(super) offsets: FrameFile,
 }
 
 pub(super) struct Tail {
-    /// Consecutive chunks that end where the first segment begins.
+    /// The archive's consecutive chunks, which end where the first segment begins.
     pub archive: VecDeque<ChunkFile>,
     /// The first page of each segment.
     pub segments: VecDeque<u64>,
-    /// The full pages just before the open one.
+    /// The cached full pages just before the partial one.
     pub recent: VecDeque<Arc<Page>>,
     pub open: Arc<Page>,
-    weight: usize,
+    pub(super) weight: usize,
 }
 
 impl Tail {
@@ -92,44 +95,6 @@ impl Tail {
 }
 
 impl LaneLog {
-    pub fn open(volume: Volume, segment_bytes: u64, mark: Mark) -> Result<Self> {
-        let (lane, start) = (mark.run.lane(), mark.before.size());
-        let fits = start % MESSAGES == 0 && start < u64::MAX / 4 && mark.run.first().0 == start;
-        if !fits || mark.run.len() as u64 >= MESSAGES {
-            return Err(Error::corrupt("the snapshot", format!("lane {lane} ends in no page")));
-        }
-        let mut open = Page::new(lane, mark.before);
-        open.extend(&mark.run);
-        open.boundaries = mark.boundaries;
-
-        let destination = u64::from(lane.destination.0);
-        let marked = |&[to, first]: &[u64; 2]| to == destination && first < open.number();
-        let segments: VecDeque<_> =
-            volume.list(Kind::Pages)?.into_iter().filter(marked).map(|[_, first]| first).collect();
-        for kind in [Kind::Pages, Kind::Offsets] {
-            for [to, first] in volume.list(kind)? {
-                if to == destination && segments.binary_search(&first).is_err() {
-                    volume.remove(&volume.name(kind, &[to, first]))?;
-                }
-            }
-        }
-
-        let (last, pages) = (segments.back().copied(), open.number());
-        let archive = open_archive(&volume, lane, segments.front().copied().unwrap_or(pages))?;
-        let (recent, open) = (VecDeque::new(), Arc::new(open));
-        let tail = Tail { archive, segments, recent, open, weight: 0 };
-        let log = Self { volume, lane, segment_bytes, writer: Mutex::default(), tail: tail.into() };
-        if let Some(first) = last {
-            let end = Reader::new(&log).end_of(pages - 1)?;
-            let [file, offsets] = log.names(first).map(|name| log.volume.open(&name));
-            let (file, offsets) = (file?, offsets?);
-            file.cut(end)?;
-            offsets.cut((pages - first) * 8)?;
-            log.writer.lock().active = Some(Active { first, pages: Log::at(file, end), offsets });
-        }
-        Ok(log)
-    }
-
     /// The names of a segment's `pages` and `offsets` files.
     pub(super) fn names(&self, first: u64) -> [String; 2] {
         let numbers = [self.lane.destination.0.into(), first];
@@ -144,16 +109,16 @@ impl LaneLog {
         self.tail.read().open.after.head()
     }
 
-    /// The first message that is held.
+    /// The sequence number of the oldest stored message.
     pub fn oldest(&self) -> u64 {
         self.tail.read().oldest_page() * MESSAGES
     }
 
-    /// Adds those of the messages that are new. The caller has checked that they leave no gap.
-    pub fn append(&self, run: &MessageBatch, boundaries: Boundaries) -> Result<()> {
+    /// Appends the messages that are new. The caller must have checked that they leave no gap.
+    pub fn append(&self, batch: &MessageBatch, boundaries: Boundaries) -> Result<()> {
         let mut writer = self.writer.lock();
         let mut open = Page::clone(&self.tail.read().open);
-        let (mut rest, mut full) = (run.skip_to(open.run.end()), Vec::new());
+        let (mut rest, mut full) = (batch.skip_to(open.batch.end()), Vec::new());
         while !rest.is_empty() {
             let fitting;
             (fitting, rest) = rest.split_at(open.limit());
@@ -161,7 +126,7 @@ impl LaneLog {
             if boundaries == Boundaries::Unknown {
                 open.boundaries = u64::MAX;
             } else if rest.is_empty() {
-                open.boundaries |= 1 << ((run.end().0 - 1) % MESSAGES);
+                open.boundaries |= 1 << ((batch.end().0 - 1) % MESSAGES);
             }
             if open.is_full() {
                 let next = Page::new(self.lane, open.after.clone());
@@ -181,7 +146,7 @@ impl LaneLog {
         Ok(())
     }
 
-    /// Tells the first page of the segment that it began, if it began one.
+    /// Writes full pages, and returns the first page of the new segment if it started one.
     fn write(&self, writer: &mut Writer, pages: &[Arc<Page>]) -> Result<Option<u64>> {
         let Some(first) = pages.first().map(|page| page.number()) else { return Ok(None) };
         let active = match &mut writer.active {
@@ -194,9 +159,9 @@ impl LaneLog {
         };
         let mut offsets = Vec::with_capacity(pages.len() * 8);
         for page in pages {
-            let top = (&page.before, page.crown(), page.boundaries);
-            offsets.extend(active.pages.push(&top).to_be_bytes());
-            active.pages.push(&page.run);
+            let page_header = (&page.before, page.upper_nodes(), page.boundaries);
+            offsets.extend(active.pages.push(&page_header).to_be_bytes());
+            active.pages.push(&page.batch);
         }
         active.pages.flush()?;
         active.offsets.write((first - active.first) * 8, &offsets)?;
@@ -206,39 +171,15 @@ impl LaneLog {
         Ok((active.first == first).then_some(first))
     }
 
-    /// Syncs the full pages without holding up an append. The mark holds once the folder is synced
-    /// too, provided that only one thread at a time calls this.
-    pub fn sync(&self) -> Result<Mark> {
+    /// Syncs the full pages without blocking appends. The returned position is durable once the
+    /// directory is synced too. Only one thread at a time may call this.
+    pub fn sync(&self) -> Result<LanePosition> {
         let mut writer = self.writer.lock();
         let (open, unsynced) =
             (self.tail.read().open.clone(), std::mem::take(&mut writer.unsynced));
         drop(writer);
-        unsynced.iter().try_for_each(Frames::sync)?;
-        Ok(Mark::of(&open))
-    }
-
-    /// Replaces the segments that lie wholly before a message with chunks of the archive.
-    /// Only one thread at a time may change the archive.
-    pub fn prune(&self, needed: u64, horizon_ms: u64) -> Result<()> {
-        loop {
-            let tail = self.tail.read();
-            let next = tail.segments.get(1).filter(|&&next| next <= needed / MESSAGES);
-            let Some((&first, &end)) = tail.segments.front().zip(next) else { return Ok(()) };
-            drop(tail);
-            let archive = |start: u64| {
-                let pages = start..end.min(start + CHUNK_PAGES);
-                let reduce = || Reader::new(self).reduce(pages.clone(), horizon_ms);
-                self.write_chunk(&self.volume.read(reduce)?)
-            };
-            let chunks = (first..end).step_by(CHUNK_PAGES as usize).map(archive);
-            let chunks = chunks.collect::<Result<Vec<_>>>()?;
-
-            let mut tail = self.tail.write();
-            tail.archive.extend(chunks);
-            tail.segments.pop_front();
-            drop(tail);
-            self.names(first).iter().try_for_each(|name| self.volume.remove(name))?;
-        }
+        unsynced.iter().try_for_each(FrameFile::sync)?;
+        Ok(LanePosition::of(&open))
     }
 
     /// Removes the oldest chunks of the archive, if they were pruned before `horizon_ms`.
@@ -250,19 +191,20 @@ impl LaneLog {
         }
     }
 
-    /// Whether it proves consistency from its first message, or from one pruned before `time_ms`.
+    /// Whether consistency proofs reach back to the first message, or to one pruned before
+    /// `time_ms`.
     pub fn is_archived_back_to(&self, time_ms: u64) -> bool {
         let tail = self.tail.read();
         tail.oldest_archived_page() == 0
             || tail.archive.front().is_some_and(|oldest| oldest.pruned_ms < time_ms)
     }
 
-    /// The first page from which it proves consistency.
+    /// The first page from which the lane can prove consistency.
     pub fn oldest_archived_page(&self) -> u64 {
         self.tail.read().oldest_archived_page()
     }
 
-    /// Adds a verified chunk to the old end of the archive, and tells whether it fitted there.
+    /// Prepends a verified chunk to the archive, and returns false if it does not adjoin it.
     pub fn prepend_to_archive(&self, chunk: &ArchiveChunk) -> Result<bool> {
         let fits = chunk.pages().end == self.tail.read().oldest_archived_page();
         if fits {
@@ -272,9 +214,9 @@ impl LaneLog {
         Ok(fits)
     }
 
-    fn write_chunk(&self, chunk: &ArchiveChunk) -> Result<ChunkFile> {
+    pub(super) fn write_chunk(&self, chunk: &ArchiveChunk) -> Result<ChunkFile> {
         let file = ChunkFile { pages: chunk.pages(), pruned_ms: chunk.pruned_ms };
-        let mut log = Log::draft(&self.volume, &chunk_name(&self.volume, self.lane, &file))?;
+        let mut log = Log::create(&self.volume, &chunk_name(&self.volume, self.lane, &file))?;
         log.push(chunk);
         log.sync().map(|()| file)
     }
@@ -283,20 +225,4 @@ impl LaneLog {
 pub(super) fn chunk_name(volume: &Volume, lane: Lane, file: &ChunkFile) -> String {
     let numbers = [lane.destination.0.into(), file.pages.start, file.pages.end, file.pruned_ms];
     volume.name(Kind::Archive, &numbers)
-}
-
-/// The consecutive chunks that end at page `end`. Removes any others, which a crash left behind.
-fn open_archive(volume: &Volume, lane: Lane, mut end: u64) -> Result<VecDeque<ChunkFile>> {
-    let mut archive = VecDeque::new();
-    let files = volume.list(Kind::Archive)?.into_iter().rev();
-    for [_, first, last, pruned_ms] in files.filter(|it| it[0] == u64::from(lane.destination.0)) {
-        let file = ChunkFile { pages: first..last, pruned_ms };
-        if last == end && first < end {
-            end = first;
-            archive.push_front(file);
-        } else {
-            volume.remove(&chunk_name(volume, lane, &file))?;
-        }
-    }
-    Ok(archive)
 }

@@ -1,20 +1,25 @@
-//! The outbound lanes: every message that is not yet both acknowledged and old, with its proofs.
+//! The outbox: each outbound lane's messages and Merkle tree. A message is kept until it is both
+//! acknowledged and beyond the retention period.
 //!
-//! A lane's memory does not grow with its backlog, and each lane is pruned by itself.
-//! Pruned messages leave the nodes for consistency proofs in an archive, which is kept much longer.
-//! Nothing here is durable until a snapshot records it: replaying the blocks remakes the rest.
+//! A lane's memory use does not grow with its backlog, and each lane is pruned independently.
+//! Pruning moves the nodes for consistency proofs to an archive, which is kept much longer. Data
+//! here is durable only once a snapshot records it, and replaying the later blocks rebuilds the
+//! rest.
 
 mod archive;
 mod lane;
 mod page;
+mod pruning;
 mod reader;
+mod recovery;
 
 pub use archive::{ArchiveChunk, CHUNK_PAGES};
-pub use lane::{Boundaries, LaneLog, Mark};
+pub use lane::{Boundaries, LaneLog, LanePosition};
 pub use reader::Reader;
 
-/// The first message that a lane must hold: the start of the page with the first unacknowledged
-/// message, or with the last one, whose proof is how a restoring peer learns the tree.
+/// The first message that a lane must keep: the start of the page with the first unacknowledged
+/// message. If all are acknowledged, the last message's page is kept, because a restoring peer
+/// learns the tree from its proof.
 pub fn first_needed(acknowledged: u64, size: u64) -> u64 {
     acknowledged.min(size.saturating_sub(1)) / page::MESSAGES * page::MESSAGES
 }

@@ -1,7 +1,7 @@
-//! A page: 64 consecutive messages of a lane, or fewer at its end, with the nodes they complete.
+//! A page: up to 64 consecutive messages of a lane, with the Merkle nodes that they complete.
 //!
-//! The disk keeps only the nodes above a page. Those within it are hashed again when a proof needs
-//! them, which is for three pages at most.
+//! Only the nodes at or above the page's root are stored on disk. Those within it are recomputed
+//! when a proof needs them, which is for at most three pages.
 
 use tidewater_protocol::{Digest, Frontier, Lane, MessageBatch, Sequence};
 
@@ -11,43 +11,45 @@ pub const MESSAGES: u64 = 1 << LEVEL;
 
 #[derive(Clone)]
 pub struct Page {
-    /// The tree up to the first message.
+    /// The frontier of the tree before the first message.
     pub before: Frontier,
-    /// The tree up to the last.
+    /// The frontier of the tree after the last message.
     pub after: Frontier,
-    pub run: MessageBatch,
+    pub batch: MessageBatch,
     /// Bit `i` is set if a block's messages may end with the page's message `i`.
     pub boundaries: u64,
-    /// In the order of their completion.
+    /// The completed nodes, in the order of their completion.
     nodes: Vec<Digest>,
 }
 
 impl Page {
-    /// An empty page. The tree before it must end with a full one.
+    /// An empty page. The tree `before` must end at a page boundary.
     pub fn new(lane: Lane, before: Frontier) -> Self {
-        let run = joined(lane, Sequence(before.size()), &[]);
-        Self { after: before.clone(), before, run, boundaries: 0, nodes: Vec::new() }
+        let batch = joined(lane, Sequence(before.size()), &[]);
+        Self { after: before.clone(), before, batch, boundaries: 0, nodes: Vec::new() }
     }
 
     pub fn number(&self) -> u64 {
         self.before.size() / MESSAGES
     }
 
-    /// The first message of the next page.
+    /// The sequence number at which the next page begins.
     pub fn limit(&self) -> Sequence {
         Sequence((self.number() + 1) * MESSAGES)
     }
 
     pub fn is_full(&self) -> bool {
-        self.run.end() == self.limit()
+        self.batch.end() == self.limit()
     }
 
-    /// Adds the next messages, which fit. They are copied, so that no page pins a whole block.
+    /// Appends messages, which must fit. They are copied, so that no page keeps a whole block in
+    /// memory.
     pub fn extend(&mut self, more: &MessageBatch) {
         for leaf in more.leaf_hashes() {
             self.after.append_with(leaf, |_, _, node| self.nodes.push(node));
         }
-        self.run = joined(self.run.lane(), self.run.first(), &[self.run.packed(), more.packed()]);
+        self.batch =
+            joined(self.batch.lane(), self.batch.first(), &[self.batch.packed(), more.packed()]);
     }
 
     /// A node whose last leaf is in this page.
@@ -58,13 +60,13 @@ impl Page {
     }
 
     /// The nodes that a full page completes from [`LEVEL`] up.
-    pub fn crown(&self) -> &[Digest] {
+    pub fn upper_nodes(&self) -> &[Digest] {
         &self.nodes[2 * MESSAGES as usize - 2..]
     }
 
-    /// Roughly the memory that it takes.
+    /// The approximate memory that the page uses.
     pub fn weight(&self) -> usize {
-        self.run.packed().len() + self.nodes.capacity() * size_of::<Digest>()
+        self.batch.packed().len() + self.nodes.capacity() * size_of::<Digest>()
     }
 }
 
@@ -72,7 +74,7 @@ pub fn last_leaf(level: u8, index: u64) -> u64 {
     ((index + 1) << level) - 1
 }
 
-/// The run made of these runs' bodies.
+/// Concatenates packed message bodies into one batch.
 pub fn joined(lane: Lane, first: Sequence, packed: &[&[u8]]) -> MessageBatch {
     MessageBatch::from_packed(lane, first, packed.concat().into()).expect("runs hold whole bodies")
 }

@@ -1,5 +1,5 @@
-//! Builds one excerpt or consistency proof, from memory where it can and from disk where it must.
-//! Holds no lock while it reads or hashes.
+//! Reads messages with a range proof, or a consistency proof, from a lane's cache, segments and
+//! archive. It holds no lock while it reads or hashes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,26 +16,26 @@ use super::LaneLog;
 use super::archive::{self, ArchiveChunk, CHUNK_PAGES, ChunkFile, ChunkNodes};
 use super::lane::chunk_name;
 use super::page::{self, LEVEL, MESSAGES, Page};
-use crate::frame::Frames;
+use crate::frame::FrameFile;
 use crate::{Error, Lookup, Result};
 
 pub struct Reader<'a> {
     log: &'a LaneLog,
-    /// The segment last read: its first page, its `pages` and its `offsets`.
-    segment: RefCell<Option<(u64, Frames, Frames)>>,
+    /// The last segment read: its first page number, and its `pages` and `offsets` files.
+    segment: RefCell<Option<(u64, FrameFile, FrameFile)>>,
     rehashed: RefCell<BTreeMap<u64, Page>>,
-    /// The archive's chunks that were read, by their first page.
+    /// The archive chunks that have been read, by first page.
     expanded: RefCell<BTreeMap<u64, ChunkNodes>>,
-    /// Why a node was missing, which [`Nodes`] has no way to say.
+    /// The error that made a node unavailable, which the [`Nodes`] trait cannot return.
     failure: Cell<Option<Error>>,
 }
 
-/// The first of a page's two frames, and where the second is.
-struct Top {
+/// The first of a page's two frames, and the offset of the second.
+struct PageHeader {
     before: Frontier,
-    crown: Vec<Digest>,
+    upper_nodes: Vec<Digest>,
     boundaries: u64,
-    file: Frames,
+    file: FrameFile,
     bodies: u64,
 }
 
@@ -45,7 +45,7 @@ impl<'a> Reader<'a> {
         Self { log, segment: None.into(), rehashed, expanded, failure: None.into() }
     }
 
-    pub fn excerpt(
+    pub fn read_messages(
         &self,
         range: Range<u64>,
         size: u64,
@@ -59,7 +59,7 @@ impl<'a> Reader<'a> {
         }
         let (mut parts, mut next, mut room) = (Vec::new(), start, max_bytes);
         while next < end {
-            let rest = self.run(next / MESSAGES)?.skip_to(Sequence(next));
+            let rest = self.batch(next / MESSAGES)?.skip_to(Sequence(next));
             let fitting = rest.iter().take_while(|(sequence, body)| {
                 let fits = sequence.0 < end && (4 + body.len() <= room || sequence.0 == start);
                 room = room.saturating_sub(4 + body.len());
@@ -73,8 +73,8 @@ impl<'a> Reader<'a> {
             }
         }
         let packed: Vec<_> = parts.iter().map(|part| &part.packed()[..]).collect();
-        let run = page::joined(self.log.lane, Sequence(start), &packed);
-        self.built(BatchWithProof::build(self, run, size))
+        let batch = page::joined(self.log.lane, Sequence(start), &packed);
+        self.built(BatchWithProof::build(self, batch, size))
     }
 
     pub fn consistency(&self, old: u64, new: u64) -> Result<Lookup<ConsistencyProof>> {
@@ -84,17 +84,18 @@ impl<'a> Reader<'a> {
         match (ConsistencyProof::build(self, old, new), self.failure.take()) {
             (Some(proof), _) => Ok(Lookup::Found(proof)),
             (None, Some(failure)) => Err(failure),
-            // Older than the archive, or a size that no block ended with.
+            // The size is older than the archive, or no block ended at it.
             (None, None) if old < self.log.oldest() => Ok(Lookup::Pruned),
             (None, None) => Err(self.lost()),
         }
     }
 
-    /// Reduces full pages, which are still held, to a chunk of the archive.
+    /// Reduces stored full pages to an archive chunk.
     pub fn reduce(&self, pages: Range<u64>, pruned_ms: u64) -> Result<ArchiveChunk> {
-        let (before, mut subtrees) = (self.top(pages.start)?.before, Vec::new());
+        let (before, mut subtrees) = (self.page_header(pages.start)?.before, Vec::new());
         for number in pages {
-            for (level, index) in archive::subtrees_of(number, self.top(number)?.boundaries) {
+            for (level, index) in archive::subtrees_of(number, self.page_header(number)?.boundaries)
+            {
                 subtrees.push((level, self.find(level, index)?.ok_or_else(|| self.lost())?));
             }
             self.rehashed.borrow_mut().clear();
@@ -102,8 +103,8 @@ impl<'a> Reader<'a> {
         Ok(ArchiveChunk { before, subtrees, pruned_ms })
     }
 
-    /// A chunk that ends just before page `end`, for a peer. It comes from the archive or from the
-    /// pages themselves.
+    /// A chunk that ends just before page `end`, for a peer. It is built from the archive or from
+    /// stored pages.
     pub fn chunk_before(&self, end: u64) -> Result<Lookup<ArchiveChunk>> {
         let (first, oldest) = (end.saturating_sub(CHUNK_PAGES), self.log.oldest() / MESSAGES);
         if end > self.log.size() / MESSAGES {
@@ -118,21 +119,21 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// A chunk with no pages, at the oldest size from which the lane proves consistency.
+    /// An empty chunk at the oldest size from which the lane can prove consistency.
     pub fn archive_start(&self) -> Result<ArchiveChunk> {
         let oldest = self.log.oldest() / MESSAGES;
         let before = match (self.chunk_file(0), self.nearest(oldest)) {
             (Some(file), _) => self.chunk(&file)?.before,
             (None, page) if page.number() == oldest => page.before.clone(),
-            (None, _) => self.top(oldest)?.before,
+            (None, _) => self.page_header(oldest)?.before,
         };
         Ok(ArchiveChunk { before, subtrees: Vec::new(), pruned_ms: u64::MAX })
     }
 
-    /// Where a full page ends in its file.
+    /// The offset at which a full page ends in its file.
     pub fn end_of(&self, number: u64) -> Result<u64> {
-        let top = self.top(number)?;
-        Ok(top.file.payload(top.bodies)?.1)
+        let page_header = self.page_header(number)?;
+        Ok(page_header.file.payload(page_header.bodies)?.1)
     }
 
     fn built<T>(&self, proof: Option<T>) -> Result<Lookup<T>> {
@@ -143,27 +144,27 @@ impl<'a> Reader<'a> {
         Error::corrupt("the outbox", format!("a page of lane {} is missing", self.log.lane))
     }
 
-    /// The page itself if it is in memory, and otherwise the oldest one that is.
+    /// The page with this number if it is cached, and otherwise the oldest cached page.
     fn nearest(&self, number: u64) -> Arc<Page> {
         let tail = self.log.tail.read();
         let oldest = tail.open.number() - tail.recent.len() as u64;
         tail.recent.get(number.saturating_sub(oldest) as usize).unwrap_or(&tail.open).clone()
     }
 
-    fn run(&self, number: u64) -> Result<MessageBatch> {
+    fn batch(&self, number: u64) -> Result<MessageBatch> {
         match self.nearest(number) {
-            page if page.number() == number => Ok(page.run.clone()),
-            _ => self.bodies(&self.top(number)?),
+            page if page.number() == number => Ok(page.batch.clone()),
+            _ => self.bodies(&self.page_header(number)?),
         }
     }
 
-    fn bodies(&self, top: &Top) -> Result<MessageBatch> {
-        let run: MessageBatch = top.file.get(top.bodies)?;
-        let whole = run.first().0 == top.before.size() && run.len() as u64 == MESSAGES;
-        if whole { Ok(run) } else { Err(self.lost()) }
+    fn bodies(&self, page_header: &PageHeader) -> Result<MessageBatch> {
+        let batch: MessageBatch = page_header.file.get(page_header.bodies)?;
+        let whole = batch.first().0 == page_header.before.size() && batch.len() as u64 == MESSAGES;
+        if whole { Ok(batch) } else { Err(self.lost()) }
     }
 
-    fn top(&self, number: u64) -> Result<Top> {
+    fn page_header(&self, number: u64) -> Result<PageHeader> {
         let first = {
             let segments = &self.log.tail.read().segments;
             let begun = segments.partition_point(|&first| first <= number);
@@ -177,13 +178,13 @@ impl<'a> Reader<'a> {
                 other.insert((first, file?, offsets?))
             }
         };
-        // An offset needs no checksum of its own: a wrong one leads to no frame, or another page's.
+        // An offset needs no checksum: a wrong one leads to no valid frame, or to another page's.
         let (payload, bodies) = file.payload(offsets.bytes((number - first) * 8, 8)?.get_u64())?;
-        let (before, crown, boundaries): (Frontier, _, _) = file.decode(payload)?;
+        let (before, upper_nodes, boundaries): (Frontier, _, _) = file.decode(payload)?;
         if before.size() != number * MESSAGES {
             return Err(self.lost());
         }
-        Ok(Top { before, crown, boundaries, file: file.clone(), bodies })
+        Ok(PageHeader { before, upper_nodes, boundaries, file: file.clone(), bodies })
     }
 
     /// The oldest chunk that ends after the page.
@@ -219,22 +220,23 @@ impl<'a> Reader<'a> {
         } else if let Some(page) = self.rehashed.borrow().get(&number) {
             return Ok(page.node(level, index));
         }
-        // Of the pruned part, most proofs need only its peaks, which the oldest page knows.
+        // From the pruned part, most proofs need only the frontier, which the oldest page stores.
         let oldest = self.log.oldest() / MESSAGES;
         if number < oldest {
-            // A page that is in memory may not be on disk, and its peaks were tried above.
-            let on_disk = (oldest < nearest.number()).then(|| self.top(oldest)).transpose()?;
-            return match on_disk.and_then(|top| top.before.node(level, index)) {
+            // A cached page may not be on disk, and its frontier was tried above.
+            let on_disk =
+                (oldest < nearest.number()).then(|| self.page_header(oldest)).transpose()?;
+            return match on_disk.and_then(|page_header| page_header.before.node(level, index)) {
                 None => self.find_archived(number, level, index),
                 peak => Ok(peak),
             };
         }
-        let top = self.top(number)?;
+        let page_header = self.page_header(number)?;
         if let Some(height) = level.checked_sub(LEVEL) {
-            return Ok(top.crown.get(usize::from(height)).copied());
+            return Ok(page_header.upper_nodes.get(usize::from(height)).copied());
         }
-        let mut page = Page::new(self.log.lane, top.before.clone());
-        page.extend(&self.bodies(&top)?);
+        let mut page = Page::new(self.log.lane, page_header.before.clone());
+        page.extend(&self.bodies(&page_header)?);
         Ok(self.rehashed.borrow_mut().entry(number).or_insert(page).node(level, index))
     }
 }

@@ -12,33 +12,33 @@ pub struct HistoricBlock {
     /// The block's finality proof.
     pub finality: SignedHeader,
     /// The block's events.
-    pub entries: Vec<LedgerEvent>,
+    pub events: Vec<LedgerEvent>,
     /// The block.
     pub block: Block,
 }
 
-canonical!(struct HistoricBlock { finality, entries, block });
+canonical!(struct HistoricBlock { finality, events, block });
 
 impl HistoricBlock {
     /// Verifies the block, its events and its finality proof against a trusted header digest
     /// (protocol.md, section 4). No header commits to the notices, so they are derived from the
     /// messages.
     pub(super) fn verify(self, trusted: &Digest, genesis: &Genesis) -> Option<VerifiedBlock> {
-        let Self { finality, entries, block } = self;
+        let Self { finality, events, block } = self;
         let proves = |delivery: &Delivery| {
             delivery.batch.verify_under(&delivery.certificate.checkpoint).is_ok()
         };
         let is_valid = finality.header.digest() == *trusted
             && finality.header.block == block.digest()
-            && finality.header.entries == events_head(&entries)
+            && finality.header.entries == events_head(&events)
             && finality.verify(genesis).is_ok()
             && block.deliveries().all(proves);
         if !is_valid {
             return None;
         }
         let mut notices = Vec::new();
-        for entry in &entries {
-            if let LedgerEvent::Applied(applied) = entry {
+        for event in &events {
+            if let LedgerEvent::Applied(applied) = event {
                 let ledger = finality.header.ledger;
                 let delivery = block.deliveries().find(|it| applied.is_carried_by(it, ledger))?;
                 notices.extend(notices_in(delivery, applied));
@@ -48,7 +48,7 @@ impl HistoricBlock {
         Some(VerifiedBlock {
             finality,
             block,
-            outcomes: Outcomes { entries, notices },
+            outcomes: Outcomes { events, notices },
             acknowledged,
         })
     }

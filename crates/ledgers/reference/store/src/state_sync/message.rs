@@ -27,7 +27,7 @@ pub enum Request {
         index: u32,
     },
     /// Requests a prefix of a range of outbound messages, with a range proof.
-    Excerpt {
+    Messages {
         /// The destination of the lane.
         destination: LedgerId,
         /// The sequence numbers. The proof is for the lane at the size at which this range ends.
@@ -55,7 +55,7 @@ pub enum Request {
 canonical!(enum Request {
     0 => Manifests,
     1 => Chunk { height, index },
-    2 => Excerpt { destination, range },
+    2 => Messages { destination, range },
     3 => Blocks { heights },
     4 => History { from },
     5 => Archive { destination, end },
@@ -69,8 +69,8 @@ pub enum Response {
     Manifests(Vec<Manifest>),
     /// Answers [`Request::Chunk`].
     Chunk(Bytes),
-    /// Answers [`Request::Excerpt`].
-    Excerpt(BatchWithProof),
+    /// Answers [`Request::Messages`].
+    Messages(BatchWithProof),
     /// Answers [`Request::Blocks`]. A block's events are omitted if they cannot be read.
     Blocks(Vec<HistoricBlock>),
     /// Answers [`Request::History`].
@@ -88,7 +88,7 @@ pub enum Response {
 canonical!(enum Response {
     0 => Manifests(manifests),
     1 => Chunk(bytes),
-    2 => Excerpt(excerpt),
+    2 => Messages(proven),
     3 => Blocks(blocks),
     4 => History(heights),
     5 => Pruned,

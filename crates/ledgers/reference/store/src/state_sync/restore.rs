@@ -15,7 +15,7 @@ use super::message::RESPONSE_BYTES;
 use super::peer_set::PeerSet;
 use super::{Manifest, Peers, Request, Response};
 use crate::history::{History, VerifiedBlock};
-use crate::outbox::{self, Boundaries, LaneLog, Mark};
+use crate::outbox::{self, Boundaries, LaneLog, LanePosition};
 use crate::snapshots::{Snapshots, WriteSpeed, check_version};
 use crate::volume::Volume;
 use crate::{Result, Store};
@@ -52,12 +52,12 @@ pub async fn restore(
         let lane = Lane { source, destination: LedgerId(destination) };
         restore_lane(&sources, store, &volume, lane, acknowledged, head)
     }));
-    let marks: Vec<_> = stream::iter(restores).buffered(IN_PARALLEL).try_collect().await?;
-    let Some(marks) = marks.into_iter().collect::<Option<Vec<_>>>() else {
+    let positions: Vec<_> = stream::iter(restores).buffered(IN_PARALLEL).try_collect().await?;
+    let Some(positions) = positions.into_iter().collect::<Option<Vec<_>>>() else {
         return store.next_generation().map(|_| None);
     };
     History::write_segment(&volume, &[tip])?;
-    Snapshots::open(volume.clone())?.save(&manifest, &state, &marks, WriteSpeed::Full)?;
+    Snapshots::open(volume.clone())?.save(&manifest, &state, &positions, WriteSpeed::Full)?;
     store.install(volume)
 }
 
@@ -97,24 +97,24 @@ async fn restore_lane(
     lane: Lane,
     acknowledged: u64,
     head: &TreeHead,
-) -> Result<Option<Mark>> {
+) -> Result<Option<LanePosition>> {
     let mut next = outbox::first_needed(acknowledged, head.size);
-    let (mut log, mut mark) = (None, Mark::at(lane, Frontier::new()));
+    let (mut log, mut position) = (None, LanePosition::at(lane, Frontier::new()));
     while next < head.size {
-        let Some((before, excerpt)) = fetch_messages(sources, lane, next, head).await else {
+        let Some((before, proven)) = fetch_messages(sources, lane, next, head).await else {
             return Ok(None);
         };
         let log = match &mut log {
             Some(log) => log,
             None => {
-                let start = Mark::at(lane, before);
+                let start = LanePosition::at(lane, before);
                 log.insert(LaneLog::open(volume.clone(), store.options.segment_bytes, start)?)
             }
         };
-        log.append(&excerpt.messages, Boundaries::Unknown)?;
-        (next, mark) = (excerpt.messages.end().0, log.sync()?);
+        log.append(&proven.messages, Boundaries::Unknown)?;
+        (next, position) = (proven.messages.end().0, log.sync()?);
     }
-    Ok(Some(mark))
+    Ok(Some(position))
 }
 
 /// Fetches and verifies messages from `first` on, and returns them with the tree's frontier before
@@ -126,15 +126,15 @@ async fn fetch_messages(
     head: &TreeHead,
 ) -> Option<(Frontier, BatchWithProof)> {
     let verify = |response| {
-        let Response::Excerpt(excerpt) = response else { return None };
-        let run = &excerpt.messages;
+        let Response::Messages(proven) = response else { return None };
+        let batch = &proven.messages;
         // A response must be full, or a peer could stall the sync by sending a few valid messages
         // at a time.
         let is_full =
-            run.end().0 == head.size || run.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
-        let fits = is_full && run.lane() == lane && run.first().0 == first;
-        (fits && excerpt.verify(head).is_ok()).then_some((excerpt.proof.frontier(first)?, excerpt))
+            batch.end().0 == head.size || batch.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
+        let fits = is_full && batch.lane() == lane && batch.first().0 == first;
+        (fits && proven.verify(head).is_ok()).then_some((proven.proof.frontier(first)?, proven))
     };
     let range = Sequence(first)..Sequence(head.size);
-    sources.fetch(Request::Excerpt { destination: lane.destination, range }, verify).await
+    sources.fetch(Request::Messages { destination: lane.destination, range }, verify).await
 }

@@ -54,23 +54,23 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             let chunk = snapshot.map(|snapshot| snapshot.chunk(index)).transpose()?.flatten();
             Ok(chunk.map_or(Lookup::Pruned, |chunk| Lookup::Found(Response::Chunk(chunk))))
         })?,
-        Request::Excerpt { destination, ref range } => store
-            .excerpt(destination, range.clone(), range.end.0, RESPONSE_BYTES)?
-            .map(Response::Excerpt),
+        Request::Messages { destination, ref range } => store
+            .read_messages(destination, range.clone(), range.end.0, RESPONSE_BYTES)?
+            .map(Response::Messages),
         Request::Blocks { ref heights } => {
             let sealed = |height| {
                 // The events only save the requester work, so damage to them must not withhold the
                 // block.
-                let record = store.record(height).ok().and_then(Lookup::here);
+                let record = store.record(height).ok().and_then(Lookup::found);
                 // Their size must not withhold it either, so they are omitted above a third of the
                 // largest message.
-                let entries = record.map(|record| record.entries);
-                let entries =
-                    entries.filter(|it| it.to_bytes().len() <= 20 << 20).unwrap_or_default();
+                let events = record.map(|record| record.events);
+                let events =
+                    events.filter(|it| it.to_bytes().len() <= 20 << 20).unwrap_or_default();
                 store.finality(height)?.and_then(|finality| {
                     Ok(store.block_at(height)?.map(|block| HistoricBlock {
                         finality,
-                        entries,
+                        events,
                         block,
                     }))
                 })
@@ -94,10 +94,10 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
 
 fn read_historic_block(store: &Store, height: Height) -> Result<Lookup<HistoricBlock>> {
     store.record(height)?.and_then(|record| {
-        let (Some(finality), entries) = (record.finality, record.entries) else {
+        let (Some(finality), events) = (record.finality, record.events) else {
             return Ok(Lookup::NotYet);
         };
-        Ok(store.block_at(height)?.map(|block| HistoricBlock { finality, entries, block }))
+        Ok(store.block_at(height)?.map(|block| HistoricBlock { finality, events, block }))
     })
 }
 

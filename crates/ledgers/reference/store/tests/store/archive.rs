@@ -16,12 +16,12 @@ const LATER_MS: u64 = 100_000;
 /// invalid.
 fn proves(store: &Store, old: u64, new: u64) -> bool {
     let (old, new) = (head(old, PARTNER), head(new, PARTNER));
-    let proof = store.consistency(PARTNER, old.size, new.size).unwrap().here();
+    let proof = store.consistency(PARTNER, old.size, new.size).unwrap().found();
     proof.inspect(|proof| proof.verify(&old, &new).unwrap()).is_some()
 }
 
 fn assert_proves_all_without_the_first_message(store: &Store) {
-    let first = store.excerpt(PARTNER, Sequence(0)..Sequence(1), 1, 100).unwrap();
+    let first = store.read_messages(PARTNER, Sequence(0)..Sequence(1), 1, 100).unwrap();
     assert_eq!(first, Lookup::Pruned);
     for (old, new) in (1..=HEIGHTS).flat_map(|new| (1..=new).map(move |old| (old, new))) {
         assert!(proves(store, old, new), "from height {old} to {new}");

@@ -23,12 +23,12 @@ fn history(store: &Store, height: u64) -> Result<()> {
     let (step, oldest) = (step(height), store.oldest().0);
     let held = if height >= oldest { Lookup::Found(Height(height)) } else { Lookup::Pruned };
     assert_eq!(store.block_at(Height(height))?, held.map(|_| step.block.clone()));
-    let record = store.record(Height(height))?.map(|record| (record.finality, record.entries));
+    let record = store.record(Height(height))?.map(|record| (record.finality, record.events));
     assert_eq!(record, held.map(|_| (Some(step.finality.clone()), step.executed.events.clone())));
 
     let counted = if height > oldest || oldest == 1 { held } else { Lookup::Pruned };
-    for entry in &step.executed.events {
-        match entry {
+    for event in &step.executed.events {
+        match event {
             LedgerEvent::Transaction(TransactionEvent { account, nonce, id, .. }) => {
                 assert_eq!(store.find_transaction(*account, *nonce)?, held);
                 assert_eq!(store.find_transaction_id(id)?, held);
@@ -39,8 +39,11 @@ fn history(store: &Store, height: u64) -> Result<()> {
             _ => {}
         }
     }
-    for run in &step.executed.sent {
-        assert_eq!(store.find_sent(run.lane().destination, Sequence(run.end().0 - 1))?, counted);
+    for batch in &step.executed.sent {
+        assert_eq!(
+            store.find_sent(batch.lane().destination, Sequence(batch.end().0 - 1))?,
+            counted
+        );
     }
     Ok(())
 }
@@ -75,15 +78,19 @@ fn lane(store: &Store, to: LedgerId) -> Result<()> {
             Lookup::Found(proof) => proof.verify(&then, &tip).unwrap(),
             absent => assert!(absent == Lookup::Pruned && then.size < acknowledged),
         }
-        for run in step(height).executed.sent.iter().filter(|run| run.lane().destination == to) {
+        for batch in
+            step(height).executed.sent.iter().filter(|batch| batch.lane().destination == to)
+        {
             for under in [then, tip] {
-                match store.excerpt(to, run.range(), under.size, usize::MAX)? {
-                    Lookup::Found(excerpt) => {
-                        assert_eq!((&excerpt.messages, excerpt.verify(&under)), (run, Ok(())));
+                match store.read_messages(to, batch.range(), under.size, usize::MAX)? {
+                    Lookup::Found(proven) => {
+                        assert_eq!((&proven.messages, proven.verify(&under)), (batch, Ok(())));
                         begun = true;
                     }
                     absent => {
-                        assert!(absent == Lookup::Pruned && !begun && run.first().0 < acknowledged)
+                        assert!(
+                            absent == Lookup::Pruned && !begun && batch.first().0 < acknowledged
+                        )
                     }
                 }
             }

@@ -57,7 +57,7 @@ pub fn start(disk: &(impl Disk + Clone + 'static)) -> Result<Store> {
     let store = Store::open(Arc::new(disk.clone()), options())?;
     let snapshot = store.latest_snapshot()?;
     for height in snapshot.map_or(0, |(height, _)| height.0) + 1..=store.committed().0 {
-        assert_eq!(store.block_at(Height(height))?.here().unwrap(), step(height).block);
+        assert_eq!(store.block_at(Height(height))?.found().unwrap(), step(height).block);
         store.commit(&step(height).executed)?;
     }
     for height in store.first_unsealed().0..=store.committed().0 {
@@ -70,7 +70,7 @@ pub fn start(disk: &(impl Disk + Clone + 'static)) -> Result<Store> {
 pub fn play(store: &Store, to: u64) -> Result<()> {
     for height in store.committed().0 + 1..=to {
         let Step { block, executed, finality, snapshot } = step(height);
-        store.keep_block(block)?;
+        store.persist_block(block)?;
         store.commit(executed)?;
         store.seal(finality)?;
         snapshot.iter().try_for_each(|state| store.save_snapshot(block.height, state.clone()))?;
@@ -136,9 +136,10 @@ impl Ledger {
         };
 
         let executed = self.state.execute(&block, &mut UncachedVerifier);
-        for run in &executed.sent {
-            run.leaf_hashes()
-                .for_each(|leaf| self.trees[run.lane().destination.index()].append(leaf));
+        for batch in &executed.sent {
+            batch
+                .leaf_hashes()
+                .for_each(|leaf| self.trees[batch.lane().destination.index()].append(leaf));
         }
         self.sent = executed.sent.clone();
         let finality = finalize(&executed.header);
@@ -148,9 +149,9 @@ impl Ledger {
 
     /// A delivery of the messages that the last block sent to ledger `to`.
     fn delivery(&self, to: LedgerId) -> Option<Delivery> {
-        let run = self.sent.iter().find(|run| run.lane().destination == to)?.clone();
+        let batch = self.sent.iter().find(|batch| batch.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];
         let certificate = certify(&self.state.header().checkpoint(), &GENESIS.committee);
-        Some(Delivery { certificate, batch: BatchWithProof::build(tree, run, tree.size())? })
+        Some(Delivery { certificate, batch: BatchWithProof::build(tree, batch, tree.size())? })
     }
 }

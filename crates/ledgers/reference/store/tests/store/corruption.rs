@@ -48,7 +48,7 @@ fn damage_before_a_later_write_is_not_taken_for_a_torn_tail() {
 #[test]
 fn damage_in_the_middle_of_the_newest_file_is_not_taken_for_a_torn_tail() {
     let ((unsettled, store), (committed, _)) = (played(0), played(3));
-    (1..=3).for_each(|height| store.keep_block(&step(height).block).unwrap());
+    (1..=3).for_each(|height| store.persist_block(&step(height).block).unwrap());
     for (disk, kind) in [(unsettled, "blocks"), (committed, "history")] {
         let name = disk.list().unwrap().into_iter().rfind(|name| name.starts_with(kind)).unwrap();
         let middle = disk.contents(&name).unwrap().len() * 2 / 5;
@@ -106,7 +106,7 @@ fn corruption_found_by_a_reader_stops_the_writer() {
     let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("blocks")).unwrap();
     disk.damage(&name, |bytes| bytes[99] ^= 1);
     assert!(store.block_at(Height(1)).is_err_and(|error| error.is_corruption()));
-    assert!(matches!(store.keep_block(&step(21).block), Err(Error::Poisoned { .. })));
+    assert!(matches!(store.persist_block(&step(21).block), Err(Error::Poisoned { .. })));
 }
 
 #[test]
@@ -174,9 +174,9 @@ fn a_second_quarantine_keeps_the_first_and_both_stay_until_they_are_replaced() {
 #[test]
 fn a_block_that_was_voted_for_survives_a_quarantine() {
     let (disk, store) = played(12);
-    store.keep_block(&step(13).block).unwrap();
+    store.persist_block(&step(13).block).unwrap();
     Store::quarantine(&disk).unwrap();
-    assert_eq!(start(&disk).unwrap().unsettled_blocks().unwrap(), [step(13).block.clone()]);
+    assert_eq!(start(&disk).unwrap().uncommitted_blocks().unwrap(), [step(13).block.clone()]);
 }
 
 #[test]

@@ -21,7 +21,7 @@ impl Confirmed {
     fn work(&mut self, store: &Store) -> Result<()> {
         for height in store.committed().0 + 1..=LAST {
             let Step { block, executed, finality, snapshot } = step(height);
-            store.keep_block(block)?;
+            store.persist_block(block)?;
             self.kept = height;
             store.commit(executed)?;
             self.committed = height;
@@ -42,10 +42,10 @@ impl Confirmed {
         assert!(store.committed().0 >= self.committed);
         assert!(store.latest_snapshot().unwrap().map(|(height, _)| height) >= self.snapshot);
         if let Some(height) = store.snapshot_height() {
-            assert!(store.finality(height).unwrap().here().is_some());
+            assert!(store.finality(height).unwrap().found().is_some());
         }
         if self.kept > store.committed().0 {
-            assert!(store.unsettled_blocks().unwrap().contains(&step(self.kept).block));
+            assert!(store.uncommitted_blocks().unwrap().contains(&step(self.kept).block));
         }
         audit(&store).unwrap();
         store
@@ -60,7 +60,7 @@ fn at_every_step(fault: Fault, aftermath: impl Fn(u64, &MemoryDisk, &mut Confirm
             let Err(error) = promised.work(&store) else { return assert!(disk.operations() <= at) };
             assert!(matches!(error, Error::Disk { .. }), "{error}");
             let before = disk.operations();
-            let later = store.keep_block(&step(LAST).block);
+            let later = store.persist_block(&step(LAST).block);
             assert!(
                 matches!(later, Err(Error::Poisoned { cause, .. }) if cause == error.to_string())
             );
@@ -96,7 +96,8 @@ fn what_a_killed_process_left_unsynced_is_durable_once_it_is_shown() {
         disk.restart();
         let store = start(disk).unwrap();
         promised.committed = store.committed().0;
-        promised.kept = store.unsettled_blocks().unwrap().last().map_or(0, |block| block.height.0);
+        promised.kept =
+            store.uncommitted_blocks().unwrap().last().map_or(0, |block| block.height.0);
         disk.crash(at);
     });
 }

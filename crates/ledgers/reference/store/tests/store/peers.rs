@@ -55,18 +55,20 @@ impl Peers for ThreePeers<'_> {
             (Behaviour::InflatesClaims, ..) => response = Response::History(Vec::new()),
             (
                 Behaviour::SendsOneAtATime,
-                Response::Excerpt(excerpt),
-                Request::Excerpt { destination, range },
+                Response::Messages(proven),
+                Request::Messages { destination, range },
             ) => {
-                *excerpt =
-                    store.excerpt(destination, range.clone(), range.end.0, 1).unwrap().here()?;
+                *proven = store
+                    .read_messages(destination, range.clone(), range.end.0, 1)
+                    .unwrap()
+                    .found()?;
             }
             (Behaviour::AltersBodies, Response::History(heights), _) => {
                 heights.iter_mut().flat_map(|past| &mut past.block.items).for_each(alter_bodies);
             }
             (Behaviour::OmitsEvents, Response::History(heights), _) => {
-                let is_shown = |entry: &LedgerEvent| !matches!(entry, LedgerEvent::Applied(_));
-                heights.iter_mut().for_each(|past| past.entries.retain(is_shown));
+                let is_shown = |event: &LedgerEvent| !matches!(event, LedgerEvent::Applied(_));
+                heights.iter_mut().for_each(|past| past.events.retain(is_shown));
             }
             _ => {}
         }
@@ -83,9 +85,9 @@ fn alter_bodies(item: &mut Item) {
     if let Item::Submission(submission) = item
         && let Submission::Delivery(delivery) = &mut **submission
     {
-        let run = &mut delivery.batch.messages;
-        let mut packed = run.packed().to_vec();
+        let batch = &mut delivery.batch.messages;
+        let mut packed = batch.packed().to_vec();
         packed[4] ^= 1;
-        *run = MessageBatch::from_packed(run.lane(), run.first(), packed.into()).unwrap();
+        *batch = MessageBatch::from_packed(batch.lane(), batch.first(), packed.into()).unwrap();
     }
 }

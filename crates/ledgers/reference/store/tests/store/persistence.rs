@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_ledger_state::{AccountId, Block};
-use tidewater_ledger_store::{Error, Folder, Lookup, MemoryDisk, Options, Store};
+use tidewater_ledger_store::{Directory, Error, Lookup, MemoryDisk, Options, Store};
 use tidewater_protocol::{Digest, Height, LedgerId, NetworkId, Sequence};
 
 use crate::audit::audit;
@@ -32,7 +32,7 @@ fn recent_blocks_are_found_by_digest_after_a_restart_whichever_file_they_are_in(
 fn a_real_directory_persists_the_store_and_admits_one_process() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("data/store");
-    let open = || Store::open(Arc::new(Folder::open(&path)?), options());
+    let open = || Store::open(Arc::new(Directory::open(&path)?), options());
     let store = open().unwrap();
     play(&store, 20).unwrap();
     assert!(matches!(open(), Err(Error::Locked { .. })));
@@ -56,13 +56,13 @@ fn another_networks_or_ledgers_folder_is_refused_untouched() {
 fn blocks_that_never_became_final_are_kept_until_their_height_is_committed() {
     let (disk, store) = played(5);
     let rivals: Vec<_> = (1..40).map(|view| Block { view, ..step(6).block.clone() }).collect();
-    rivals.iter().for_each(|rival| store.keep_block(rival).unwrap());
+    rivals.iter().for_each(|rival| store.persist_block(rival).unwrap());
     disk.crash(0);
     let store = start(&disk).unwrap();
-    assert_eq!(store.unsettled_blocks().unwrap().len(), rivals.len());
+    assert_eq!(store.uncommitted_blocks().unwrap().len(), rivals.len());
     assert_eq!(store.block(&rivals[0].digest()).unwrap().as_ref(), rivals.first());
     play(&store, 6).unwrap();
-    assert_eq!(store.unsettled_blocks().unwrap(), []);
+    assert_eq!(store.uncommitted_blocks().unwrap(), []);
     audit(&store).unwrap();
 }
 
@@ -73,8 +73,8 @@ fn a_block_and_a_commit_cost_one_write_and_one_sync_each_and_a_duplicate_none() 
     let store = Store::open(Arc::new(disk.clone()), roomy).unwrap();
     play(&store, 4).unwrap();
     let before = disk.operations();
-    store.keep_blocks((5..9).map(|height| &step(height).block)).unwrap();
-    store.keep_block(&step(5).block).unwrap();
+    store.persist_blocks((5..9).map(|height| &step(height).block)).unwrap();
+    store.persist_block(&step(5).block).unwrap();
     assert_eq!(disk.operations(), before + 2);
     let mut quiet = step(5).executed.clone();
     quiet.sent.clear();
@@ -87,7 +87,7 @@ fn a_commit_needs_its_block_its_parent_and_its_replay() {
     let (disk, store) = played(12);
     let is_early =
         |height| matches!(store.commit(&step(height).executed), Err(Error::OutOfOrder { .. }));
-    store.keep_block(&step(14).block).unwrap();
+    store.persist_block(&step(14).block).unwrap();
     assert!(is_early(13) && is_early(14));
     assert!(matches!(store.seal(&step(13).finality), Err(Error::OutOfOrder { .. })));
     let mut other = step(12).executed.clone();
@@ -103,7 +103,7 @@ fn a_commit_needs_its_block_its_parent_and_its_replay() {
 fn seals_may_come_late_and_in_any_order() {
     let disk = MemoryDisk::new();
     let store = start(&disk).unwrap();
-    store.keep_blocks((1..=9).map(|height| &step(height).block)).unwrap();
+    store.persist_blocks((1..=9).map(|height| &step(height).block)).unwrap();
     store.commit_all((1..=4).map(|height| &step(height).executed), &Default::default()).unwrap();
     store.commit_all((3..=8).map(|height| &step(height).executed), &Default::default()).unwrap();
     [8, 2, 1, 4, 2].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());

@@ -17,13 +17,13 @@ fn a_read_of_messages_respects_its_byte_limit_and_accepts_any_range() {
     disk.restart();
     let (store, tip) = (start(&disk).unwrap(), head(HEIGHTS, PARTNER));
     let read = |start, end, size, bytes| {
-        store.excerpt(PARTNER, Sequence(start)..Sequence(end), size, bytes)
+        store.read_messages(PARTNER, Sequence(start)..Sequence(end), size, bytes)
     };
     for (start, bytes) in [(0, 0), (63, 100), (64, 5_000), (1_000, 20_000)] {
-        let excerpt = read(start, u64::MAX, tip.size, bytes).unwrap().here().unwrap();
-        let length = excerpt.messages.packed().len();
-        assert!(excerpt.messages.len() == 1 || length <= bytes && length + 100 > bytes);
-        excerpt.verify(&tip).unwrap();
+        let proven = read(start, u64::MAX, tip.size, bytes).unwrap().found().unwrap();
+        let length = proven.messages.packed().len();
+        assert!(proven.messages.len() == 1 || length <= bytes && length + 100 > bytes);
+        proven.verify(&tip).unwrap();
     }
     for (start, end, size) in [(5, 5, 9), (9, 5, 9), (9, 10, 9), (0, 1, u64::MAX), (u64::MAX, 0, 0)]
     {
@@ -38,12 +38,16 @@ fn readers_that_race_with_pruning_get_the_truth_or_pruned() {
     let (store, done) = (&start(&MemoryDisk::new()).unwrap(), &AtomicBool::new(false));
     let read = move || {
         for height in (1..=HEIGHTS).cycle().take_while(|_| !done.load(Ordering::Relaxed)) {
-            let block = store.block_at(Height(height)).unwrap().here();
+            let block = store.block_at(Height(height)).unwrap().found();
             assert!(block.is_none_or(|block| block == step(height).block));
             let tip = head(height, PARTNER);
-            let excerpt =
-                store.excerpt(PARTNER, Sequence(tip.size / 2)..Sequence(tip.size), tip.size, 999);
-            assert!(excerpt.unwrap().here().is_none_or(|excerpt| excerpt.verify(&tip).is_ok()));
+            let proven = store.read_messages(
+                PARTNER,
+                Sequence(tip.size / 2)..Sequence(tip.size),
+                tip.size,
+                999,
+            );
+            assert!(proven.unwrap().found().is_none_or(|proven| proven.verify(&tip).is_ok()));
         }
     };
     std::thread::scope(|scope| {
@@ -88,7 +92,7 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
             burned: vec![],
         };
         executed.events.push(LedgerEvent::Applied(applied));
-        store.keep_block(&block).and(store.commit(&executed)).unwrap();
+        store.persist_block(&block).and(store.commit(&executed)).unwrap();
 
         for sequence in 0..200 {
             let expected =
@@ -103,19 +107,19 @@ fn a_backlog_larger_than_the_memory_for_it_is_proven_across_disk_and_memory() {
     let (_, store) = played(0);
     let (lane, mut tree) = (Lane { source: LedgerId(0), destination: STUCK }, Frontier::new());
     let mut executed = step(1).executed.clone();
-    let mut run = MessageBatchBuilder::new(lane, Sequence(0));
-    (0..700_usize).for_each(|n| _ = run.push(&vec![n as u8; n * 97 % MAX_BODY]));
-    let run = run.finish();
-    run.leaf_hashes().for_each(|leaf| tree.append(leaf));
-    (executed.sent, executed.header.outbound[STUCK.index()]) = (vec![run], tree.head());
-    store.keep_block(&step(1).block).and(store.commit(&executed)).unwrap();
+    let mut batch = MessageBatchBuilder::new(lane, Sequence(0));
+    (0..700_usize).for_each(|n| _ = batch.push(&vec![n as u8; n * 97 % MAX_BODY]));
+    let batch = batch.finish();
+    batch.leaf_hashes().for_each(|leaf| tree.append(leaf));
+    (executed.sent, executed.header.outbound[STUCK.index()]) = (vec![batch], tree.head());
+    store.persist_block(&step(1).block).and(store.commit(&executed)).unwrap();
 
     let mut next = Sequence(0);
-    while let Lookup::Found(excerpt) =
-        store.excerpt(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
+    while let Lookup::Found(proven) =
+        store.read_messages(STUCK, next..Sequence(700), 700, 3 << 20).unwrap()
     {
-        assert_eq!((excerpt.messages.first(), excerpt.verify(&tree.head())), (next, Ok(())));
-        next = excerpt.messages.end();
+        assert_eq!((proven.messages.first(), proven.verify(&tree.head())), (next, Ok(())));
+        next = proven.messages.end();
     }
     assert_eq!(next, Sequence(700));
 }

@@ -8,7 +8,7 @@ use crate::audit::audit;
 use crate::chain::*;
 
 fn holds_first_message(store: &Store, to: tidewater_protocol::LedgerId) -> bool {
-    store.excerpt(to, Sequence(0)..Sequence(1), 1, 100).unwrap() != Lookup::Pruned
+    store.read_messages(to, Sequence(0)..Sequence(1), 1, 100).unwrap() != Lookup::Pruned
 }
 
 #[test]
@@ -41,7 +41,9 @@ fn what_the_older_snapshot_needs_outlives_the_retention() {
     assert!((Height(45)..=Height(50)).contains(&store.oldest()));
     let first = Sequence(step(50).executed.acknowledged[PARTNER.index()]);
     let size = head(50, PARTNER).size;
-    assert!(store.excerpt(PARTNER, first..first.next(), size, 100).unwrap().here().is_some());
+    assert!(
+        store.read_messages(PARTNER, first..first.next(), size, 100).unwrap().found().is_some()
+    );
 
     let (_, young) = played(9);
     young.prune(u64::MAX, &[]).unwrap();

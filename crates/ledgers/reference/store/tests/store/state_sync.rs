@@ -74,13 +74,13 @@ fn peers_a_snapshot_apart_agree_on_the_one_they_share() {
 #[test]
 fn a_restore_keeps_unsettled_blocks_and_clears_the_old_state_away() {
     let (pruned_store, (disk, store)) = (pruned_store(), played(15));
-    store.keep_block(&step(51).block).unwrap();
+    store.persist_block(&step(51).block).unwrap();
     recover(&store, &ThreePeers::new(&pruned_store, [Honest; 3])).unwrap();
     (0..30).for_each(|_| store.prune(0, &[]).unwrap());
     assert!(!disk.list().unwrap().iter().any(|name| name.starts_with("history-1-")));
     disk.crash(0);
     let store = start(&disk).unwrap();
-    assert_eq!(store.unsettled_blocks().unwrap(), [step(51).block.clone()]);
+    assert_eq!(store.uncommitted_blocks().unwrap(), [step(51).block.clone()]);
     assert_eq!(store.block(&step(50).block.digest()).unwrap(), Some(step(50).block.clone()));
 }
 
@@ -135,12 +135,15 @@ fn backfill_asks_nothing_once_it_has_reached_the_retention() {
 #[test]
 fn sealed_blocks_are_served_upwards_and_absurd_requests_are_answered() {
     let pruned_store = pruned_store();
-    pruned_store.keep_block(&step(56).block).and(pruned_store.commit(&step(56).executed)).unwrap();
+    pruned_store
+        .persist_block(&step(56).block)
+        .and(pruned_store.commit(&step(56).executed))
+        .unwrap();
     let ask = |request| serve(&pruned_store, &request).unwrap();
     let ask_blocks = |start, end| ask(Request::Blocks { heights: Height(start)..Height(end) });
     assert!(matches!(ask_blocks(53, 55), Response::Blocks(blocks) if blocks.len() == 2));
     let Response::Blocks(blocks) = ask_blocks(53, u64::MAX) else { panic!() };
-    assert!(blocks.iter().zip(53..).all(|(past, h)| past.entries == step(h).executed.events));
+    assert!(blocks.iter().zip(53..).all(|(past, h)| past.events == step(h).executed.events));
     let blocks = Vec::from_iter(blocks.into_iter().map(|past| (past.finality, past.block)));
     assert_eq!(blocks, [53, 54, 55].map(|h| (step(h).finality.clone(), step(h).block.clone())));
     assert!(matches!(ask_blocks(0, u64::MAX), Response::Pruned));

@@ -1,4 +1,5 @@
-//! Applies the validators' clocks and reports, which [`tidewater_server::poll_validators`] collects.
+//! Applies the validators' clock readings and reports, which [`tidewater_server::poll_validators`]
+//! collects.
 
 use std::sync::Arc;
 
@@ -12,17 +13,17 @@ use tidewater_server::restore_check::{self, HeaderId, Report, RestoreCheck};
 use crate::execution::candidate::{Candidate, era_after};
 use crate::replica::Replica;
 
-/// What a replica has learnt from the validators.
+/// The result of the restore check, which the rejoin protocol reads.
 #[derive(Clone, Debug, Default)]
-pub struct Findings {
+pub struct RestoreFindings {
     pub check: RestoreCheck,
-    /// The era of a governance recovery that waits in the pool, and after which the check passes.
+    /// The era of a governance recovery in the mempool, if the check would pass after it.
     pub recovery: Option<Era>,
 }
 
 pub struct ReportListener {
     pub replica: Replica,
-    pub findings: Arc<Mutex<Findings>>,
+    pub findings: Arc<Mutex<RestoreFindings>>,
 }
 
 impl PollListener for ReportListener {
@@ -39,35 +40,35 @@ impl PollListener for ReportListener {
     }
 
     fn on_reports(&self, reports: &[Report], quorum: usize) {
-        let Self { replica: node, findings } = self;
-        let has = |id: HeaderId| match node.ledger.store.header(id.height) {
+        let Self { replica, findings } = self;
+        let has = |id: HeaderId| match replica.ledger.store.header(id.height) {
             Ok(Lookup::Found(header)) => header.digest() == id.digest,
             Ok(Lookup::Pruned) => true,
             Ok(Lookup::NotYet) => false,
             Err(error) => {
-                node.ledger.fail(error);
+                replica.ledger.fail(error);
                 false
             }
         };
         let check_in = |era| restore_check::check(reports.iter(), quorum, era, has);
-        let era = node.ledger.state.read().header().era;
+        let era = replica.ledger.state.read().header().era;
         let check = check_in(era);
         let passes =
             |later: &Era| *later > era && matches!(check_in(*later), RestoreCheck::Current);
-        let recovery = era_after_waiting_submissions(node).filter(passes);
+        let recovery = era_after_waiting_submissions(replica).filter(passes);
         let mut findings = findings.lock();
         (findings.check, findings.recovery) = (check, recovery);
     }
 }
 
-/// The era of the next header, if its block held the recovery that is in the pool.
-fn era_after_waiting_submissions(node: &Replica) -> Option<Era> {
+/// The era of the next header, if its block held the governance recovery that is in the mempool.
+fn era_after_waiting_submissions(replica: &Replica) -> Option<Era> {
     let items =
-        Vec::from_iter(node.mempool.lock().submissions.recoveries().cloned().map(Item::from));
-    let parent = node.progress.executed();
-    let (height, time_ms) = (parent.height.next(), node.clock.time_ms().max(parent.time_ms));
+        Vec::from_iter(replica.mempool.lock().submissions.recoveries().cloned().map(Item::from));
+    let parent = replica.progress.executed();
+    let (height, time_ms) = (parent.height.next(), replica.clock.time_ms().max(parent.time_ms));
     let block = Block { parent: parent.digest, height, time_ms, items, ..Block::default() };
     let candidate =
-        Candidate::new(&node.mempool, Some(block).filter(|it| !it.items.is_empty())?).ok()?;
-    era_after(&node.ledger, &node.mempool, [&candidate])
+        Candidate::new(&replica.mempool, Some(block).filter(|it| !it.items.is_empty())?).ok()?;
+    era_after(&replica.ledger, &replica.mempool, [&candidate])
 }
