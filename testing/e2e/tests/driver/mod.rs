@@ -99,9 +99,15 @@ impl Workspace {
     }
 
     /// Repeats a command until `key` in its result is `expected`.
+    #[track_caller]
     pub fn wait_for(&self, line: &str, key: &str, expected: impl Into<Value>) {
         let expected = Some(expected.into());
-        eventually(|| self.attempt(line).1.pointer(key) == expected.as_ref());
+        let mut last = Value::Null;
+        let held = holds_in_time(|| {
+            last = self.attempt(line).1;
+            last.pointer(key) == expected.as_ref()
+        });
+        assert!(held, "`{line}` never gave {expected:?} at {key}. Its last result: {last}");
     }
 
     /// The value of a node's metric that has no labels, if the node answers.
@@ -167,10 +173,17 @@ pub fn is_alive(pid: u64) -> bool {
 }
 
 #[track_caller]
-pub fn eventually(mut claim: impl FnMut() -> bool) {
+pub fn eventually(claim: impl FnMut() -> bool) {
+    assert!(holds_in_time(claim), "the condition did not hold before the timeout");
+}
+
+fn holds_in_time(mut claim: impl FnMut() -> bool) -> bool {
     let deadline = Instant::now() + TIMEOUT;
     while !claim() {
-        assert!(Instant::now() < deadline, "the condition did not hold before the timeout");
+        if Instant::now() >= deadline {
+            return false;
+        }
         std::thread::sleep(Duration::from_millis(100));
     }
+    true
 }
