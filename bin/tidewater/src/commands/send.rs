@@ -83,7 +83,7 @@ struct SendArgs {
     #[arg(long, display_order = 10)]
     wait: bool,
 
-    /// Fail and refund the message unless it is applied within this time
+    /// Have the message refused and refunded unless it is applied within this time
     #[arg(long, value_name = "SECONDS", value_parser = seconds, display_order = 11)]
     expires_in: Option<Duration>,
 }
