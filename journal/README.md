@@ -173,3 +173,4 @@ Each begins with a summary.
 | [Why fewer rules did not give fewer lines](size-after-fewer-rules.md) | current |
 | [Two binaries](two-binaries.md) | current |
 | [The host: what a ledger embeds](host.md) | current |
+| [The server and the connector: how any ledger is served and reached](server-and-connector.md) | current |

@@ -1,5 +1,5 @@
-//! Measures the transport on loopback, both ends on one thread: what `journal/transport.md` quotes.
-//! Run it with `cargo run --release -p tidewater-wire --example link_costs`, on Linux.
+//! Measures the transport on loopback, with both ends on one thread, for `journal/transport.md`.
+//! Run it with `cargo run --release -p tidewater-ledger-rpc --example link_costs`, on Linux.
 
 use std::{
     error::Error,
@@ -34,7 +34,7 @@ fn cpu_time() -> Result<Duration> {
 }
 
 /// The CPU that one connection to `address` takes in a second, when there is nothing to send.
-async fn upkeep(address: &str) -> Result<Duration> {
+async fn idle_cost(address: &str) -> Result<Duration> {
     let dialer = Dialer::new(&key(1));
     let _meshes = Vec::from_iter((0..MESHES).map(|_| Mesh::start(&dialer, peers(address), 1)));
     tokio::time::sleep(Duration::from_secs(2)).await;
@@ -63,7 +63,7 @@ async fn main() -> Result<()> {
         let rate = size as f64 / each.as_secs_f64() / 1e6;
         println!("a frame of {size} bytes, alone: {each:.1?}, or {rate:.0} MB/s");
     }
-    println!("an idle connection: {:.1?} of CPU a second", upkeep(&address).await?);
-    println!("calling a dead peer: {:.1?} of CPU a second", upkeep("127.0.0.1:1").await?);
+    println!("an idle connection: {:.1?} of CPU a second", idle_cost(&address).await?);
+    println!("calling a dead peer: {:.1?} of CPU a second", idle_cost("127.0.0.1:1").await?);
     Ok(())
 }

@@ -1,6 +1,8 @@
-//! One-way links among a ledger's replicas. A frame that arrives was sent by the peer that it names.
+//! Authenticated one-way links between a ledger's replicas.
+//!
 //! Frames of one class to one peer keep their order, but are lost when a link is down or too slow.
-//! Each peer has one place in the line for the inbox, so no frame waits behind another peer's flood.
+//! Each peer can have only one frame waiting for the inbox, so no frame waits behind another peer's
+//! flood.
 
 use std::sync::Arc;
 
@@ -22,14 +24,16 @@ use crate::pb::{
     peer_server::{Peer, PeerServer},
 };
 
-/// Bulk has its own connection, so that a vote never waits behind a block.
+/// A frame's priority. Bulk frames have their own connection, so that a vote never waits behind a
+/// block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// Small, and on the path to finality.
+    /// A small frame on the path to finality.
     Urgent,
-    /// Seldom needed. It goes with the next urgent frame, and costs no write of its own.
+    /// A frame that is seldom needed. It is piggybacked on the next urgent frame, and costs no
+    /// write of its own.
     Passenger,
-    /// Large, or in no hurry.
+    /// A frame that is large, or not urgent.
     Bulk,
 }
 
@@ -39,7 +43,7 @@ type Queues = [Arc<SendQueue<Frame>>; 2];
 /// The sending half of the links. They close when its last clone is dropped.
 #[derive(Clone)]
 pub struct Mesh {
-    /// By peer. We have no link to ourselves.
+    /// The queues to each peer. Our own index has none.
     queues: Arc<[Option<Queues>]>,
     throttle: Arc<[(VerifyingKey, CpuThrottle)]>,
     _links: Arc<JoinSet<()>>,
@@ -73,7 +77,7 @@ impl Mesh {
         (Self { queues, throttle, _links: Arc::new(links) }, arrivals, service)
     }
 
-    /// Each replica's turns on this thread, for [`serve_on`](tidewater_net::serve_on).
+    /// Returns each peer's CPU throttle, for [`serve_on`](tidewater_net::serve_on).
     pub fn throttles(&self) -> Vec<(VerifyingKey, CpuThrottle)> {
         self.throttle.to_vec()
     }
@@ -110,28 +114,29 @@ async fn carry(channel: Channel, queue: Arc<SendQueue<Frame>>) {
     while let Some(event) = link.next().await {
         if let StreamEvent::Lost(status) = event {
             tracing::trace!(peer, reason = status.message(), "no link");
-            // A peer that comes back needs what is current, and would only be held up by the rest.
+            // A peer that reconnects needs current frames, which the old ones would only delay.
             queue.clear();
         }
     }
 }
 
-/// The way into the inbox that all of one peer's calls share.
-type Place = Arc<Mutex<mpsc::Sender<(u16, Bytes)>>>;
+/// One peer's sender into the inbox, which all of its calls share.
+type PeerSender = Arc<Mutex<mpsc::Sender<(u16, Bytes)>>>;
 
 /// The receiving half of the links.
 pub struct MeshInlet {
-    peers: Vec<(VerifyingKey, Place)>,
+    peers: Vec<(VerifyingKey, PeerSender)>,
 }
 
 impl MeshInlet {
     fn new(
         peers: impl ExactSizeIterator<Item = VerifyingKey>,
     ) -> (Self, mpsc::Receiver<(u16, Bytes)>) {
-        // A peer that waits for its turn keeps the slot that it was given, so there is one for each.
+        // A throttled peer keeps the slot that it reserved, so the inbox has one slot for each
+        // peer.
         let (inbox, arrivals) = mpsc::channel(peers.len().max(1));
-        let place = |peer| (peer, Arc::new(Mutex::new(inbox.clone())));
-        (Self { peers: peers.map(place).collect() }, arrivals)
+        let sender = |peer| (peer, Arc::new(Mutex::new(inbox.clone())));
+        (Self { peers: peers.map(sender).collect() }, arrivals)
     }
 }
 
@@ -144,14 +149,14 @@ impl Peer for MeshInlet {
         request: Request<Streaming<Frame>>,
     ) -> Result<Response<Self::CarryStream>, Status> {
         let caller = Caller::of(&request).and_then(|caller| caller.identity);
-        let (peer, (_, place)) = (0..)
+        let (peer, (_, sender)) = (0..)
             .zip(&self.peers)
             .find(|(_, (identity, _))| Some(*identity) == caller)
             .ok_or_else(|| Status::permission_denied("only this ledger's replicas may call"))?;
-        let (mut frames, place) = (request.into_inner(), place.clone());
+        let (mut frames, sender) = (request.into_inner(), sender.clone());
         let receive = async move {
             while let Some(frame) = frames.message().await? {
-                if place.lock().await.send((peer, frame.payload)).await.is_err() {
+                if sender.lock().await.send((peer, frame.payload)).await.is_err() {
                     break;
                 }
             }
@@ -171,8 +176,8 @@ mod tests {
     fn a_peer_that_waits_for_its_turn_keeps_nobody_out_of_the_inbox() {
         let (inlet, mut arrivals) = MeshInlet::new((0..4).map(|key| VerifyingKey([key; 32])));
         let send = async |peer: u16| {
-            let (_, place) = &inlet.peers[usize::from(peer)];
-            place.lock().await.send((peer, Bytes::new())).await
+            let (_, sender) = &inlet.peers[usize::from(peer)];
+            sender.lock().await.send((peer, Bytes::new())).await
         };
         let mut flood = std::pin::pin!(async { while send(1).await.is_ok() {} });
         assert_eq!(flood.as_mut().now_or_never(), None);

@@ -34,7 +34,7 @@ struct Receiver {
 }
 
 impl Receiver {
-    /// Only the identities that `known` accepts have a ration of their own.
+    /// Starts the receiver. If `known`, it lists every key, and otherwise none.
     fn start(limits: Limits, known: bool) -> Self {
         let listener = listen(([127, 0, 0, 1], 0).into()).expect("a free port");
         let address = listener.local_addr().expect("an address").to_string();

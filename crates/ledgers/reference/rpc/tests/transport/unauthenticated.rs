@@ -1,4 +1,5 @@
-//! Whatever strangers open or leave half sent is rationed, and keeps nobody else out.
+//! Unauthenticated clients' connections and half-sent messages are limited, and keep nobody else
+//! out.
 
 use std::convert::Infallible;
 
@@ -31,8 +32,8 @@ fn part_of_a_frame(size: usize, sent: usize) -> Bytes {
     [0].into_iter().chain(prefix).chain(message.into_iter().take(sent)).collect()
 }
 
-/// Sends `start` and then nothing. What it returns ends when the squatter is thrown out.
-async fn squat(receiver: &Receiver, start: Bytes) -> impl Future<Output = ()> + use<> {
+/// Sends `start` and then nothing. The returned future completes when the connection is evicted.
+async fn send_and_stall(receiver: &Receiver, start: Bytes) -> impl Future<Output = ()> + use<> {
     let frames = stream::iter([Ok::<_, Infallible>(Frame::data(start))]).chain(stream::pending());
     let request = http::Request::post("/tidewater.v1.Peer/Carry")
         .header("content-type", "application/grpc")
@@ -47,9 +48,9 @@ async fn squat(receiver: &Receiver, start: Bytes) -> impl Future<Output = ()> + 
     }
 }
 
-async fn thrown_out(squatters: &mut JoinSet<()>, count: usize) {
+async fn wait_for_evictions(stalled: &mut JoinSet<()>, count: usize) {
     for _ in 0..count {
-        timeout(EVENTUALLY, squatters.join_next()).await.expect("a squatter stayed");
+        timeout(EVENTUALLY, stalled.join_next()).await.expect("a squatter stayed");
     }
 }
 
@@ -63,12 +64,12 @@ async fn handshakes_that_never_end_keep_nobody_out() {
     }
     let mesh = receiver.sender(&Dialer::new(&key(1)));
     receiver.hears(&mesh, "let in").await;
-    thrown_out(&mut idlers, 100).await;
+    wait_for_evictions(&mut idlers, 100).await;
 }
 
-/// The strangers' share is so small that their first handshake uses it up for hours.
+/// The public's CPU share is so small that its first handshake uses it up for hours.
 #[tokio::test]
-async fn a_node_connects_while_strangers_have_used_up_the_time_for_handshakes() {
+async fn a_node_connects_while_the_public_has_used_up_the_time_for_handshakes() {
     let mut receiver = Receiver::start(Limits { public_cores: 1e-9, ..TIGHT }, true);
     let mut strangers = JoinSet::new();
     for network in 1..=20 {
@@ -97,13 +98,13 @@ async fn idle_connections_from_many_addresses_do_not_keep_a_newcomer_out() {
 }
 
 #[tokio::test]
-async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
+async fn a_full_public_listener_makes_room_for_a_newcomer() {
     let mut receiver = Receiver::start(TIGHT, false);
-    let mut squatters = JoinSet::new();
+    let mut stalled = JoinSet::new();
     for _ in 0..40 {
-        squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 0)).await);
+        stalled.spawn(send_and_stall(&receiver, part_of_a_frame(500_000, 0)).await);
     }
-    thrown_out(&mut squatters, 40 - TIGHT.public.connections).await;
+    wait_for_evictions(&mut stalled, 40 - TIGHT.public.connections).await;
     let mesh = receiver.sender(&Dialer::new(&key(1)));
     receiver.hears(&mesh, "let in").await;
 }
@@ -111,30 +112,30 @@ async fn a_full_house_of_strangers_makes_room_for_a_newcomer() {
 #[tokio::test]
 async fn half_sent_messages_cost_their_senders_the_connection_and_nobody_else() {
     let mut receiver = Receiver::start(TIGHT, false);
-    let honest = squat(&receiver, part_of_a_frame(500_000, 100)).await;
+    let honest = send_and_stall(&receiver, part_of_a_frame(500_000, 100)).await;
     let mut bystander = JoinSet::new();
     bystander.spawn(honest);
-    let mut squatters = JoinSet::new();
+    let mut stalled = JoinSet::new();
     for _ in 0..5 {
-        squatters.spawn(squat(&receiver, part_of_a_frame(500_000, 400_000)).await);
+        stalled.spawn(send_and_stall(&receiver, part_of_a_frame(500_000, 400_000)).await);
     }
-    thrown_out(&mut squatters, 3).await;
+    wait_for_evictions(&mut stalled, 3).await;
     let mesh = receiver.sender(&Dialer::new(&key(1)));
     receiver.hears(&mesh, "let in").await;
     assert!(bystander.try_join_next().is_none());
 }
 
 #[tokio::test]
-async fn the_buffers_that_whole_messages_leave_behind_are_rationed_too() {
+async fn the_buffers_that_whole_messages_leave_behind_are_limited_too() {
     let receiver = Receiver::start(TIGHT, false);
-    let mut squatters = JoinSet::new();
+    let mut stalled = JoinSet::new();
     for _ in 0..5 {
-        squatters.spawn(squat(&receiver, part_of_a_frame(400_000, usize::MAX)).await);
+        stalled.spawn(send_and_stall(&receiver, part_of_a_frame(400_000, usize::MAX)).await);
     }
-    thrown_out(&mut squatters, 3).await;
+    wait_for_evictions(&mut stalled, 3).await;
 }
 
-/// Peer frames have no list, so this shows the count is made before decoding, whatever the message.
+/// Peer frames have no list, so this shows that fields are counted before decoding, in any message.
 #[tokio::test]
 async fn a_message_of_countless_empty_fields_is_refused_undecoded() {
     let receiver = Receiver::start(Limits::default(), true);
