@@ -17,30 +17,32 @@ use super::context::{Context, Event};
 use super::{evidence_submit, fork_detector::ForkDetector};
 use crate::timing::TIMERS;
 
+/// Aggregates the validators' votes, and forwards the resulting certificates, handovers and evidence.
 pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
     let sources = context.served.iter().map(|&it| context.source(it).clone()).collect();
-    let mut follower = subscribe(context.chain.clone(), dialer, sources);
-    let mut actions = FuturesUnordered::new();
+    let mut aggregator = subscribe(context.chain.clone(), dialer, sources);
+    let mut sends = FuturesUnordered::new();
     loop {
-        let finding = tokio::select! {
-            Some(()) = actions.next() => continue,
-            finding = follower.next() => finding,
+        let event = tokio::select! {
+            Some(()) = sends.next() => continue,
+            event = aggregator.next() => event,
         };
-        match finding {
+        match event {
             Some(AggregatorEvent::Certified(it)) => context.notify_both(Event::Certified(it)).await,
             Some(AggregatorEvent::Handover(handover)) => {
                 context.notify_scheduler(Event::Handover(Box::new(handover.clone()))).await;
                 let source = context.destination(handover.source());
-                actions.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
+                sends.push(source.submit(Submission::Handover(handover)).map(drop).boxed());
             }
             Some(AggregatorEvent::Evidence(it)) => {
-                actions.push(context.evidence.send(it).map(drop).boxed())
+                sends.push(context.evidence.send(it).map(drop).boxed())
             }
             None => return,
         }
     }
 }
 
+/// Forwards a source's checkpoints if it is served, and keeps its committee history up to date.
 pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
     let (shown, epochs) = watch::channel(Epoch(0));
     let view = &context.views[ledger.index()];
@@ -99,6 +101,7 @@ fn is_behind(history: &CommitteeHistory, shown: Epoch) -> bool {
     history.is_on_chain() && shown > history.oldest_active_epoch()
 }
 
+/// Forwards a destination's cursors and accepted certificates, and polls it for evidence.
 pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId) {
     let froze = Notify::new();
     let inbound = async {

@@ -384,9 +384,9 @@ fn a_forked_source_convicts_its_replicas_and_no_validator() {
 #[test]
 fn the_pool_takes_one_piece_for_a_validator_that_equivocates_at_every_height() {
     let (mut fixture, mut evidence_pool) = (Fixture::new(), EvidencePool::default());
-    for seat in [6, 6, 5, 6] {
+    for index in [6, 6, 5, 6] {
         let (forged, truth) = (fixture.forge(1, 0).checkpoint, fixture.cut(1).checkpoint());
-        let [a, b] = [forged, truth].map(|it| vote(&it, fixture.source.committee(), seat));
+        let [a, b] = [forged, truth].map(|it| vote(&it, fixture.source.committee(), index));
         let (evidence, verified) =
             Evidence::find(&fixture.net.genesis, a, b, Some(fixture.source.committee()), &[])
                 .unwrap();
@@ -440,11 +440,11 @@ fn the_largest_evidence_fits_in_a_submission() {
     // Each signer has a longest path of its own.
     let [first, second] = [1, 2].map(|time_ms| {
         let checkpoint = Checkpoint { time_ms, ..header.checkpoint() };
-        let votes = Vec::from_iter(largest.indices().map(|seat| {
-            let other = Checkpoint { height: Height(seat.0.into()), ..header.checkpoint() };
+        let votes = Vec::from_iter(largest.indices().map(|index| {
+            let other = Checkpoint { height: Height(index.0.into()), ..header.checkpoint() };
             let batch = [checkpoint.clone()].into_iter().chain(vec![other; MAX_BATCH - 1]);
-            let batch = Vec::from_iter(batch.map(|it| (it, seat)));
-            Vote::sign_batch(&batch, &testing::vote_key(seat.0)).swap_remove(0)
+            let batch = Vec::from_iter(batch.map(|it| (it, index)));
+            Vote::sign_batch(&batch, &testing::vote_key(index.0)).swap_remove(0)
         }));
         let votes = votes.iter().map(|vote| (vote.signer, &vote.signature));
         Certificate::from_votes(checkpoint, &largest, votes).unwrap()
