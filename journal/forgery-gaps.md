@@ -17,7 +17,7 @@ If it conflicts with no other certificate, only the source's header at its heigh
 | Scan the destination's blocks, as `68bfe55` did | It reaches back one retention. It compared only one head and one count, and to compare whole certificates it must fetch every block's body at each start of a relayer |
 | **Keep the last 64 certificates in the light client** | Chosen |
 
-A relayer reads the 64 when it starts and after an outage, so a running network pays only for the memory. By arithmetic that is about 300 KB for each lane with 40 validators.
+A relayer reads the 64 when it starts, after an outage, and once a minute. With 40 validators and 6 ledgers they add about 755 KB to a ledger's snapshot.
 They are part of the ledger's state, so they survive restarts and state sync. The snapshot's version is now 4.
 
 This is weaker than the scan in one way: a forger can push its certificate out with 64 true ones while no honest relayer runs. Any record of fixed size has that limit,
@@ -51,3 +51,11 @@ A guilty quorum that has also captured a ledger is not bounded by this.
 ## What was run
 
 Each of the four has a test on real processes: `replaced_forgery.rs` (two), `forged_acknowledgement.rs` and `endless_changes.rs`.
+With the fixes switched off, all four failed: the lanes never froze, the payment never arrived, and the relayer asked for 416 committee changes in three seconds.
+`recovery examine` now has a test in which a leader adds copies of a forged delivery with another era. It fails if the first copy is taken.
+
+The test of the replaced certificate then timed out once on a busy machine, and its log did not say where. We found two possible causes, and fixed both. The relayer read the recent certificates only once, so
+one failed call or one lagging replica could hide the forgery for good. It now tries again three seconds after a failure, and once a minute regardless. Those are two new timers, and they
+replace none, because the reply is too large to read every second. The test could also build a delivery from a header that did not yet hold its payment.
+
+The two tests in `long_chains.rs` stay ignored by default. They fail only if reading a chain takes longer than a timeout, and eight replicas must first do that same work, which is 13,000 pairings each.

@@ -61,6 +61,11 @@ pub struct Timers {
     /// vouched for. A captured destination can invent any number of keys, and each takes over a
     /// millisecond to check.
     pub new_key_pause: Duration,
+    /// How often each destination is asked for the certificates that it accepted last. The reply is large.
+    pub recent_certificates_poll: Duration,
+    /// How long a destination must be silent to count as an outage, and the pause after a failed
+    /// check of its recent certificates.
+    pub outage: Duration,
 }
 
 /// The values that every relayer uses.
@@ -87,5 +92,7 @@ pub const TIMERS: Timers = Timers {
     monitor_interval: Duration::from_millis(50),
     source_poll: Duration::from_millis(500),
     destination_poll: Duration::from_secs(1),
+    recent_certificates_poll: Duration::from_secs(60),
+    outage: Duration::from_secs(3),
     new_key_pause: Duration::from_millis(10),
 };

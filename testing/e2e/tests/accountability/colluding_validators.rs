@@ -75,8 +75,11 @@ impl ColludingValidators {
         let (committee, approvals) = (committee.clone(), Vec::new());
         let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
         (0..2).for_each(|index| recovery.approve(self.network.id(), index, &governor(0, index)));
-        self.upload(0, Submission::Recovery { recovery, lost: None }, || self.recovery().is_some());
-        let proof = self.recovery().unwrap();
+        // A read may fail on a busy machine, so the first proof that arrives is kept.
+        let proof = std::cell::OnceCell::new();
+        let took_effect = || self.recovery().map(|it| proof.set(it)).is_some();
+        self.upload(0, Submission::Recovery { recovery, lost: None }, took_effect);
+        let proof = proof.into_inner().unwrap();
         let sent = proof.signed_header.header.outbound[1];
         let resumption = Resumption::at(sent, ConsistencyProof::default(), Sequence(sent.size));
         let mut adoption = Adoption::new(LedgerId(1), proof, resumption);

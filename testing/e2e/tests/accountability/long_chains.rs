@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use tidewater_byzantine::forged_handover::attacker_key;
 use tidewater_protocol::*;
 
-use crate::byzantine_quorum::{Quorum, nowhere};
+use crate::byzantine_quorum::Quorum;
 use crate::colluding_validators::ColludingValidators;
 use crate::driver::Workspace;
 use crate::{THREE_LEDGERS, each, pay, start_relayer_on_an_empty_disk};
@@ -72,22 +72,9 @@ fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
 fn a_relayer_that_starts_watches_a_new_era_before_it_has_read_the_old_ones_handovers() {
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
-    let (dir, colluders) = (workspace.network_dir(), ColludingValidators::of(workspace));
+    let colluders = ColludingValidators::of(workspace);
     let founders = make_chain(workspace, &colluders);
-    let governor = |ledger, index| dir.faucet().unwrap().governor(LedgerId(ledger), index);
-
-    let (source, era, epoch) = (LedgerId(0), Era(1), Epoch(HANDOVERS as u64));
-    let (committee, addresses) = (founders.committee.clone(), nowhere(&founders.committee));
-    let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals: Vec::new() };
-    (0..2).for_each(|index| recovery.approve(dir.network().id(), index, &governor(0, index)));
-    let order = Submission::Recovery { recovery, lost: None };
-    colluders.upload(0, order, || colluders.recovery().is_some());
-    let proof = colluders.recovery().unwrap();
-    let sent = proof.signed_header.header.outbound[1];
-    let resumption = Resumption::at(sent, ConsistencyProof::default(), Sequence(1));
-    let mut adoption = Adoption::new(LedgerId(1), proof, resumption);
-    (0..2).for_each(|index| adoption.approve(index, &governor(1, index)));
-    colluders.show_until_accepted(&Submission::Adoption(adoption));
+    colluders.recover(workspace, &founders.committee, Epoch(HANDOVERS as u64));
 
     colluders.show_until_accepted(&colluders.forged_delivery(&colluders.truth()));
     workspace.wait_for("lanes", "/lanes/0/applied", 2);

@@ -4,7 +4,7 @@ use tidewater_protocol::*;
 
 use crate::byzantine_quorum::Quorum;
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::Workspace;
+use crate::driver::{Workspace, eventually};
 use crate::{THREE_LEDGERS, pay, start_relayer_on_an_empty_disk};
 
 /// The two certificates do not conflict, so only the source's header at the first one's height refutes it.
@@ -17,6 +17,8 @@ fn a_false_certificate_over_true_messages_freezes_the_lane_after_true_ones_have_
     let colluders = ColludingValidators::of(workspace);
     for applied in 2..6 {
         pay(workspace, 0, 1, 10, "");
+        // The newest header that a quorum reports may not yet hold the payment.
+        eventually(|| colluders.truth().outbound[1].size == applied);
         let mut checkpoint = colluders.truth();
         if applied == 2 {
             checkpoint.block = Digest::of(b"another");

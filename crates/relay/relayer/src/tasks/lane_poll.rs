@@ -13,7 +13,7 @@ use tidewater_protocol::{
 use tokio::{
     sync::Notify,
     task::{JoinError, spawn_blocking},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::context::Context;
@@ -46,77 +46,80 @@ async fn poll_current(context: &Context, lane: Lane, reconnected: &Notify) {
         let (page, mut new_keys) = (first..first + HANDOVERS_PER_PAGE, 0);
         if let Ok(trusted) = destination.trusted_certificates(lane.source, page.clone()).await {
             // After an outage or a pause, the live stream has missed some certificates.
-            if std::mem::replace(&mut answered_at, Instant::now()).elapsed()
-                > 3 * TIMERS.destination_poll
-            {
+            if std::mem::replace(&mut answered_at, Instant::now()).elapsed() > TIMERS.outage {
                 reconnected.notify_one();
             }
             let handovers = trusted.iter().filter(|it| it.checkpoint.next.is_some()).count();
             first = if handovers < HANDOVERS_PER_PAGE { 0 } else { page.end };
             for certificate in trusted {
                 complete_handover(context, lane.source, &certificate).await;
-                new_keys += check(context, lane, certificate).await;
+                // The next round tries again.
+                if let Err(error) = check(context, lane, certificate, &mut new_keys).await {
+                    tracing::debug!(%lane, %error, "skipped a reported certificate");
+                }
             }
         }
         sleep(TIMERS.destination_poll.max(TIMERS.new_key_pause * new_keys)).await;
     }
 }
 
-/// Checks the certificates that the destination accepted last, at the start and after each outage.
-/// A false one may have been replaced by a true one while this relayer was away.
+/// Checks the certificates that the destination accepted last: at the start, after each outage, and
+/// at a slow fixed rate. A false one may have been replaced by a true one while this relayer was away.
 async fn poll_recent(context: &Context, lane: Lane, reconnected: &Notify) {
-    let destination = context.destination(lane.destination);
+    let monitor = &context.views[lane.source.index()].monitor;
     loop {
-        let Ok(recent) = destination.trusted_certificates(lane.source, 0..0).await else {
-            sleep(TIMERS.destination_poll).await;
-            continue;
-        };
-        for certificate in recent {
+        let recent =
+            context.destination(lane.destination).trusted_certificates(lane.source, 0..0).await;
+        let mut must_retry = recent.is_err();
+        for certificate in recent.unwrap_or_default() {
+            if !monitor.lock().wants(Some(lane.destination), &certificate.checkpoint) {
+                continue;
+            }
             // The monitor holds few suspects, so true certificates are left out and the rest are paced.
-            let is_true = loop {
-                match is_final(context, lane.source, &certificate.checkpoint).await {
-                    Err(LedgerError::Unavailable(_)) => sleep(TIMERS.destination_poll).await,
-                    answer => break answer == Ok(true),
-                }
-            };
-            let new_keys = if is_true { 0 } else { check(context, lane, certificate).await };
+            let (mut new_keys, truth) =
+                (0, is_final(context, lane.source, &certificate.checkpoint).await);
+            if truth != Ok(true) {
+                let checked = check(context, lane, certificate, &mut new_keys).await;
+                must_retry |= matches!(checked, Err(CheckError::Unavailable(_)))
+                    || matches!(truth, Err(LedgerError::Unavailable(_)));
+            }
             sleep(TIMERS.monitor_interval.max(TIMERS.new_key_pause * new_keys)).await;
         }
-        reconnected.notified().await;
+        let pause = if must_retry { TIMERS.outage } else { TIMERS.recent_certificates_poll };
+        timeout(pause, reconnected.notified()).await.ok();
     }
 }
 
 /// Verifies a certificate and passes it to the monitor, unless it is known to be true.
-/// Returns the number of keys for which only the destination vouched, since those are slow to check.
-async fn check(context: &Context, lane: Lane, certificate: Certificate) -> u32 {
+/// Adds to `new_keys` the keys for which only the destination vouched, since those are slow to check.
+async fn check(
+    context: &Context,
+    lane: Lane,
+    certificate: Certificate,
+    new_keys: &mut u32,
+) -> Result<(), CheckError> {
     let (monitor, checkpoint) =
         (&context.views[lane.source.index()].monitor, &certificate.checkpoint);
     let known = {
         let monitor = monitor.lock();
         if !monitor.wants(Some(lane.destination), checkpoint) {
-            return 0;
+            return Ok(());
         }
         monitor.committee(checkpoint).or(monitor.disputed_committee(checkpoint)).cloned()
     };
     // A true certificate costs no new keys, so true handovers to large committees delay nothing.
     if known.is_none() && is_final(context, lane.source, checkpoint).await == Ok(true) {
-        return 0;
+        return Ok(());
     }
-    let (height, mut new_keys) = (checkpoint.height, 0);
-    let verified = async {
-        // Section 7: a destination judges evidence by the committee that it has itself followed.
-        let followed = followed_committee(context, lane, &certificate.checkpoint).await?;
-        let committee = known.filter(|known| *known == followed).unwrap_or_else(|| {
-            new_keys = followed.len() as u32;
-            followed
-        });
-        Ok::<_, CheckError>((verify(certificate, committee.clone()).await?, committee))
-    };
-    match verified.await {
-        Ok((verified, by)) => monitor.lock().on_trusted(Some(lane.destination), verified, by),
-        Err(error) => tracing::debug!(%lane, %height, %error, "skipped a reported certificate"),
-    }
-    new_keys
+    // Section 7: a destination judges evidence by the committee that it has itself followed.
+    let followed = followed_committee(context, lane, checkpoint).await?;
+    let committee = known.filter(|known| *known == followed).unwrap_or_else(|| {
+        *new_keys += followed.len() as u32;
+        followed
+    });
+    let verified = verify(certificate, committee.clone()).await?;
+    monitor.lock().on_trusted(Some(lane.destination), verified, committee);
+    Ok(())
 }
 
 /// Whether `checkpoint` is that of the header which `source` finalized at its height.
