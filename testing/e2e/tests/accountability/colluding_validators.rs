@@ -77,7 +77,7 @@ impl ColludingValidators {
         (0..2).for_each(|index| recovery.approve(self.network.id(), index, &governor(0, index)));
         // A read may fail on a busy machine, so the first proof that arrives is kept.
         let proof = std::cell::OnceCell::new();
-        let took_effect = || self.recovery().map(|it| proof.set(it)).is_some();
+        let took_effect = || self.recovery().map(|it| _ = proof.set(it)).is_some();
         self.upload(0, Submission::Recovery { recovery, lost: None }, took_effect);
         let proof = proof.into_inner().unwrap();
         let sent = proof.signed_header.header.outbound[1];

@@ -51,7 +51,7 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
 
     propose(workspace, "a.toml", "0", &[4]);
     propose(workspace, "b.toml", "0", &[5]);
-    workspace.assert_fails(&approval("a.toml", &[4]), "no seat");
+    workspace.assert_fails(&approval("a.toml", &[4]), "not a member of the current committee");
     for file in ["a.toml", "b.toml"] {
         for member in [1, 1, 2] {
             assert!(!takes_effect(&workspace.run(&approval(file, &[member]))));
