@@ -1,5 +1,7 @@
-//! A ledger's final blocks in order, each with all its entries, checked against its finality proof.
-//! From a given height there is never a gap: the stream ends if the next block has been pruned.
+//! A stream of a ledger's final blocks with all their events, each verified against its signed
+//! header.
+//!
+//! A stream that starts at a given height has no gaps. It ends if the next block has been pruned.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -19,17 +21,17 @@ use tokio::task::spawn_blocking;
 /// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
 const MAX_KEYS: usize = 1 << 14;
 
-/// All that a final block did.
+/// A final block's header and events.
 #[derive(Clone, Debug)]
 pub struct FinalBlock {
-    /// Its header.
+    /// The verified header.
     pub finality: VerifiedHeader,
-    /// Its outcomes.
+    /// The events that executing the block produced.
     pub entries: Vec<LedgerEvent>,
 }
 
-/// Without `from`, starts at the newest block, and may skip ahead once for each replica that
-/// proves a newer one: the first to answer may have been behind.
+/// Follows a ledger's blocks. Without `from`, the stream starts at the newest block. It may then
+/// skip ahead once for each replica, because the first replica to answer may have been behind.
 pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
     let next = from.map(|height| height.max(Height(1)));
     let (at_newest, pruned) = Default::default();
@@ -39,7 +41,8 @@ pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'stati
 struct Blocks {
     replicas: Arc<Replicas>,
     next: Option<Height>,
-    /// The replicas that were asked for their newest block, and have not yet been first with one.
+    /// The replicas that were asked for their newest block, and may still make the stream skip
+    /// ahead.
     at_newest: BTreeSet<usize>,
     /// The replicas that say that they have pruned the next block.
     pruned: BTreeSet<usize>,
@@ -85,21 +88,21 @@ impl Feed for Blocks {
         Ok(FinalBlock { finality, entries })
     }
 
-    fn ends_with(&mut self, replica: usize, miss: &ReplicaError) -> bool {
+    fn ends_with(&mut self, replica: usize, error: &ReplicaError) -> bool {
         self.at_newest.remove(&replica);
-        if matches!(miss, ReplicaError::Pruned) {
+        if matches!(error, ReplicaError::Pruned) {
             self.pruned.insert(replica);
         }
         self.replicas.quorums.is_quorum(self.pruned.len())
     }
 }
 
-/// The submissions in the final block at a height, whether or not they were valid.
+/// Returns the submissions in the final block at a height, including the invalid ones.
 pub async fn submissions(
     replicas: &Replicas,
     height: Height,
 ) -> Result<Vec<Submission>, LedgerError> {
-    let question = |stub: Stub| async move {
+    let request_fn = |stub: Stub| async move {
         let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
         let reply = stub.ledger().follow(request).await?.into_inner().message().await?;
         let reply = reply.ok_or(ReplicaError::NotYet)?;
@@ -120,5 +123,5 @@ pub async fn submissions(
         });
         Ok(submissions.collect())
     };
-    replicas.ask(Route::Bulk, question).await
+    replicas.ask(Route::Bulk, request_fn).await
 }

@@ -1,5 +1,6 @@
-//! The SDK's front door: send a transaction, and follow its messages to their receipts.
-//! Waiting has no deadline of its own, since an outage may last: wrap a call in a timeout.
+//! The SDK's entry point: it sends a transaction, and follows its messages to their receipts.
+//!
+//! Calls that wait have no deadline, because an outage can last any time. Wrap them in a timeout.
 
 use std::{slice, sync::Arc, time::Duration};
 
@@ -17,28 +18,28 @@ use crate::{
     blocks::blocks, lookup::Lookups,
 };
 
-/// The pause before a question that got no answer is asked again.
+/// The pause before an unanswered request is repeated.
 pub const RETRY: Duration = Duration::from_millis(50);
 
 /// A transaction that is final, and took effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Accepted {
-    /// Its block.
+    /// The height of the transaction's block.
     pub height: Height,
-    /// The message that each of its orders became.
+    /// The message that each of the transaction's requests became.
     pub messages: Vec<Message>,
-    /// What the block says of it, such as the number of a new account.
+    /// The transaction's result, such as the number of a new account.
     pub verdict: TransactionResult,
 }
 
-/// A network, as its users see it. Cheap to clone.
+/// A client of all the ledgers in a network. It is cheap to clone.
 #[derive(Clone)]
 pub struct Client {
     ledgers: Arc<[Arc<Replicas>]>,
 }
 
 impl Client {
-    /// Nothing is dialled until it is needed.
+    /// Creates a client. It connects to each replica on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
         Self { ledgers: Replicas::of_all(network, dialer, rand::random()).into() }
     }
@@ -47,8 +48,8 @@ impl Client {
         self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
     }
 
-    /// A wallet that starts at the account's next nonce, as of a quorum's newest block. A stale
-    /// nonce would turn a second, equal payment into a repetition of the first.
+    /// Returns a wallet that starts at the account's next nonce, as of a quorum's newest block.
+    /// With a stale nonce, a second, equal payment would be taken for a repetition of the first.
     pub async fn wallet(
         &self,
         ledger: LedgerId,
@@ -63,13 +64,13 @@ impl Client {
         Ok(Wallet { network, ledger, account, key, nonce: found.next_nonce })
     }
 
-    /// A session for one ledger's transactions, over this client's connections.
-    /// It reports no receipts, and remembers what it sent until it is dropped.
+    /// Starts a session for one ledger's transactions, over this client's connections. It reports
+    /// no receipts, and remembers what it sent until it is dropped.
     pub fn session(&self, ledger: LedgerId) -> Result<(Session, Receiver<Events>), Error> {
         self.session_with(ledger, SessionOptions::default())
     }
 
-    /// The same, with other `options`.
+    /// Like [`session`](Self::session), with the given options.
     pub fn session_with(
         &self,
         ledger: LedgerId,
@@ -78,14 +79,15 @@ impl Client {
         Ok(Session::among(slice::from_ref(self.ledger(ledger)?), options))
     }
 
-    /// Sends a transaction until it is final or turned away.
-    /// Sending the same one again is always safe, and gives the same answer within the retention.
-    /// After that the answer is [`Error::TooOld`].
+    /// Sends a transaction until it is final or found invalid. Sending the same transaction again
+    /// is always safe. It gives the same answer until the record is pruned, and [`Error::TooOld`]
+    /// after that.
     pub async fn send(&self, transaction: Transaction) -> Result<Accepted, Error> {
         self.send_noting_limits(transaction, |_| {}).await
     }
 
-    /// The same. Whenever the transaction must wait for a limit, `note` is told which, and for how long.
+    /// Like [`send`](Self::send), and calls `note` with an explanation whenever a rate limit defers
+    /// the transaction.
     pub async fn send_noting_limits(
         &self,
         transaction: Transaction,
@@ -119,7 +121,7 @@ impl Client {
         }
     }
 
-    /// The verified receipt of whichever transaction used a nonce.
+    /// Returns the verified receipt of the transaction that used a nonce.
     pub async fn transaction(
         &self,
         ledger: LedgerId,
@@ -129,8 +131,9 @@ impl Client {
         Ok(self.ledger(ledger)?.find_nonce(account, nonce).await?)
     }
 
-    /// The verified receipt of the transaction with this id. Once a ledger has pruned anything, it
-    /// cannot tell an unknown id from a pruned one, unless the transaction is waiting for a block.
+    /// Returns the verified receipt of the transaction with this id. A ledger that has pruned
+    /// anything cannot tell an unknown id from a pruned one, unless the transaction is in a
+    /// mempool.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
         let replicas = self.ledger(id.ledger)?;
         let matches = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
@@ -140,8 +143,9 @@ impl Client {
         }
     }
 
-    /// The verified receipt of another transaction that used this one's nonce. With it in hand,
-    /// this one can never take effect, and it is safe to sign the same action under a new nonce.
+    /// Returns the verified receipt of another transaction that used this one's nonce. If there is
+    /// one, this transaction can never take effect, and it is safe to sign the same action with a
+    /// new nonce.
     pub async fn rival(&self, transaction: &Transaction) -> Result<Option<Receipt>, Error> {
         let (account, nonce) = (transaction.account(), transaction.nonce());
         let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
@@ -149,7 +153,8 @@ impl Client {
         Ok(is_other.then_some(receipt))
     }
 
-    /// A ledger's final blocks: from the newest, or from a height with no gap until one is pruned.
+    /// Streams a ledger's final blocks, from the newest or from a given height. From a given height
+    /// there are no gaps, and the stream ends at a pruned block.
     pub fn blocks(
         &self,
         ledger: LedgerId,

@@ -1,11 +1,11 @@
-//! The one error of the SDK. "Failed", "not yet", "too old to know" and "cannot tell" are all different.
+//! The SDK's error type. It keeps "failed", "not yet", "too old to know" and "cannot tell" apart.
 
 use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{AccountId, ExecutionError};
 use tidewater_protocol::{DecodeError, LedgerId, MessageId};
 
-/// Why a call of the SDK failed.
+/// The reason why a call of the SDK failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The network has no such ledger.
@@ -18,18 +18,18 @@ pub enum Error {
     #[error("this key does not sign for account {1} on ledger {0}")]
     WrongKey(LedgerId, AccountId),
     /// The transaction cannot be encoded.
-    #[error("the transaction cannot be made: {0}")]
+    #[error("the transaction cannot be encoded: {0}")]
     Encoding(#[from] DecodeError),
-    /// The transaction is final, and did nothing but use up its nonce.
-    #[error("the ledger rejected the transaction: {0}")]
+    /// The transaction is final and failed on the source. It only used its nonce.
+    #[error("the transaction failed on the source: {0}")]
     Failed(ExecutionError),
-    /// The transaction will get into no block.
-    #[error("the ledger turned the transaction away: {1}")]
+    /// The transaction is invalid, and will never be in a block.
+    #[error("the transaction is invalid: {1}")]
     Invalid(Declined, String),
     /// The message has not been applied.
     #[error("message {0} has not been applied yet: wait for its receipt")]
     NotApplied(MessageId),
-    /// The destination applied other bytes under the message's number.
+    /// The destination applied other bytes under the message's sequence number.
     #[error(
         "message {0} was displaced: its destination applied another message under that number. \
          The lane was forged, or its source lost history"
@@ -41,7 +41,7 @@ pub enum Error {
          been pruned. Check the balance before paying again"
     )]
     TooOld(u64),
-    /// The ledger gave no answer.
+    /// The ledger does not have the answer yet, has pruned it, or cannot tell.
     #[error(transparent)]
     Ledger(#[from] LedgerError),
 }

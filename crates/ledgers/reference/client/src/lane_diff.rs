@@ -1,8 +1,8 @@
-//! Compares what a destination applied with what its sources sent, for the governors who must
-//! repair a forged lane.
+//! Compares what a destination applied with what its sources sent, so that governors can repair a
+//! forged lane.
 //!
-//! Rests on finality proofs alone, and on no certificate: the committee is the suspect.
-//! Cannot see what either ledger has pruned, and says how much that is.
+//! The comparison uses only signed headers and no certificates, because the committee may be
+//! guilty. It cannot cover what either ledger has pruned, and reports how much that is.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,34 +23,34 @@ use crate::{Client, Error, FinalBlock, blocks::submissions};
 const CONCURRENT_BLOCKS: usize = 32;
 const READ_BYTES: usize = 4 << 20;
 
-/// A number under which a destination applied something that its source did not send.
+/// A message that a destination applied and its source did not send.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Difference {
     /// The destination's block that applied the forgery.
     pub height: Height,
     /// The forgery's body.
     pub forged: Bytes,
-    /// Why the forgery had no effect there, if it had none. Its refund is forged value too.
+    /// Why the forgery failed on the destination, if it did. Its refund is forged value too.
     pub refusal: Option<MessageFailure>,
-    /// The body of the true message with that number, if the source has sent one.
+    /// The body of the true message with that sequence number, if the source has sent one.
     pub displaced: Option<Bytes>,
 }
 
-/// What became of one lane.
+/// The differences between the two ends of one lane.
 #[derive(Clone, Debug)]
 pub struct LaneDiff {
     /// The lane.
     pub lane: Lane,
     /// How many messages the destination has applied.
     pub applied: u64,
-    /// How many of them were compared with the source's. The rest are older than a retention.
+    /// How many applied messages were compared with the source's. The rest have been pruned.
     pub compared: u64,
-    /// Those that differ.
+    /// The applied messages that differ from the source's.
     pub differences: BTreeMap<Sequence, Difference>,
-    /// The end of the greatest run that has been counted.
+    /// The end of the last range that was counted in `compared`.
     seen: Sequence,
-    /// The destination's tree from some number on, while all that it applied since then came under
-    /// heads that are not the source's.
+    /// The destination's tree from some sequence number on. It is kept while every message since
+    /// then was applied under a head that the source never had.
     suffix: Option<(Sequence, MemoryTree)>,
 }
 
@@ -66,13 +66,13 @@ impl LaneDiff {
         }
     }
 
-    /// The destination's tree, continued by the messages of `excerpt` before `end`.
+    /// Returns the destination's tree, extended by the batch's messages before `end`.
     fn extended(
         &mut self,
-        excerpt: &BatchWithProof,
+        batch: &BatchWithProof,
         end: Sequence,
     ) -> Option<(Sequence, MemoryTree)> {
-        let BatchWithProof { messages: run, proof } = excerpt;
+        let BatchWithProof { messages: run, proof } = batch;
         let (start, mut tree) = match self.suffix.take() {
             Some((start, tree)) if (run.first().0..end.0).contains(&tree.size()) => (start, tree),
             _ => (run.first(), MemoryTree::resume(proof.frontier(run.first().0)?)),
@@ -82,10 +82,10 @@ impl LaneDiff {
         Some((start, tree))
     }
 
-    /// Takes in one finding. Of a number that was applied twice, the last time counts.
+    /// Adds one finding. If a sequence number was applied twice, the later application counts.
     fn add(&mut self, finding: Finding) {
-        let Finding { sequences, differences, is_compared, excerpt } = finding;
-        self.suffix = excerpt.and_then(|excerpt| self.extended(&excerpt, sequences.end));
+        let Finding { sequences, differences, is_compared, batch } = finding;
+        self.suffix = batch.and_then(|batch| self.extended(&batch, sequences.end));
         self.differences.extract_if(sequences.clone(), |_, _| true).for_each(drop);
         let is_applied = |sequence: &Sequence| sequence.0 < self.applied;
         self.differences.extend(differences.into_iter().filter(|(number, _)| is_applied(number)));
@@ -95,34 +95,34 @@ impl LaneDiff {
     }
 }
 
-/// What the entries of one delivery come to.
+/// The result of comparing one delivery.
 struct Finding {
     sequences: Range<Sequence>,
     differences: Vec<(Sequence, Difference)>,
     is_compared: bool,
-    /// The delivery's messages, if they came in the lane's current era under a false head.
-    excerpt: Option<BatchWithProof>,
+    /// The delivery's messages, if they were applied in the lane's current era under a forged head.
+    batch: Option<BatchWithProof>,
 }
 
 impl Finding {
-    /// That all of `sequences` are true.
+    /// Returns the finding that all of `sequences` match the source.
     fn of(sequences: Range<Sequence>) -> Self {
-        Self { sequences, differences: Vec::new(), is_compared: true, excerpt: None }
+        Self { sequences, differences: Vec::new(), is_compared: true, batch: None }
     }
 }
 
 struct LaneEnds {
     source: GrpcLedger,
     destination: Arc<Replicas>,
-    /// The lane as the source has it now.
+    /// The lane's current head on the source.
     source_head: TreeHead,
-    /// The era of the source that the destination is in.
+    /// The source's era that the destination has adopted.
     adopted: Era,
 }
 
 impl Client {
-    /// Compares every message from `sources` that `destination` still remembers with what was sent.
-    /// It reads each of the destination's blocks once, however many sources there are.
+    /// Compares every unpruned message that `destination` applied from `sources` with what was
+    /// sent. Each of the destination's blocks is read once, however many sources there are.
     pub async fn diff_lanes(
         &self,
         destination: LedgerId,
@@ -169,8 +169,9 @@ impl Client {
         if last == tip.height { Ok(diffs) } else { Err(LedgerError::Pruned.into()) }
     }
 
-    /// The pages that resume the examined lane, given its head `sent` in the recovery's header: where
-    /// the two trees part, as far back as both ledgers still hold them, or where that head ends.
+    /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).
+    /// `sent` is the lane's head in the recovery's header. The lane resumes where the two trees
+    /// diverge, as far back as both ledgers hold them, or else at the end of `sent`.
     pub async fn resumption(
         &self,
         diff: &LaneDiff,
@@ -183,16 +184,16 @@ impl Client {
         let source = GrpcLedger::new(self.ledger(lane.source)?.clone());
         let read = |it: Sequence| source.read(lane.destination, it..it.next(), sent, 0);
 
-        // A binary search over the trees. A list of forgeries would miss one that was passed over,
-        // which has no effect and still takes a true message's number.
+        // This is a binary search over the trees. A list of forgeries would miss a skipped message,
+        // which has no effect but still takes a true message's sequence number.
         let (mut shared, mut first) = (*held_from, Sequence(sent.size.min(*applied)));
         while shared < first {
             let probe = Sequence(shared.0.midpoint(first.0));
-            let have_parted = match read(probe).await {
+            let have_diverged = match read(probe).await {
                 Err(LedgerError::Pruned) => false,
-                excerpt => head_after(&excerpt?) != tree.head_at(probe.next().0),
+                batch => head_after(&batch?) != tree.head_at(probe.next().0),
             };
-            if have_parted { first = probe } else { shared = probe.next() }
+            if have_diverged { first = probe } else { shared = probe.next() }
         }
         let prefix = if first.0 == sent.size {
             Some((sent, ConsistencyProof::default()))
@@ -218,7 +219,7 @@ impl Client {
     }
 }
 
-/// The head of the lane up to the end of `excerpt`.
+/// Returns the lane's head at the end of a batch.
 fn head_after(BatchWithProof { messages: run, proof }: &BatchWithProof) -> Option<TreeHead> {
     let mut frontier = proof.frontier(run.first().0)?;
     run.leaf_hashes().for_each(|leaf| frontier.append(leaf));
@@ -226,9 +227,9 @@ fn head_after(BatchWithProof { messages: run, proof }: &BatchWithProof) -> Optio
 }
 
 impl LaneEnds {
-    /// Judges the lane's entries in one block. A forger chooses into how many entries a delivery falls,
-    /// so the block is fetched at most once, and each delivery is compared once. `era` is the source's
-    /// era that the destination was in after the block.
+    /// Compares the lane's events in one block with the source. A forger can split a delivery into
+    /// many events, so the block is fetched at most once, and each delivery is compared once. `era`
+    /// is the source's era that the destination had adopted after the block.
     async fn compare_block(
         &self,
         height: Height,
@@ -240,7 +241,8 @@ impl LaneEnds {
         let mut findings = Vec::new();
         while let Some(mut applied) = entries.next() {
             let claimed = self.source.header_at(applied.certified).await;
-            // A header of a later era bears nothing out: a certificate for its lane was forged.
+            // A header of a later era confirms nothing, since the destination could only have
+            // accepted a forged certificate for it.
             let confirms =
                 |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
             if claimed.is_ok_and(|block| confirms(block.header())) {
@@ -251,7 +253,7 @@ impl LaneEnds {
                 findings.push(Finding::of(sequences));
                 continue;
             }
-            // Bodies are fetched only for what came under a head that the source does not bear out.
+            // Bodies are fetched only for messages under a head that the source does not confirm.
             let submissions =
                 block.get_or_try_init(|| submissions(&self.destination, height)).await?;
             let copies = submissions.iter().filter_map(|submission| match submission {
@@ -268,13 +270,13 @@ impl LaneEnds {
             }
             let mut finding = self.compare(height, &applied, delivery).await?;
             let is_current = [era, delivery.certificate.checkpoint.era] == [self.adopted; 2];
-            finding.excerpt = (is_current && finding.is_compared).then(|| delivery.batch.clone());
+            finding.batch = (is_current && finding.is_compared).then(|| delivery.batch.clone());
             findings.push(finding);
         }
         Ok(findings)
     }
 
-    /// Compares the messages of `applied`, as `delivery` has them, with those that were sent.
+    /// Compares the messages of `applied`, as `delivery` carries them, with those that were sent.
     async fn compare(
         &self,
         height: Height,
@@ -301,7 +303,7 @@ impl LaneEnds {
         Ok(finding)
     }
 
-    /// The bodies of as many of `sequences` as the source has sent.
+    /// Returns the bodies of as many of `sequences` as the source has sent.
     async fn sent(
         &self,
         to: LedgerId,

@@ -1,4 +1,4 @@
-//! A ledger's limits, on which f + 1 replicas agree.
+//! Reads a ledger's limits, as f + 1 replicas report them.
 
 use tidewater_connector::{pb, replicas::Stub};
 use tidewater_ledger_state::limits::LaneSummary;
@@ -7,12 +7,12 @@ use tidewater_protocol::{Decode, Height, LedgerId};
 use crate::{Client, Error};
 
 impl Client {
-    /// The positions, caps and suspense accounts of each lane into `ledger`.
+    /// Returns the positions, caps and suspense accounts of each lane into `ledger`.
     pub async fn limits(&self, ledger: LedgerId) -> Result<Vec<LaneSummary>, Error> {
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply = stub.relay().limits(pb::LimitsRequest {}).await?.into_inner();
             Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))
         };
-        Ok(self.ledger(ledger)?.agree(question).await?)
+        Ok(self.ledger(ledger)?.agree(request_fn).await?)
     }
 }

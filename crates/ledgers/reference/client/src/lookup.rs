@@ -1,4 +1,4 @@
-//! Finds the entry that records a transaction's or a message's outcome, with its proof.
+//! Looks up and verifies the receipt of a transaction or a message.
 
 use tidewater_connector::{
     LedgerError,
@@ -12,14 +12,14 @@ use tidewater_ledger_state::{AccountId, BoundReceipt, LedgerEvent, Receipt, Tran
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{BatchWithProof, Decode, MessageId};
 
-/// What a destination has done under one number of a lane.
+/// The state of one sequence number on a lane's destination.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MessageStatus<R = BoundReceipt> {
-    /// It has applied nothing under that number yet.
+    /// The destination has applied nothing under the sequence number yet.
     Pending,
-    /// It applied a message, and this is the verified receipt.
+    /// The destination applied a message, and this is the verified receipt.
     Applied(Box<R>),
-    /// It applied a message so long ago that neither the bytes nor the outcome can be shown.
+    /// The destination applied a message, but has pruned its bytes and its outcome.
     Pruned,
 }
 
@@ -36,25 +36,26 @@ impl<R> MessageStatus<R> {
 
 /// Lookups of receipts among a ledger's replicas.
 pub trait Lookups {
-    /// The verified receipt of the entry that `request` asks for, which `matches` recognises.
+    /// Returns the verified receipt that `request` asks for. Its event must satisfy `matches`.
     async fn find(
         &self,
         request: pb::LookupRequest,
         matches: impl Fn(&LedgerEvent) -> bool,
     ) -> Result<Receipt, LedgerError>;
 
-    /// The verified receipt of whichever transaction used a nonce.
+    /// Returns the verified receipt of the transaction that used a nonce.
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError>;
 
-    /// The receipt that covers a number of a lane to this ledger, and `with_following`, some of the
-    /// next ones, without a gap. They do not show the bytes.
+    /// Returns the receipt that covers a sequence number of a lane into this ledger. With
+    /// `with_following`, some of the next receipts follow without a gap. They do not show the
+    /// messages' bytes.
     async fn find_number(
         &self,
         id: MessageId,
         with_following: bool,
     ) -> Result<MessageStatus<Vec<Receipt>>, LedgerError>;
 
-    /// The message that this ledger applied under a number, with its receipt.
+    /// Returns the message that this ledger applied under a sequence number, with its receipt.
     async fn find_message(&self, id: MessageId) -> Result<MessageStatus, LedgerError>;
 
     /// Asks one replica for a verified receipt with its message. The certificate is not verified.
@@ -73,12 +74,12 @@ impl Lookups for Replicas {
         matches: impl Fn(&LedgerEvent) -> bool,
     ) -> Result<Receipt, LedgerError> {
         let (request, matches) = (&request, &matches);
-        let question = |stub| async move {
+        let request_fn = |stub| async move {
             let receipt = receipt_in(self, look_up(stub, request.clone()).await?)?;
             ReplicaError::unless(matches(&receipt.event), "a receipt of something else")
                 .map(|()| receipt)
         };
-        self.ask(Route::RoundRobin, question).await
+        self.ask(Route::RoundRobin, request_fn).await
     }
 
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {
@@ -92,7 +93,7 @@ impl Lookups for Replicas {
         id: MessageId,
         with_following: bool,
     ) -> Result<MessageStatus<Vec<Receipt>>, LedgerError> {
-        let question = |stub| async move {
+        let request_fn = |stub| async move {
             let request = pb::LookupRequest { with_following, ..about(inbound(id)) };
             let mut first = look_up(stub, request).await?;
             let following = std::mem::take(&mut first.following).into_iter().take(MAX_FOLLOWING);
@@ -117,12 +118,12 @@ impl Lookups for Replicas {
             Ok(receipts)
         };
         let route = if with_following { Route::Bulk } else { Route::RoundRobin };
-        MessageStatus::of(self.ask(route, question).await)
+        MessageStatus::of(self.ask(route, request_fn).await)
     }
 
     async fn find_message(&self, id: MessageId) -> Result<MessageStatus, LedgerError> {
-        let question = |stub| async move { Ok(self.bound_receipt(stub, id, false).await?.0) };
-        MessageStatus::of(self.ask(Route::RoundRobin, question).await)
+        let request_fn = |stub| async move { Ok(self.bound_receipt(stub, id, false).await?.0) };
+        MessageStatus::of(self.ask(Route::RoundRobin, request_fn).await)
     }
 
     async fn bound_receipt(
@@ -134,9 +135,9 @@ impl Lookups for Replicas {
         let request =
             pb::LookupRequest { with_certificate, with_message: true, ..about(inbound(id)) };
         let reply = look_up(stub, request).await?;
-        let (excerpt, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
+        let (batch, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = receipt_in(self, reply)?;
-        let bound = BoundReceipt { batch: BatchWithProof::from_bytes(excerpt)?, receipt };
+        let bound = BoundReceipt { batch: BatchWithProof::from_bytes(batch)?, receipt };
         let outcome = bound
             .outcome()
             .map_err(|error| ReplicaError::Failed(format!("a false reply: {error}")))?;
@@ -148,7 +149,7 @@ impl Lookups for Replicas {
 fn receipt_in(replicas: &Replicas, reply: pb::LookupReply) -> Result<Receipt, ReplicaError> {
     match reply.held() {
         pb::Held::NotYet => return Err(ReplicaError::NotYet),
-        // What waits in a replica's mempool is not among the records that it has pruned.
+        // A transaction that is in a replica's mempool is not among the records that it has pruned.
         pb::Held::Pruned if reply.arrived_ms.is_some() => return Err(ReplicaError::NotYet),
         pb::Held::Pruned => return Err(ReplicaError::Pruned),
         pb::Held::Unknown => return Err(ReplicaError::Failed("the replica cannot say".into())),
@@ -164,7 +165,8 @@ fn receipt_in(replicas: &Replicas, reply: pb::LookupReply) -> Result<Receipt, Re
     Ok(receipt)
 }
 
-/// An entry lists every refusal in a delivery, so it can be as large as a block.
+/// Sends a lookup. An event lists every failed message of a delivery, so a reply can be as large as
+/// a block.
 async fn look_up(stub: Stub, request: pb::LookupRequest) -> Result<pb::LookupReply, ReplicaError> {
     Ok(stub.max_decoding_message_size(MAX_FRAME).ledger().lookup(request).await?.into_inner())
 }

@@ -1,4 +1,4 @@
-//! Chooses nonces that leave no gaps, since each gap stays in the ledger's state.
+//! Nonce selection. It avoids gaps, because each gap takes space in the ledger's state.
 
 use futures::future::try_join_all;
 use tidewater_connector::{
@@ -10,16 +10,18 @@ use tidewater_protocol::LedgerId;
 
 use crate::{Client, Error, Wallet};
 
-/// After losing this many races in a row, a signer takes the other to be a busy one.
+/// After this many lost races in a row, a wallet assumes that the other signer sends continuously.
 const RACES_BEFORE_SKIPPING: u32 = 3;
 /// How many pages of accounts are asked for at once, so that a distant ledger is read in few round trips.
 const PAGES_IN_FLIGHT: usize = 8;
 
 impl Client {
-    /// Moves a wallet on after a [`rival`](Self::rival) has taken its nonce, `losses` times in a row.
+    /// Advances a wallet's nonce after a [`rival`](Self::rival) has used it `losses` times in a
+    /// row.
     ///
     /// A signer that sends more than once a block always has the account's next nonce in flight.
-    /// Against such a one, this goes ahead of it, and leaves a gap that the other soon fills.
+    /// After repeated losses the wallet therefore skips ahead, and leaves a gap that the other
+    /// signer soon fills.
     pub async fn skip_taken_nonces(&self, wallet: &mut Wallet, losses: u32) -> Result<(), Error> {
         let fresh = self.wallet(wallet.ledger, wallet.account, wallet.key.clone()).await?;
         let passed = fresh.nonce.saturating_sub(wallet.nonce);
@@ -28,12 +30,13 @@ impl Client {
         Ok(())
     }
 
-    /// The next nonce of each of a ledger's first `count` accounts, for one who signs for them all.
-    /// Each is one that f + 1 replicas have reached. Assumes that the accounts are at rest.
+    /// Returns the next nonce of each of a ledger's first `count` accounts, as f + 1 replicas have
+    /// reached it. No transaction of those accounts may be in flight.
     pub async fn next_nonces(&self, ledger: LedgerId, count: usize) -> Result<Vec<u64>, Error> {
         let mut nonces = Vec::new();
         while nonces.len() < count {
-            // One page tells how long the next ones are, so those are read together.
+            // The first page gives the page length, so the following pages can be read
+            // concurrently.
             let page = self.nonce_page(ledger, nonces.len()).await?;
             let length = page.len();
             nonces.extend(page);
@@ -50,15 +53,15 @@ impl Client {
         Ok(nonces)
     }
 
-    /// The next nonces of one or more accounts from `first` on.
+    /// Returns the next nonces of one or more accounts, starting with `first`.
     async fn nonce_page(&self, ledger: LedgerId, first: usize) -> Result<Vec<u64>, Error> {
         let replicas = self.ledger(ledger)?;
         let request = pb::BalancesRequest { first: first as u64 };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             Ok(stub.ledger().balances(request).await?.into_inner().next_nonces)
         };
         let is_enough = |pages: &[Vec<u64>]| replicas.quorums.is_quorum(pages.len());
-        let pages = replicas.gather(question, is_enough).await?;
+        let pages = replicas.gather(request_fn, is_enough).await?;
         let nonces = Vec::from_iter((0..).map_while(|index| {
             replicas.quorums.reached(pages.iter().filter_map(|page| page.get(index).copied()))
         }));
@@ -69,18 +72,19 @@ impl Client {
     }
 }
 
-/// Why no receipt shows what used a nonce.
+/// The reason why a used nonce has no receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum UsedNonce {
-    /// Nothing used it: it lay in a gap that the account left behind.
+    /// No transaction used the nonce. It was in a gap that the ledger has closed.
     Retired,
     /// The record has been pruned.
     TooOld,
 }
 
 impl UsedNonce {
-    /// What it means that a nonce's lookup found nothing, if `used_reports` replicas had called the nonce
-    /// used **before the lookup began**. Only then has one honest replica said both, in that order.
+    /// Interprets a lookup that found no receipt. `used_reports` counts the replicas that reported
+    /// the nonce as used **before the lookup began**. Only a quorum of those ensures that one
+    /// honest replica said both things, in that order.
     pub fn infer(quorums: Quorums, used_reports: usize, absence: &LedgerError) -> Option<Self> {
         match absence {
             LedgerError::NotYet if quorums.is_quorum(used_reports) => Some(Self::Retired),

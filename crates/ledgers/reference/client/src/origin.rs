@@ -1,5 +1,5 @@
-//! What a message's source knows of it: who sent it, when that arrived, and when it was acknowledged.
-//! The receipts are verified. A time of arrival is a replica's own word.
+//! Reads a message's history on its source: its transaction, that transaction's arrival, and its
+//! acknowledgement. Receipts are verified, but arrival times are only what replicas report.
 
 use tidewater_connector::{LedgerError, replicas::Stub};
 use tidewater_ledger_rpc::{
@@ -21,7 +21,8 @@ fn outbound(MessageId { lane, sequence }: MessageId) -> pb::LanePlace {
 }
 
 impl Client {
-    /// The id of the transaction that sent a message. A refund or a reply has none, and is "not yet".
+    /// Returns the id of the transaction that sent a message. A refund or a reply has none, and
+    /// gives "not yet".
     pub async fn sender(&self, message: MessageId) -> Result<TransactionId, Error> {
         let MessageId { lane, sequence } = message;
         let has_it = |it: &SequenceRange| {
@@ -33,12 +34,12 @@ impl Client {
         Ok(TransactionId::in_receipt(&receipt).ok_or(LedgerError::NotYet)?)
     }
 
-    /// When a transaction, waiting or final, first reached a replica that still remembers it.
+    /// Returns the earliest time at which a replica reports that a transaction reached it.
     pub async fn arrived_ms(&self, id: TransactionId) -> Option<u64> {
         self.arrivals(id).await.into_iter().min()
     }
 
-    /// The same, if f + 1 replicas, and so an honest one, say that it has reached them.
+    /// Like [`arrived_ms`](Self::arrived_ms), but only if f + 1 replicas report an arrival.
     pub async fn confirmed_arrived_ms(&self, id: TransactionId) -> Option<u64> {
         let arrivals = self.arrivals(id).await;
         let is_confirmed = self.ledger(id.ledger).ok()?.quorums.confirms(arrivals.len());
@@ -47,14 +48,14 @@ impl Client {
 
     async fn arrivals(&self, id: TransactionId) -> Vec<u64> {
         let Ok(replicas) = self.ledger(id.ledger) else { return Vec::new() };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             Ok(stub.ledger().lookup(id.lookup(true)).await?.into_inner().arrived_ms)
         };
-        replicas.gather(question, |_| false).await.into_iter().flatten().flatten().collect()
+        replicas.gather(request_fn, |_| false).await.into_iter().flatten().flatten().collect()
     }
 
-    /// The receipt of the first block of its source, from `first` to `last`, that acknowledged a
-    /// message. A lying replica can pass a later one off as the first.
+    /// Returns the receipt of the source's first block, from `first` to `last`, that acknowledged a
+    /// message. A Byzantine replica can present a later block as the first.
     pub async fn acknowledgement(
         &self,
         message: MessageId,

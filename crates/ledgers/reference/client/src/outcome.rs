@@ -1,5 +1,5 @@
-//! What became of a message. Every answer is about bytes, and not only about a number: a forged
-//! or restored source can give one number to two messages.
+//! Reads and proves the outcome of a message. Every answer is about the message's bytes, because a
+//! forged or restored source can give one sequence number to two messages.
 
 use futures::StreamExt;
 use tidewater_connector::{
@@ -15,21 +15,23 @@ use tidewater_protocol::{
 use crate::{Client, Error, MessageStatus, client::RETRY, lookup::Lookups};
 
 impl Client {
-    /// What the destination has applied under a number. Compare the bytes with those that you mean.
+    /// Returns what the destination has applied under a sequence number. The caller must compare
+    /// the bytes with those that it expects.
     pub async fn status(&self, id: MessageId) -> Result<MessageStatus, Error> {
         self.ledger(id.lane.source)?;
         Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
     }
 
-    /// The receipt that covers a number and some that follow it, for one who reads a whole lane.
-    /// They show no bytes.
+    /// Returns the receipt that covers a sequence number and some that follow, for reading a whole
+    /// lane. They do not show the messages' bytes.
     pub async fn lane_receipts(&self, id: MessageId) -> Result<MessageStatus<Vec<Receipt>>, Error> {
         self.ledger(id.lane.source)?;
         Ok(self.ledger(id.lane.destination)?.find_number(id, true).await?)
     }
 
-    /// Waits until the destination has applied a message's number, and returns the verified
-    /// receipt of these very bytes. Fails with [`Error::Displaced`] if other bytes took the number.
+    /// Waits until the destination has applied a message's sequence number, and returns the
+    /// verified receipt for exactly these bytes. Fails with [`Error::Displaced`] if other bytes
+    /// were applied.
     pub async fn receipt(&self, message: &Message) -> Result<BoundReceipt, Error> {
         let id = message.id;
         self.ledger(id.lane.source)?;
@@ -53,7 +55,8 @@ impl Client {
         }
     }
 
-    /// A final header of the source that includes a message. "Not yet" if there is no such message.
+    /// Returns a final header of the source that includes a message, or "not yet" if there is no
+    /// such message.
     pub async fn tip_including(&self, id: MessageId) -> Result<VerifiedHeader, Error> {
         let includes = |tip: &VerifiedHeader| {
             let head = tip.header().outbound.get(id.lane.destination.index());
@@ -66,11 +69,11 @@ impl Client {
         Ok(Some(newest).filter(includes).ok_or(LedgerError::NotYet)?)
     }
 
-    /// A message as its source has it, with its verified inclusion proof under `head`.
+    /// Returns a message from its source, with its verified inclusion proof under `head`.
     pub async fn sent(&self, id: MessageId, head: TreeHead) -> Result<BatchWithProof, Error> {
         let source = GrpcLedger::new(self.ledger(id.lane.source)?.clone());
         match source.read(id.lane.destination, id.sequence..id.sequence.next(), head, 0).await {
-            // The head shows that it was sent.
+            // The head shows that the message was sent, so "not yet" would be false.
             Err(LedgerError::NotYet) => {
                 Err(LedgerError::Unavailable("they are behind".into()).into())
             }
@@ -78,8 +81,8 @@ impl Client {
         }
     }
 
-    /// A proof of the message that the source sent under a number, and of as much of its outcome
-    /// as can be shown now. Anyone can check it offline from the genesis.
+    /// Returns a proof of the message that the source sent, and of as much of its outcome as can be
+    /// shown now. Anyone can verify it offline from the genesis.
     pub async fn prove(&self, id: MessageId) -> Result<OutcomeProof, Error> {
         self.ledger(id.lane.destination)?;
         let tip = self.tip_including(id).await?;
@@ -95,7 +98,8 @@ impl Client {
                 let receipt = bound.receipt;
                 let genesis = &self.ledger(id.lane.source)?.genesis;
                 let mut proof = OutcomeProof::Settled { certified, receipt, refund };
-                // The refund's number may have been taken by other bytes, or it may have been refused.
+                // Other bytes may have been applied under the refund's sequence number, or the
+                // refund may have failed.
                 if proof.verify(genesis).is_err()
                     && let OutcomeProof::Settled { refund, .. } = &mut proof
                 {
@@ -107,14 +111,15 @@ impl Client {
         }
     }
 
-    /// What the destination applied under a number, with the certificate that it came under.
+    /// Returns what the destination applied under a sequence number, with the certificate that
+    /// covered it.
     async fn certified_receipt(
         &self,
         id: MessageId,
     ) -> Result<(MessageProof, BoundReceipt), Error> {
         let (source, destination) =
             (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
-        let question = |stub| async move {
+        let request_fn = |stub| async move {
             let (bound, certificate) = destination.bound_receipt(stub, id, true).await?;
             let certificate = Certificate::from_bytes(certificate)?;
             let handovers = &GrpcLedger::chain_to(source, &certificate.checkpoint).await?;
@@ -125,7 +130,7 @@ impl Client {
             proof.verify(&source.genesis)?;
             Ok((proof, bound))
         };
-        Ok(destination.ask(Route::RoundRobin, question).await?)
+        Ok(destination.ask(Route::RoundRobin, request_fn).await?)
     }
 
     async fn refund(&self, bound: &BoundReceipt) -> Option<BoundReceipt> {

@@ -1,5 +1,6 @@
-//! Reads of a ledger's state. The header does not commit to the state, so these rest on f + 1
-//! replicas that agree. None is older than a block that anybody had been shown before the call.
+//! Reads a ledger's state. The header does not commit to the state, so f + 1 replicas must agree on
+//! each answer. Unless a method says otherwise, its answer is no older than any block that was
+//! final and shown to anyone before the call.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -31,13 +32,13 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A notice, or a contract's reply, that an account received.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Notice {
-    /// The block that applied it.
+    /// The height of the block that applied the notice.
     pub height: Height,
-    /// The message that carried it.
+    /// The message that carried the notice.
     pub id: MessageId,
-    /// Its sender, on the message's source.
+    /// The sender's account on the source.
     pub from: AccountId,
-    /// What it says.
+    /// The notice's content.
     pub text: Bytes,
 }
 
@@ -70,12 +71,13 @@ pub async fn read_account(
 }
 
 impl Client {
-    /// The newest final block among the replicas that answer. The ledger may have come further.
+    /// Returns the newest final header among the replicas that answer. The ledger may have a newer
+    /// one.
     pub async fn tip(&self, ledger: LedgerId) -> Result<VerifiedHeader, Error> {
         Ok(self.ledger(ledger)?.tip().await?)
     }
 
-    /// By replica, whether it answers in time and says that it is ready.
+    /// Returns, for each replica, whether it answers in time and reports that it is ready.
     pub async fn readiness(&self, ledger: LedgerId) -> Result<Vec<bool>, Error> {
         let replicas = self.ledger(ledger)?;
         let is_ready = async |replica| {
@@ -86,7 +88,7 @@ impl Client {
         Ok(join_all((0..replicas.len()).map(is_ready)).await)
     }
 
-    /// Where each lane into a ledger stands, by source.
+    /// Returns the state of each lane into a ledger, ordered by source.
     pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
         let replicas = self.ledger(ledger)?;
         let (mut updates, mut lanes) =
@@ -104,34 +106,34 @@ impl Client {
         Ok(lanes.into_values().collect())
     }
 
-    /// The recovery that a ledger has accepted, and that waits for its delay to pass. It is a
-    /// warning, so a ledger without a quorum is asked too, and the answer may be stale.
+    /// Returns the governance recovery that a ledger has accepted and whose delay has not passed.
+    /// This serves as a warning, so it needs no quorum, and the answer may be stale.
     pub async fn scheduled_recovery(
         &self,
         ledger: LedgerId,
     ) -> Result<Option<ScheduledRecovery>, Error> {
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply = stub.relay().status(pb::StatusRequest {}).await?.into_inner();
             let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
             Ok((SignedHeader::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
         };
-        Ok(self.ledger(ledger)?.agree_since_seen(question).await?)
+        Ok(self.ledger(ledger)?.agree_since_seen(request_fn).await?)
     }
 
-    /// An account's key, balances and next nonce.
+    /// Returns an account's key, balances and next nonce.
     pub async fn account(&self, ledger: LedgerId, account: AccountId) -> Result<Account, Error> {
         let found = self.ledger(ledger)?.agree(|stub| read_account(stub, account)).await?;
         found.ok_or(Error::UnknownAccount(ledger, account))
     }
 
-    /// A nonce above all of an account's that this client has seen used. Others may have used it
-    /// since. It needs no quorum, so a transaction can be signed for a ledger that has stalled.
+    /// Returns a nonce above all that this client has seen the account use. Another signer may have
+    /// used it since. This needs no quorum, so a transaction can be signed for a stalled ledger.
     pub async fn unseen_nonce(&self, ledger: LedgerId, account: AccountId) -> Result<u64, Error> {
         let found = self.ledger(ledger)?.agree_since_seen(|stub| read_account(stub, account));
         Ok(found.await?.map_or(0, |found| found.next_nonce))
     }
 
-    /// What a contract has stored under `key`.
+    /// Returns what a contract has stored under `key`.
     pub async fn storage(
         &self,
         ledger: LedgerId,
@@ -139,14 +141,14 @@ impl Client {
         key: Bytes,
     ) -> Result<Option<Bytes>, Error> {
         let request = &pb::ContractRequest { contract: contract.0, key };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply = stub.ledger().contract(request.clone()).await?.into_inner();
             Ok((Height(reply.height), reply.exists.then_some(reply.value)))
         };
-        self.ledger(ledger)?.agree(question).await?.ok_or(Error::UnknownAccount(ledger, contract))
+        self.ledger(ledger)?.agree(request_fn).await?.ok_or(Error::UnknownAccount(ledger, contract))
     }
 
-    /// One page of an account's notices, oldest first. An empty page ends them.
+    /// Returns one page of an account's notices, oldest first. An empty page marks the end.
     pub async fn notices(
         &self,
         ledger: LedgerId,
@@ -155,7 +157,7 @@ impl Client {
     ) -> Result<Vec<Notice>, Error> {
         let after = after.map(Notice::place);
         let request = pb::NoticesRequest { account: account.0, after, limit: PAGE };
-        let question = |stub: Stub| async move {
+        let request_fn = |stub: Stub| async move {
             let reply = stub.ledger().notices(request).await?.into_inner();
             let page: Option<_> =
                 reply.notices.into_iter().map(|n| Notice::read(ledger, n)).collect();
@@ -164,31 +166,35 @@ impl Client {
                 page.ok_or_else(|| ReplicaError::Failed("a malformed notice".into()))?,
             ))
         };
-        Ok(self.ledger(ledger)?.agree(question).await?)
+        Ok(self.ledger(ledger)?.agree(request_fn).await?)
     }
 
-    /// An account's notices, oldest first, and then each new one, for ever.
+    /// Streams an account's notices, oldest first, and then each new one. The stream never ends.
     pub fn follow_notices(
         &self,
         ledger: LedgerId,
         account: AccountId,
         after: Option<Notice>,
     ) -> Result<BoxStream<'static, Notice>, Error> {
-        // Whatever applies a message is followed by a checkpoint, so each is a cue to look again.
-        let cues =
+        // A checkpoint follows every block that applies a message, so each checkpoint triggers a
+        // read.
+        let checkpoint_batches =
             GrpcLedger::new(self.ledger(ledger)?.clone()).checkpoints(false).ready_chunks(64);
-        let start = (self.clone(), cues, after, VecDeque::new());
-        let notices = stream::unfold(start, move |(client, mut cues, last, mut page)| async move {
-            while page.is_empty() {
-                match client.notices(ledger, account, last.as_ref()).await {
-                    Ok(none) if none.is_empty() => _ = cues.next().await?,
-                    Ok(more) => page.extend(more),
-                    Err(_) => tokio::time::sleep(RETRY).await,
+        let start = (self.clone(), checkpoint_batches, after, VecDeque::new());
+        let notices = stream::unfold(
+            start,
+            move |(client, mut checkpoint_batches, last, mut page)| async move {
+                while page.is_empty() {
+                    match client.notices(ledger, account, last.as_ref()).await {
+                        Ok(none) if none.is_empty() => _ = checkpoint_batches.next().await?,
+                        Ok(more) => page.extend(more),
+                        Err(_) => tokio::time::sleep(RETRY).await,
+                    }
                 }
-            }
-            let notice: Notice = page.pop_front()?;
-            Some((notice.clone(), (client, cues, Some(notice), page)))
-        });
+                let notice: Notice = page.pop_front()?;
+                Some((notice.clone(), (client, checkpoint_batches, Some(notice), page)))
+            },
+        );
         Ok(notices.boxed())
     }
 }

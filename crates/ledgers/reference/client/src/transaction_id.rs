@@ -1,5 +1,5 @@
-//! A transaction's id, which names its ledger. Only that ledger can answer for it: any other could
-//! put the same hash into an entry of its own, and sign that.
+//! A transaction's id, which includes its ledger. Only that ledger can answer for the transaction,
+//! since any other could sign an event with the same hash.
 
 use std::{fmt, str::FromStr};
 
@@ -8,22 +8,22 @@ use tidewater_ledger_rpc::pb::{LookupRequest, lookup_request::Subject};
 use tidewater_ledger_state::{LedgerEvent, Receipt, Transaction, TransactionEvent};
 use tidewater_protocol::{Digest, Encode, LedgerId, ParseError};
 
-/// Written `LEDGER/HASH`. A precision in a format shortens the hash.
+/// A transaction's id, written `LEDGER/HASH`. A precision in a format string shortens the hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TransactionId {
-    /// The ledger that holds its account.
+    /// The ledger that holds the sender's account.
     pub ledger: LedgerId,
-    /// The SHA-256 of its bytes, which identifies it within that ledger.
+    /// The SHA-256 of the transaction's bytes.
     pub hash: Digest,
 }
 
 impl TransactionId {
-    /// That of a transaction.
+    /// Returns a transaction's id.
     pub fn of(transaction: &Transaction) -> Self {
         Self { ledger: transaction.ledger(), hash: transaction.id() }
     }
 
-    /// The transaction that a receipt answers for, if it is a transaction's.
+    /// Returns the id in a receipt, if it is the receipt of a transaction.
     pub fn in_receipt(receipt: &Receipt) -> Option<Self> {
         let LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) = receipt.event else {
             return None;
@@ -31,7 +31,8 @@ impl TransactionId {
         Some(Self { ledger: receipt.signed_header.header.ledger, hash })
     }
 
-    /// `with_arrival` costs a replica more, and has it also say whether the transaction waits there.
+    /// Builds the lookup request. With `with_arrival`, a replica also reports when the transaction
+    /// reached it, which costs it more.
     pub(crate) fn lookup(self, with_arrival: bool) -> LookupRequest {
         LookupRequest { with_arrival, ..about(Subject::TransactionId(self.hash.to_bytes())) }
     }

@@ -1,27 +1,28 @@
-//! Signs for one account, with a fresh nonce each time.
-//! Assumes that nobody else signs for the account meanwhile. If somebody does, one of the two
-//! transactions is turned away, and nothing is paid twice.
+//! A wallet signs one account's transactions, each with a new nonce.
+//!
+//! It assumes that nobody else signs for the account. If somebody does, one of two transactions
+//! with the same nonce is invalid, and nothing is paid twice.
 
 use tidewater_ledger_state::{AccountId, Action, Transaction};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
 
 use crate::Error;
 
-/// A new key, from a secure generator that the operating system seeds.
+/// Generates a key with a secure generator that the operating system seeds.
 pub fn new_key() -> SigningKey {
     SigningKey::from_seed(rand::random())
 }
 
-/// An account, its key, and where its nonces have got to.
+/// An account with its key and its next nonce.
 #[derive(Debug)]
 pub struct Wallet {
-    /// The network that its signatures are valid on.
+    /// The network on which the signatures are valid.
     pub network: NetworkId,
     /// The account's ledger.
     pub ledger: LedgerId,
     /// The account.
     pub account: AccountId,
-    /// Its key.
+    /// The account's key.
     pub key: SigningKey,
     /// The nonce of the next transaction.
     pub nonce: u64,
@@ -33,7 +34,8 @@ impl Wallet {
         self.sign_with_deadline(action, None)
     }
 
-    /// The same, with a [deadline](Transaction::deadline_ms) after which it can only be rejected.
+    /// Like [`sign`](Self::sign), with a [deadline](Transaction::deadline_ms) after which the
+    /// transaction can only fail.
     pub fn sign_with_deadline(
         &mut self,
         action: Action,

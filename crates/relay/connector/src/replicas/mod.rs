@@ -262,7 +262,7 @@ impl Replicas {
         self.gather_at_least(Quorums::confirms, request_fn, enough).await
     }
 
-    /// Like [`Self::gather`], but waits until the deadline for the first `least` answers.
+    /// Like [`Self::gather`], but waits until the deadline for a count of answers that `suffices`.
     pub async fn gather_at_least<T, F>(
         &self,
         suffices: fn(Quorums, usize) -> bool,

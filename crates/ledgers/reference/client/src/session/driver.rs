@@ -1,5 +1,5 @@
-//! One ledger's part of a session: it moves bytes between the sockets and the two deciders,
-//! [`Dispatch`] and [`Receipts`], and looks up whatever happened in blocks that it did not see.
+//! The task that serves one ledger of a session. It does the I/O for [`Dispatch`] and [`Receipts`],
+//! and looks up outcomes in blocks that the session missed.
 
 use std::{
     collections::HashSet,
@@ -38,13 +38,13 @@ use super::{
 use crate::{FinalBlock, blocks::blocks, lookup::Lookups, nonces::UsedNonce, reads::read_account};
 
 const TICK: Duration = Duration::from_millis(25);
-/// Sending waits this long at most for the first block, so that no outcome passes unseen.
+/// How long sending waits for the first block, so that the session sees every outcome.
 const FIRST_BLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BATCH: usize = 256 << 10;
 const SEND_QUEUE_BYTES: usize = 64 << 20;
 const MAX_COMMANDS: usize = 16_384;
 const MAX_LOOKUPS: usize = 32;
-/// The pause after a lookup of messages that learned nothing.
+/// The pause after a lookup of messages that proved nothing.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -53,12 +53,12 @@ enum LookupKey {
     Message(MessageId),
 }
 
-/// What arrives that may settle something.
+/// An input that may decide the outcome of a transaction or a message.
 enum Input {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
     NonceFound(Digest, Box<Result<Receipt, Option<UsedNonce>>>),
-    /// Whether the transaction's account is surely missing.
+    /// A transaction's id, and whether its account is confirmed to be missing.
     AccountFound(Digest, bool),
     MessagesFound(MessageId, Vec<Finding>),
 }
@@ -123,7 +123,7 @@ impl Driver {
         let mut flush_at = Instant::now();
         loop {
             let is_batching = Instant::now() < flush_at;
-            // Blocks come before ticks: if we were slow ourselves, nothing is late until they are read.
+            // Blocks come before ticks, so that a delay in this task does not cause retries.
             tokio::select! {
                 biased;
                 Some(block) = blocks.next() => {
@@ -165,7 +165,7 @@ impl Driver {
         }
     }
 
-    /// Sends what can be sent, and says whether there was anything.
+    /// Sends what the credit allows, and returns whether there was anything.
     fn flush(&mut self) -> bool {
         let outbox = self.dispatch.flush(Instant::now());
         let has_sent = outbox.iter().any(|all| !all.is_empty());
@@ -218,23 +218,24 @@ impl Driver {
         }
     }
 
-    /// Each kind of lookup has its own budget, so that an unreachable source holds up no transaction.
-    fn has_room_for(&self, lookup_keys: LookupKey) -> bool {
-        let is_alike = |other: &&LookupKey| discriminant(*other) == discriminant(&lookup_keys);
+    /// Each kind of lookup has its own limit, so that an unreachable source delays no transaction.
+    fn has_room_for(&self, key: LookupKey) -> bool {
+        let is_alike = |other: &&LookupKey| discriminant(*other) == discriminant(&key);
         self.lookup_keys.iter().filter(is_alike).count() < MAX_LOOKUPS
     }
 
     fn start_lookup(
         &mut self,
-        lookup_keys: LookupKey,
+        key: LookupKey,
         lookup: impl Future<Output = Input> + Send + 'static,
     ) {
-        if self.has_room_for(lookup_keys) && self.lookup_keys.insert(lookup_keys) {
+        if self.has_room_for(key) && self.lookup_keys.insert(key) {
             self.lookups.push(lookup.boxed());
         }
     }
 
-    /// Events are sent under the lock that all ledgers share, so no receipt overtakes its acceptance.
+    /// Turns an input into events. They are sent under the lock that all ledgers share, so that no
+    /// receipt is reported before its acceptance.
     async fn report(&mut self, input: Input) {
         let permit = self.events.clone().reserve_owned().await;
         let mut builder = EventBuilder::new(&mut self.dispatch, &self.replicas, Instant::now());

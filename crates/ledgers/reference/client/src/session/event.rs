@@ -1,4 +1,4 @@
-//! What a session reports.
+//! The events that a session reports.
 
 use std::{
     ops::Range,
@@ -9,92 +9,94 @@ use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{ExecutionError, MessageError, TransactionResult};
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
-/// Events that were learned together.
+/// A batch of events.
 #[derive(Clone, Debug)]
 pub struct Events {
-    /// When they had been verified.
+    /// When the events were verified.
     pub at: Instant,
-    /// In order.
+    /// The events, in order.
     pub events: Vec<Event>,
 }
 
-/// An outcome.
+/// The outcome of a transaction or of its messages.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A transaction is final, and took effect.
     Accepted {
-        /// What it was submitted with.
+        /// The tag that the transaction was submitted with.
         tag: u64,
-        /// Its ledger.
+        /// The transaction's ledger.
         ledger: LedgerId,
-        /// Its block.
+        /// The height of the transaction's block.
         height: Height,
-        /// The message that each of its orders became.
+        /// The message that each of the transaction's requests became.
         messages: Vec<MessageId>,
-        /// What the block says of it.
+        /// The transaction's result.
         verdict: TransactionResult,
     },
-    /// A transaction is final, and did nothing but use up its nonce.
+    /// A transaction is final and failed on the source. It only used its nonce.
     Failed {
-        /// What it was submitted with.
+        /// The tag that the transaction was submitted with.
         tag: u64,
-        /// Its ledger.
+        /// The transaction's ledger.
         ledger: LedgerId,
-        /// Its block.
+        /// The height of the transaction's block.
         height: Height,
-        /// Why.
+        /// The reason.
         reason: ExecutionError,
     },
-    /// A transaction's nonce is used, and the record of what used it has been pruned. It may have
-    /// been this very transaction.
+    /// A transaction's nonce is used, and the record of what used it has been pruned. This
+    /// transaction may have used it.
     TooOld {
-        /// What it was submitted with.
+        /// The tag that the transaction was submitted with.
         tag: u64,
-        /// Its ledger.
+        /// The transaction's ledger.
         ledger: LedgerId,
     },
-    /// A transaction is in no block, and will get into none, unless the reason is "try later": see
-    /// [`Session::try_submit`](super::Session::try_submit).
+    /// The replicas declined a transaction. It is invalid and will never be in a block, unless the
+    /// reason is "try later": see [`Session::try_submit`](super::Session::try_submit).
     Declined {
-        /// What it was submitted with.
+        /// The tag that the transaction was submitted with.
         tag: u64,
-        /// Its ledger.
+        /// The transaction's ledger.
         ledger: LedgerId,
-        /// Why.
+        /// The reason.
         reason: Declined,
-        /// The same, in one replica's words.
+        /// One replica's explanation, which is not verified.
         detail: String,
     },
-    /// A transaction has met a limit, and the session will send it again, unless its
+    /// A transaction is over a rate limit. The session will send it again, unless its
     /// [options](super::SessionOptions::resends_deferred) say otherwise.
     Deferred {
-        /// What it was submitted with.
+        /// The tag that the transaction was submitted with.
         tag: u64,
-        /// Which limit, in one replica's words.
+        /// One replica's description of the limit.
         detail: String,
-        /// How long that replica advises to wait.
+        /// The wait that this replica advises.
         retry_after: Duration,
     },
-    /// The destination applied other bytes under the number of one of this session's messages.
-    /// The session awaits it no longer, though a recovery of the lane may still deliver it.
+    /// The destination applied other bytes under the sequence number of one of this session's
+    /// messages. The session stops waiting for it, though a governance recovery may still deliver
+    /// it.
     Displaced(MessageId),
-    /// A message's number was applied so long ago that its outcome cannot be shown.
+    /// A message's sequence number was applied, but its receipt has been pruned.
     ReceiptTooOld(MessageId),
-    /// These very messages of this session were applied. Each is reported once, after its acceptance.
+    /// The destination applied these messages of this session, with exactly the bytes that were
+    /// sent. Each is reported once, after its acceptance.
     Receipts {
-        /// Their lane.
+        /// The messages' lane.
         lane: Lane,
-        /// Their numbers.
+        /// The messages' sequence numbers.
         sequences: Range<Sequence>,
-        /// The destination's block.
+        /// The height of the destination's block.
         height: Height,
-        /// Those that had no effect. All others succeeded.
+        /// The messages that failed on the destination. All others succeeded.
         refusals: Vec<(Sequence, MessageError)>,
     },
 }
 
 impl Event {
-    /// For the one event that ends a submission, what that was submitted with.
+    /// Returns the submission's tag, if this is the event that ends a submission.
     pub fn tag(&self) -> Option<u64> {
         match self {
             Self::Accepted { tag, .. }

@@ -1,5 +1,5 @@
-//! Turns what a ledger has proven, or enough of its replicas have said, into a session's events.
-//! Assumes that blocks and receipts have been verified.
+//! Builds a session's events from verified blocks and receipts, and from refusals that enough
+//! replicas have confirmed. The caller verifies the blocks and receipts.
 
 use std::time::{Duration, Instant};
 
@@ -26,7 +26,8 @@ pub struct EventBuilder<'a> {
     updates: Vec<ReceiptUpdate>,
 }
 
-/// News for [`Receipts`]. All ledgers share those, so it is gathered first and told at once.
+/// An update to [`Receipts`]. All ledgers share its lock, so updates are collected and applied
+/// together.
 enum ReceiptUpdate {
     Accepted(SentRange),
     Applied(Box<(Header, Applied)>),
@@ -59,8 +60,8 @@ impl<'a> EventBuilder<'a> {
         self.updates.push(ReceiptUpdate::EndOfBlock(header.clone().into()));
     }
 
-    /// Returns the transactions whose account should be looked up. A liar and a stale replica may
-    /// both miss a new account, so until then "unknown account" counts only as "try later".
+    /// Records a replica's refusals, and returns the transactions whose account should be looked
+    /// up. Until that lookup, "unknown account" counts only as "try later".
     pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) -> Vec<Transaction> {
         let mut needs_lookup = Vec::new();
         for decline in declines {
@@ -87,7 +88,7 @@ impl<'a> EventBuilder<'a> {
         needs_lookup
     }
 
-    /// Learns that as of a quorum's newest block, the key of transaction `id` has no such account.
+    /// Declines transaction `id`, because no account had its key as of a quorum's newest block.
     pub fn account_missing(&mut self, id: Digest) {
         if let Some(pending) = self.dispatch.remove(&id) {
             self.decline_finally(
@@ -98,7 +99,7 @@ impl<'a> EventBuilder<'a> {
         }
     }
 
-    /// Learns who used the nonce of transaction `id`.
+    /// Handles the result of looking up what used the nonce of transaction `id`.
     pub fn nonce_found(&mut self, id: Digest, found: Result<Receipt, Option<UsedNonce>>) {
         let detail = match found {
             Ok(Receipt { signed_header: finality, event: entry, .. }) => {

@@ -1,6 +1,8 @@
-//! Sends any number of transactions, and reports what became of them and of their messages.
-//! Every outcome is proven by a final block, or else stated by f + 1 replicas.
-//! A session keeps nothing on disk: after a crash, submit the same transactions again.
+//! A session sends any number of transactions, and reports their outcomes and their messages'
+//! receipts.
+//!
+//! Every outcome is proven by a final block, or confirmed by f + 1 replicas. A session keeps
+//! nothing on disk: after a crash, submit the same transactions again.
 
 mod dispatch;
 mod driver;
@@ -29,10 +31,10 @@ use self::{
     receipts::Receipts,
 };
 
-/// Batches of events that may wait for their reader. Beyond that the session waits.
+/// The most unread batches of events. Beyond that, the session waits for its reader.
 const EVENT_QUEUE: usize = 4096;
 
-/// A session's bounds.
+/// A session's limits.
 #[derive(Clone, Copy, Debug)]
 pub struct SessionOptions {
     /// How many transactions may await their outcome on each ledger.
@@ -40,8 +42,9 @@ pub struct SessionOptions {
     /// Whether a transaction is sent again after [`Event::Deferred`]. If not, that is its last event,
     /// though it may still take effect.
     pub resends_deferred: bool,
-    /// A transaction of fewer bytes waits for no credit, and so for no other transaction. This is for
-    /// a caller that sends for strangers, and bounds their number itself.
+    /// A transaction smaller than this needs no credit, so it waits for no other transaction. This
+    /// is for a caller that sends on behalf of unauthenticated clients, and limits their number
+    /// itself.
     pub unqueued_bytes: usize,
 }
 
@@ -51,7 +54,7 @@ impl Default for SessionOptions {
     }
 }
 
-/// A transaction that the session did not take. No event follows.
+/// The error for a transaction that the session did not take. No event follows.
 #[derive(Debug, thiserror::Error)]
 #[error("ledger {0} is unknown, or too many transactions await it: try later")]
 pub struct Busy(pub LedgerId);
@@ -65,7 +68,7 @@ enum Command {
 struct SharedCounters {
     pending: AtomicUsize,
     resent: AtomicU64,
-    /// The total weight of all submissions, and how much of it the credit covers.
+    /// The total weight of all submissions, and the total up to which `try_submit` may add to it.
     submitted_weight: AtomicU64,
     covered_weight: AtomicU64,
 }
@@ -76,7 +79,7 @@ struct LedgerHandle {
     counters: Arc<SharedCounters>,
 }
 
-/// The sending half of a session, which ends when its last clone is dropped.
+/// The sending half of a session. The session ends when the last clone is dropped.
 #[derive(Clone)]
 pub struct Session {
     handles: Arc<[LedgerHandle]>,
@@ -85,7 +88,8 @@ pub struct Session {
 }
 
 impl Session {
-    /// Connects to every ledger. Call it inside a runtime, and keep reading the events.
+    /// Starts a session with every ledger. Call this inside a Tokio runtime, and keep reading the
+    /// events.
     pub fn start(
         network: &Network,
         dialer: &Dialer,
@@ -120,20 +124,21 @@ impl Session {
         (Self { handles, options, _drivers: Arc::new(drivers) }, reader)
     }
 
-    /// Sends a transaction until it is final or turned away. Exactly one event with this [tag](Event::tag)
-    /// follows, and then receipts for its messages. Never blocks.
+    /// Sends a transaction until it is final or found invalid. Exactly one event with this
+    /// [tag](Event::tag) follows, and then the receipts of its messages. This never blocks.
     pub fn submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.enqueue(transaction.ledger(), PendingTransaction::of(transaction, tag))
     }
 
-    /// Like [`submit`](Self::submit), but it never waits for an overloaded ledger or a rate limit.
-    /// Without credit it is [`Busy`]. If the replicas say "try later", it is turned away. It may then
-    /// still take effect, at most once and not after its [deadline](Transaction::deadline_ms).
+    /// Like [`submit`](Self::submit), but does not retry after an overload or a rate limit. It
+    /// fails with [`Busy`] if the congestion window is full, and ends with [`Event::Declined`] if
+    /// the replicas say "try later". A declined transaction may still take effect, at most once and
+    /// not after its [deadline](Transaction::deadline_ms).
     pub fn try_submit(&self, transaction: Transaction, tag: u64) -> Result<(), Busy> {
         self.enqueue(transaction.ledger(), PendingTransaction::of(transaction, tag).giving_up())
     }
 
-    /// Whether [`try_submit`](Self::try_submit) would find credit on `ledger`.
+    /// Returns whether [`try_submit`](Self::try_submit) would take a transaction for `ledger`.
     pub fn has_credit(&self, ledger: LedgerId) -> bool {
         self.handle(ledger).is_some_and(|LedgerHandle { counters, .. }| {
             counters.submitted_weight.load(Relaxed) < counters.covered_weight.load(Relaxed)
@@ -145,19 +150,19 @@ impl Session {
         self.enqueue(ledger, PendingTransaction::raw(bytes, tag))
     }
 
-    /// Sends a transaction once, to a replica that would not get it otherwise. No event follows.
+    /// Sends one duplicate of a transaction to one replica. No event follows.
     pub fn submit_copy(&self, transaction: Transaction) {
         if let Some(handle) = self.handle(transaction.ledger()) {
             let _ = handle.commands.try_send(Command::Copy(transaction));
         }
     }
 
-    /// How many transactions await their outcome.
+    /// Returns how many transactions await their outcome.
     pub fn pending(&self) -> usize {
         self.handles.iter().map(|handle| handle.counters.pending.load(Relaxed)).sum()
     }
 
-    /// How often a transaction had to be sent again.
+    /// Returns the number of retransmissions.
     pub fn resent(&self) -> u64 {
         self.handles.iter().map(|handle| handle.counters.resent.load(Relaxed)).sum()
     }

@@ -1,5 +1,6 @@
-//! Fetches proof of whether a receipt is about a session's own bytes, where the headers that the
-//! session has followed do not show it. A session keeps no message, only its lane's head.
+//! Fetches proof of whether a receipt is for the bytes that a session sent, when the headers that
+//! it has followed do not show that. A session stores no messages, only the lane heads that include
+//! them.
 
 use std::{ops::Range, sync::Arc};
 
@@ -11,21 +12,22 @@ use tidewater_protocol::{Message, MessageId, Sequence};
 use super::receipts::SentRange;
 use crate::{MessageStatus, lookup::Lookups};
 
-/// How many messages are compared one by one in one attempt, and how many bytes they may have.
+/// The most messages, and the most bytes, that one lookup compares individually.
 const COMPARED: u64 = 16;
 const COMPARED_BYTES: usize = 1 << 20;
 
-/// What a lookup has found out about some of our messages.
+/// The result of a lookup for some of the session's messages.
 pub enum Finding {
-    /// The receipt covers their numbers. Nothing was learned of its bytes.
+    /// The receipt covers their sequence numbers, but its bytes are unknown.
     Unproven(Receipt),
-    /// The receipt is about our bytes, for these numbers.
+    /// The receipt is for the bytes that were sent under these sequence numbers.
     Proven(Receipt, Range<Sequence>),
     Displaced(MessageId),
     TooOld(MessageId),
 }
 
-/// Looks up the outcome of the first of `ours`, and of as many after it as is cheap.
+/// Looks up the outcome of the first message in `ours`, and of the following ones where that is
+/// cheap.
 pub async fn look_up(
     source: Arc<Replicas>,
     destination: &Replicas,
@@ -41,7 +43,8 @@ pub async fn look_up(
     let LedgerEvent::Applied(applied) = &receipt.event else { return Vec::new() };
     let covered = sequences.start..sequences.end.min(applied.sequences.end);
 
-    // Both heads include these numbers. If one tree extends the other, they hold the same bytes.
+    // Both heads include these messages. If one tree extends the other, they hold the same bytes
+    // (protocol.md, section 2).
     let source = GrpcLedger::new(source);
     let (old, new) = (anchor.min(applied.head), anchor.max(applied.head));
     if source.consistency(lane.destination, old, new).await.is_ok() {

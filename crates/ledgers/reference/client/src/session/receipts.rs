@@ -1,11 +1,12 @@
-//! Which of a session's messages still await a receipt, and whether a receipt is of their bytes.
-//! No I/O. Two ledgers' blocks reach us in any order, so a receipt may come before its acceptance.
+//! Tracks which of a session's messages await a receipt, and matches receipts to the bytes that
+//! were sent. No I/O. The blocks of two ledgers arrive in any order, so a receipt may precede its
+//! acceptance.
 //!
-//! Messages are kept as ranges, each with the lane head of the block that accepted it: its anchor.
-//! A receipt names the lane head under which it applied them. If both heads are in one unbroken
-//! chain of the source's headers, they are heads of one append-only tree, and the bytes are ours.
-//! That takes no hashing and no request. Whatever it does not settle is listed as
-//! [`unsettled`](Receipts::unsettled), for the session to fetch a proof.
+//! Messages are kept as ranges. A range's anchor is the lane head in the block that accepted it. A
+//! receipt names the lane head under which it was applied. If both heads are in one unbroken chain
+//! of the source's headers, they belong to one append-only tree, so the bytes are the same
+//! (protocol.md, section 2). That needs no hashing and no request. Other receipts are listed as
+//! [`unsettled`](Receipts::unsettled), and the session fetches a proof for them.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,14 +18,15 @@ use tidewater_protocol::{Digest, Header, Height, Lane, LedgerId, MessageId, Sequ
 
 use super::Event;
 
-/// Beyond this much [`weight`] on a lane, early receipts are dropped, to be looked up if they prove to be ours.
+/// The most [`weight`] of early receipts on a lane. Older ones are dropped, and looked up if they
+/// are needed.
 const MAX_EARLY: usize = 1 << 18;
-/// How many heads are kept though nothing awaited needs them, for acceptances that are learned late.
+/// How many lane heads are always kept, for acceptances that are learned late.
 const SPARE_HEADS: usize = 1024;
 /// How many ranges of one lane may be looked up at a time.
 const LOOKUPS_PER_LANE: usize = 8;
 
-/// Consecutive messages of ours, and a head of the source's lane that includes them.
+/// Consecutive messages that the session sent, and a head of the source's lane that includes them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SentRange {
     pub lane: Lane,
@@ -34,14 +36,14 @@ pub struct SentRange {
 
 #[derive(Default)]
 struct AwaitedLane {
-    /// Disjoint ranges by their start: each one's end and anchor.
+    /// The end and the anchor of each disjoint range, keyed by its start.
     ranges: BTreeMap<Sequence, (Sequence, TreeHead)>,
-    /// The lane's heads in the unbroken chain of the source's newest headers, by rising size.
+    /// The lane's heads in the unbroken chain of the source's newest headers, in order of size.
     heads: VecDeque<TreeHead>,
-    /// Receipts under a head that is larger than the newest of those.
+    /// The receipts whose head is larger than the newest of `heads`.
     early: VecDeque<(Height, Applied)>,
     early_weight: usize,
-    /// The lane's applied count in the newest block seen of its destination.
+    /// The lane's applied count in the newest block that was read from its destination.
     applied: u64,
 }
 
@@ -80,7 +82,8 @@ impl AwaitedLane {
         taken
     }
 
-    /// Reports our messages in `applied` that the chain of headers binds to it.
+    /// Reports the session's messages in `applied`, if the chain of headers shows that the bytes
+    /// are the same.
     fn settle(&mut self, lane: Lane, height: Height, applied: &Applied, events: &mut Vec<Event>) {
         let is_in_chain = self.is_in_chain(&applied.head);
         let is_bound = |this: &Self, anchor: &TreeHead| {
@@ -91,7 +94,7 @@ impl AwaitedLane {
     }
 }
 
-/// A receipt's size, counted in the items of its lists.
+/// Returns a receipt's size, counted in the items of its lists.
 fn weight(applied: &Applied) -> usize {
     16 + applied.failures.len() + applied.replies.len() + applied.burned.len()
 }
@@ -111,7 +114,7 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    /// These messages are ours.
+    /// Starts waiting for the receipts of these messages.
     pub fn expect(&mut self, SentRange { lane, sequences, anchor }: SentRange) {
         let ranges = &mut self.lanes.entry(lane).or_default().ranges;
         match ranges.range_mut(..=sequences.start).next_back() {
@@ -141,7 +144,7 @@ impl Receipts {
         }
     }
 
-    /// A fetched proof has shown that `applied` is about our bytes, for these `sequences` of it.
+    /// Records a proof that `applied` is for the bytes that were sent under `sequences`.
     pub fn on_proven(
         &mut self,
         at: &Header,
@@ -154,7 +157,7 @@ impl Receipts {
         events.extend(ours.into_iter().map(|ours| receipts(lane, ours, at.height, applied)));
     }
 
-    /// All that this block accepted and applied has been told.
+    /// Records a block's header. Call this after recording the block's acceptances and receipts.
     pub fn on_block(&mut self, header: &Header, events: &mut Vec<Event>) {
         let is_unbroken = self.newest.insert(header.ledger, header.digest()) == Some(header.parent);
         for (other, (head, applied)) in (0..).zip(header.outbound.iter().zip(&header.applied)) {
@@ -183,8 +186,8 @@ impl Receipts {
         }
     }
 
-    /// On each lane to `destination`, our first messages whose numbers it has applied, in a block
-    /// that we missed or under a head that the source's headers do not bear out.
+    /// Returns the first awaited messages that `destination` has applied on each lane, either in a
+    /// block that the session missed or under a head that the source's headers do not confirm.
     pub fn unsettled(&self, destination: LedgerId) -> impl Iterator<Item = SentRange> {
         let inbound = self.lanes.iter().filter(move |(lane, _)| lane.destination == destination);
         inbound.flat_map(|(&lane, awaited)| {

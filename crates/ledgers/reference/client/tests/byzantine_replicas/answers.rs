@@ -1,4 +1,5 @@
-//! A receipt is about the sender's own bytes, and "no" is never the word of too few replicas.
+//! Tests that a receipt is for the sender's own bytes, and that too few replicas can never answer
+//! "no".
 
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{
@@ -102,7 +103,7 @@ async fn a_not_yet_that_was_asked_for_before_the_refusals_does_not_make_a_paymen
 async fn a_byzantine_and_a_stale_replica_cannot_show_the_balance_from_before_a_payment() {
     let network = TestNetwork::start(Behaviour::Stale);
     network.chains[0].finalize(vec![Item::Transaction(network.transfer(0, 0, 0, 5))]);
-    let source_head = network.chains[0].books.lock().account(AccountId(0)).unwrap();
+    let source_head = network.chains[0].state.lock().account(AccountId(0)).unwrap();
     let batch = client(&network).account(LedgerId(0), AccountId(0)).await.unwrap();
     assert_eq!(batch.balances, source_head.balances);
 }

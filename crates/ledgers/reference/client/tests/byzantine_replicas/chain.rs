@@ -1,4 +1,4 @@
-//! A ledger's books and history with no consensus: a block is final as soon as it is made.
+//! A ledger's state and history without consensus: a block is final as soon as it is made.
 
 use std::sync::Arc;
 
@@ -16,13 +16,13 @@ use tokio::sync::watch;
 pub type Record = (SignedHeader, Vec<LedgerEvent>);
 
 pub struct Chain {
-    pub books: Mutex<LedgerState>,
-    /// From height 1.
+    pub state: Mutex<LedgerState>,
+    /// The headers and events of the blocks, from height 1.
     pub history: watch::Sender<Vec<Record>>,
     /// The bodies of the messages to the one other ledger.
     outbox: Mutex<Vec<Bytes>>,
     lane: Lane,
-    /// The batches that were delivered to it.
+    /// The batches that were delivered to this ledger.
     pub delivered: Mutex<Vec<BatchWithProof>>,
     /// The blocks, from height 1.
     pub blocks: Mutex<Vec<Block>>,
@@ -33,7 +33,7 @@ pub struct Chain {
 impl Chain {
     pub fn new(genesis: &Genesis, ledger: LedgerId, keys: Bytes) -> Arc<Self> {
         let chain = Self {
-            books: Mutex::new(LedgerState::new(LedgerConfig::new(genesis.clone(), ledger, keys))),
+            state: Mutex::new(LedgerState::new(LedgerConfig::new(genesis.clone(), ledger, keys))),
             history: watch::Sender::default(),
             outbox: Mutex::default(),
             delivered: Mutex::default(),
@@ -46,12 +46,12 @@ impl Chain {
     }
 
     pub fn finalize(&self, items: Vec<Item>) {
-        let mut books = self.books.lock();
-        let last = books.header().clone();
+        let mut state = self.state.lock();
+        let last = state.header().clone();
         let (parent, height) = (last.block, last.height.next());
         let block = Block { parent, height, checkpoint_requested: true, items, ..Block::default() };
         self.delivered.lock().extend(block.deliveries().map(|it| it.batch.clone()));
-        let executed = books.execute(&block, &mut UncachedVerifier);
+        let executed = state.execute(&block, &mut UncachedVerifier);
         let runs = executed.sent.iter().filter(|run| run.lane().destination != last.ledger);
         let bodies = runs.flat_map(MessageBatch::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));

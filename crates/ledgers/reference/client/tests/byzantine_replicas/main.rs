@@ -1,4 +1,5 @@
-//! The client against real sockets and real books, with one bad replica in each ledger.
+//! Tests of the client over real sockets and real ledger state, with one faulty replica in each
+//! ledger.
 
 mod answers;
 mod chain;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::join_all};
 use network::{ACCOUNTS, TestNetwork};
-use replica::Behaviour::{self, Censor, Dead, Forger, Honest, Mute};
+use replica::Behaviour::{self, Censor, Dead, Forger, Honest, Silent};
 use tidewater_connector::{LedgerError, connect_all};
 use tidewater_ledger_client::{Client, Error, Event, MessageStatus, Session, SessionOptions};
 use tidewater_ledger_rpc::pb::Declined;
@@ -25,7 +26,7 @@ async fn whatever_one_replica_does(claim: impl AsyncFn(TestNetwork)) {
                 .await;
         assert!(held.is_ok(), "it never ended beside a replica that is {behaviour:?}");
     };
-    join_all([Honest, Dead, Mute, Censor, Forger].map(check)).await;
+    join_all([Honest, Dead, Silent, Censor, Forger].map(check)).await;
 }
 
 #[tokio::test]
@@ -143,7 +144,7 @@ async fn a_handover_is_certified_on_the_word_of_two_slow_replicas_and_never_of_o
 
 #[tokio::test]
 async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
-    let network = TestNetwork::start(Behaviour::Starver);
+    let network = TestNetwork::start(Behaviour::Throttler);
     let transfers = (0..10).map(|nonce| Item::Transaction(network.transfer(0, nonce, 0, 1)));
     network.chains[0].finalize(transfers.collect());
     let (sources, _) = connect_all(&network.file, &Dialer::anonymous(), 0);
@@ -156,7 +157,7 @@ async fn a_quick_replica_cannot_answer_a_read_with_fewer_messages_than_fit() {
 
 #[tokio::test]
 async fn no_replica_decides_on_a_lanes_claims_for_good() {
-    let network = TestNetwork::start(Behaviour::Starver);
+    let network = TestNetwork::start(Behaviour::Throttler);
     let (_, destinations) = connect_all(&network.file, &Dialer::anonymous(), 0);
     let granted = async {
         while destinations[1].claim(LedgerId(0), 9).await.unwrap().is_none() {

@@ -1,4 +1,4 @@
-//! Two ledgers on loopback. Replica 0 of each has a given conduct, and the other three are honest.
+//! Two ledgers on loopback. Replica 0 of each has a given behaviour, and the others are honest.
 
 use std::sync::Arc;
 
@@ -80,7 +80,7 @@ impl TestNetwork {
                     },
                     match (index, behaviour) {
                         (0, _) | (1, Behaviour::Stale) | (_, Behaviour::Pruned) => behaviour,
-                        (2.., Behaviour::Stale) | (_, Behaviour::Starver) => Behaviour::Slow,
+                        (2.., Behaviour::Stale) | (_, Behaviour::Throttler) => Behaviour::Slow,
                         (_, Behaviour::Early) => Behaviour::Late,
                         _ => Behaviour::Honest,
                     },
@@ -97,7 +97,7 @@ impl TestNetwork {
         Self { file: network, chains, _servers: servers }
     }
 
-    /// From an account of ledger 0 to account `to` of ledger 1.
+    /// Signs a transfer from an account of ledger 0 to account `to` of ledger 1.
     pub fn transfer(&self, from: u64, nonce: u64, to: u64, amount: u64) -> Transaction {
         let payload = Payload::Transfer { asset: Asset(0), amount, memo: Bytes::new() };
         let order =
@@ -107,12 +107,12 @@ impl TestNetwork {
             .expect("a small transaction")
     }
 
-    /// Carries all that ledger 0 has sent to ledger 1.
+    /// Delivers all that ledger 0 has sent to ledger 1.
     pub fn deliver(&self) {
         self.deliver_from(&self.chains[0]);
     }
 
-    /// Another history of ledger 0, in which these transactions are all that happened.
+    /// Builds a conflicting history of ledger 0 that holds only these transactions.
     pub fn other_history(&self, transactions: Vec<Transaction>) -> Arc<Chain> {
         let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
         let chain = Chain::new(self.file.genesis(), LedgerId(0), keys);

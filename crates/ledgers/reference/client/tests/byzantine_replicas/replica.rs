@@ -1,4 +1,4 @@
-//! A replica's API over a [`Chain`], honest or not.
+//! A replica's gRPC services over a [`Chain`], with an honest or a faulty behaviour.
 
 use std::{future::pending, sync::Arc, time::Duration};
 
@@ -31,21 +31,21 @@ pub enum Behaviour {
     Honest,
     /// Refuses connections.
     Dead,
-    /// Takes calls, and answers none.
-    Mute,
+    /// Accepts calls, and answers none.
+    Silent,
     /// Drops what is submitted to it.
     Censor,
     /// Refuses what is submitted to it, and alters all that it serves.
     Forger,
     /// Has pruned every entry. All replicas have.
     Pruned,
-    /// Has seen no block since the first. So many replicas have not, and the others are dead.
+    /// This many replicas have seen no block since the first, and the others are dead.
     CutOff(u16),
-    /// Lies by serving the first block, as does an honest replica that is cut off. The other two
-    /// are [`Slow`](Self::Slow).
+    /// Serves the first block as the newest, as does one honest replica that is cut off. The other
+    /// two are [`Slow`](Self::Slow).
     Stale,
     /// Answers each read with one message, and grants no claim. The other three are [`Slow`](Self::Slow).
-    Starver,
+    Throttler,
     /// Honest, and answers late.
     Slow,
     /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
@@ -66,7 +66,7 @@ impl Replica {
         if self.1 == Behaviour::Slow {
             sleep(Duration::from_millis(300)).await;
         }
-        if self.1 == Behaviour::Mute { pending().await } else { Ok(Response::new(reply)) }
+        if self.1 == Behaviour::Silent { pending().await } else { Ok(Response::new(reply)) }
     }
 
     async fn caught_up(self) {
@@ -93,9 +93,9 @@ impl Replica {
 
     fn admit(&self, bytes: &Bytes) -> Result<Item, Declined> {
         let transaction = Transaction::from_bytes(bytes.clone()).or(Err(Declined::Malformed))?;
-        let books = self.0.books.lock();
-        transaction.verify(books.header().network).or(Err(Declined::BadSignature))?;
-        match books.check_transaction(&transaction) {
+        let state = self.0.state.lock();
+        transaction.verify(state.header().network).or(Err(Declined::BadSignature))?;
+        match state.check_transaction(&transaction) {
             Ok(()) if self.1 != Behaviour::Forger => Ok(Item::Transaction(transaction)),
             Err(InvalidTransaction::NonceUsed { .. }) => Err(Declined::NonceUsed),
             Err(InvalidTransaction::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
@@ -154,7 +154,7 @@ impl Replica {
         let Some(Receipt { signed_header: finality, index, event: entry, path }) = found else {
             return pb::LookupReply { finality: self.0.tip().to_bytes(), ..Default::default() };
         };
-        let excerpt = match (subject, &entry) {
+        let batch = match (subject, &entry) {
             (Some(Subject::Inbound(wanted)), LedgerEvent::Applied(applied)) => {
                 let batches = self.0.delivered.lock();
                 let prover = batches.iter().find_map(|it| InclusionProver::new(it, applied.head));
@@ -162,10 +162,10 @@ impl Replica {
             }
             _ => None,
         };
-        let excerpt = excerpt.unwrap_or_default();
+        let batch = batch.unwrap_or_default();
         let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
         let held = pb::Held::Here.into();
-        pb::LookupReply { held, finality, entry, index, path, excerpt, ..Default::default() }
+        pb::LookupReply { held, finality, entry, index, path, batch, ..Default::default() }
     }
 }
 
@@ -210,7 +210,7 @@ serving! { Ledger {
     }
 
     async fn account(&self, request: Request<pb::AccountRequest>) -> Reply<pb::AccountReply> {
-        let found = self.0.books.lock().account(AccountId(request.get_ref().account));
+        let found = self.0.state.lock().account(AccountId(request.get_ref().account));
         let Height(height) = self.0.tip().header.height;
         let Some(Account { mut balances, key, .. }) = found else {
             return self.reply(pb::AccountReply { height, ..Default::default() }).await;
@@ -252,7 +252,7 @@ serving! { Relay {
         self.reply(pb::HeaderReply { finality }).await
     }
 
-    /// Only slow replicas hold a handover's certificate, and a forger shows it unheld.
+    /// Only slow replicas hold the handover's certificate. A forger serves it without holding it.
     async fn handovers(&self, _: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
         let mut source = testing::Testnet::new(4, 2).source(LedgerId(0));
         let handover = source.hand_over(&testing::committee(1..5)).to_bytes();
@@ -267,16 +267,16 @@ serving! { Relay {
 
     async fn read_messages(&self, request: Request<pb::ReadMessagesRequest>) -> Reply<pb::ReadMessagesReply> {
         let span = request.get_ref().sequences.unwrap_or_default();
-        let end = if self.1 == Behaviour::Starver { span.start + 1 } else { span.end };
+        let end = if self.1 == Behaviour::Throttler { span.start + 1 } else { span.end };
         let end = end.min(request.get_ref().size);
         let run = self.0.run(span.start + u64::from(self.1 == Behaviour::Forger), end);
-        let excerpt = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
-        self.reply(pb::ReadMessagesReply { batch: excerpt.expect("held").to_bytes() }).await
+        let batch = BatchWithProof::build(&self.0.tree(), run, request.get_ref().size);
+        self.reply(pb::ReadMessagesReply { batch: batch.expect("held").to_bytes() }).await
     }
 
     async fn claim(&self, request: Request<pb::ClaimRequest>) -> Reply<pb::ClaimReply> {
         let all = pb::Span { start: 0, end: request.get_ref().size };
-        let granted = (self.1 != Behaviour::Starver).then_some(all);
+        let granted = (self.1 != Behaviour::Throttler).then_some(all);
         Ok(Response::new(pb::ClaimReply { granted }))
     }
 

@@ -1,11 +1,11 @@
-//! Decides when each transaction is sent to one ledger's replicas. No I/O: time is an argument.
+//! Flow control and retransmission for one ledger's transactions. No I/O: time is an argument.
 //!
-//! A transaction goes to every replica that can be reached. Whoever leads next has it, so the client
-//! never has to know who that is, or who censors. An invalid transaction needs f + 1 refusals.
+//! A transaction goes to every reachable replica, so the client need not know which one leads or
+//! censors. It is invalid only if f + 1 replicas say so.
 //!
-//! No more is in flight than the [`QueueLimit`] allows. The rest waits here. A transaction that gives up
-//! must also fit in the [`CongestionWindow`], or it is refused at once.
-//! Repeats for want of an answer are bounded by a [`RetryBudget`]. See journal/submitting.md.
+//! The credit, a [`QueueLimit`], bounds the weight in flight, and the rest is queued here. A transaction that
+//! gives up must also fit in the [`CongestionWindow`], or it is refused at once. A [`RetryBudget`]
+//! bounds retransmissions. See journal/submitting.md.
 
 mod congestion_window;
 mod retry_budget;
@@ -28,32 +28,33 @@ use congestion_window::CongestionWindow;
 pub use congestion_window::INITIAL_WINDOW;
 use retry_budget::RetryBudget;
 
-/// What a transaction counts for against the credit, besides its bytes.
+/// A transaction's weight is its size plus this many bytes.
 const OVERHEAD: usize = 256;
-/// The least credit, in bytes: about 8,000 small transactions.
+/// The minimum credit, in bytes: about 8,000 small transactions.
 const MIN_CREDIT: usize = 4 << 20;
-/// Transactions that give up are refused beyond one part in so many of the credit, since their
-/// senders prefer a quick answer.
+/// Transactions that give up may use the credit divided by this, since their senders prefer a quick
+/// answer.
 const WINDOW_DIVISOR: usize = 2;
 
 /// A session's timings on one ledger.
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
-    /// After a batch, the next is gathered for this long, since a frame costs more than a transaction.
+    /// The minimum time between two batches. Batching pays, since a frame costs more than a
+    /// transaction.
     pub batching_delay: Duration,
-    /// The credit keeps the time from sending to finality below this.
+    /// The target time from sending to finality, which the credit maintains.
     pub window: Duration,
-    /// The pause before a transaction is sent again to replicas that were busy, and the time in
-    /// which one replica's refusal should be confirmed by others or disproved by a block.
+    /// The retry timeout after a refusal. In this time a full mempool should have room, and a
+    /// single replica's refusal should be confirmed by others or disproved by a block.
     pub short_timeout: Duration,
-    /// How long a transaction may go unanswered before it is sent again. It doubles each time.
+    /// The retry timeout for an unanswered transaction. It doubles with each retry.
     pub timeout: Duration,
-    /// The longest wait before a transaction is sent again, whatever a replica advises.
-    pub longest_timeout: Duration,
+    /// The maximum retry timeout, whatever a replica advises.
+    pub max_timeout: Duration,
 }
 
 impl Timing {
-    /// For a ledger with this checkpoint interval, whose replicas are a `round_trip` away.
+    /// Derives the timings from a ledger's checkpoint interval and the round trip to its replicas.
     pub fn new(tick: Duration, round_trip: Duration) -> Self {
         let ms = Duration::from_millis;
         let slow = ms(120) + 2 * tick + 5 * round_trip;
@@ -62,29 +63,30 @@ impl Timing {
             window: slow * 3 / 2,
             short_timeout: slow * 2 / 3,
             timeout: slow * 4,
-            longest_timeout: ms(3000).max(slow * 4),
+            max_timeout: ms(3000).max(slow * 4),
         }
     }
 }
 
-/// Bytes on their way into a ledger.
+/// A submitted transaction that has no outcome yet.
 pub struct PendingTransaction {
     id: Digest,
-    /// The transaction, or else bytes that are not one.
+    /// The transaction, or the submitted bytes if they do not decode.
     content: Result<Transaction, Bytes>,
     tag: u64,
     /// The tags of further submissions of the same bytes.
     more_tags: Vec<u64>,
-    /// Whether "try later" ends it.
+    /// Whether the transaction is abandoned, and not retried, when the replicas say "try later".
     pub gives_up: bool,
-    /// When it was last sent, or since then refused in a way that calls for the short timeout.
-    waits_since: Option<Instant>,
-    is_urgent: bool,
-    /// How often it has been sent again for want of an answer.
+    /// When the retry timer started: at the last sending, or at a refusal that shortened the
+    /// timeout.
+    timer_started_at: Option<Instant>,
+    has_short_timeout: bool,
+    /// How many times the transaction was resent after a timeout.
     timeouts: u32,
-    /// Whether a copy goes to one replica when it is first sent.
+    /// Whether one replica gets a duplicate when the transaction is first sent.
     has_copy: bool,
-    /// The final refusals, and "try later" since it was last sent: at most one from each replica.
+    /// At most one refusal from each replica. Resending clears those that say "try later".
     declines: Vec<Decline>,
 }
 
@@ -93,7 +95,7 @@ pub struct PendingTransaction {
 pub struct Decline {
     pub replica: usize,
     pub reason: Declined,
-    /// Zero unless the transaction is over a rate limit.
+    /// The advised wait, which is zero unless the transaction is over a rate limit.
     pub retry_after: Duration,
 }
 
@@ -113,8 +115,8 @@ impl PendingTransaction {
             tag,
             more_tags: Vec::new(),
             gives_up: false,
-            waits_since: None,
-            is_urgent: false,
+            timer_started_at: None,
+            has_short_timeout: false,
             timeouts: 0,
             has_copy: false,
             declines: Vec::new(),
@@ -129,17 +131,17 @@ impl PendingTransaction {
         self.content.as_ref().ok()
     }
 
-    /// One for each time that the bytes were submitted.
+    /// Returns one tag for each submission of these bytes.
     pub fn tags(&self) -> impl Iterator<Item = u64> {
         [self.tag].into_iter().chain(self.more_tags.iter().copied())
     }
 
-    /// How many replicas gave this reason.
+    /// Counts the replicas that gave this reason.
     pub fn declined(&self, reason: Declined) -> usize {
         self.declines.iter().filter(|it| it.reason == reason).count()
     }
 
-    /// How many replicas said that it can never be valid.
+    /// Counts the replicas that said that the transaction can never be valid.
     fn declined_as_invalid(&self) -> usize {
         self.declines.len() - self.declined(Declined::TryLater) - self.declined(Declined::NonceUsed)
     }
@@ -152,7 +154,7 @@ impl PendingTransaction {
         self.bytes().len() + OVERHEAD
     }
 
-    /// Queues it for those of `replicas` whose refusal does not stand.
+    /// Queues the transaction for each of `replicas` that has not refused it.
     fn send(&self, replicas: &[usize], outbox: &mut [Vec<Bytes>]) {
         for &replica in replicas {
             if self.declines.iter().all(|it| it.replica != replica) {
@@ -166,34 +168,35 @@ pub struct Dispatch {
     pub timing: Timing,
     quorums: Quorums,
     started: Instant,
-    /// The replicas that can be reached.
+    /// The reachable replicas.
     targets: Vec<usize>,
-    /// Those that wait for credit.
+    /// The transactions that wait for credit.
     queued: VecDeque<PendingTransaction>,
-    /// Those that wait only for a link.
+    /// The transactions that need no credit, and wait only for a connection.
     unqueued: VecDeque<PendingTransaction>,
-    /// The total weight that has left those two.
+    /// The total weight that has left `queued` and `unqueued`.
     dequeued_weight: u64,
     in_flight: HashMap<Digest, PendingTransaction>,
     in_flight_weight: usize,
-    /// Those over a rate limit. They use no credit, so that they hold up no other sender's.
+    /// The transactions that wait for a rate limit. They use no credit, so they delay no other
+    /// sender.
     deferred: HashMap<Digest, PendingTransaction>,
     deferred_until: BinaryHeap<Reverse<(Instant, Digest)>>,
-    /// Those whose nonce is said to be used, though no block has shown by what.
+    /// The transactions whose nonce is reported as used, though no block has shown which
+    /// transaction used it.
     needs_lookup: VecDeque<Digest>,
     credit: QueueLimit,
     congestion_window: CongestionWindow,
-    /// The longest that a transaction has lately taken to become final, or that the ledger has been
-    /// silent. Each tick shortens it.
+    /// A decaying maximum of the time to finality, and of the time without a block.
     slowest: Duration,
     /// When the newest block was read.
     block_at: Option<Instant>,
-    /// Nothing in flight is overdue before this, so until then it need not be searched.
-    search_at: Instant,
-    /// By replica.
+    /// The earliest time at which a transaction in flight can be overdue.
+    next_overdue_at: Instant,
+    /// The transactions to send next, indexed by replica.
     outbox: Vec<Vec<Bytes>>,
     retries: RetryBudget,
-    /// How often a transaction was sent again.
+    /// The number of retransmissions.
     pub resent: u64,
 }
 
@@ -216,7 +219,7 @@ impl Dispatch {
             congestion_window: CongestionWindow::new(),
             slowest: Duration::ZERO,
             block_at: None,
-            search_at: now,
+            next_overdue_at: now,
             outbox: vec![Vec::new(); replicas],
             retries: RetryBudget::new(now),
             resent: 0,
@@ -227,20 +230,22 @@ impl Dispatch {
         self.queued.push_back(pending);
     }
 
-    /// The same for one that is to be sent with or without credit.
+    /// Submits a transaction that needs no credit.
     pub fn submit_unqueued(&mut self, pending: PendingTransaction) {
         self.unqueued.push_back(pending);
     }
 
-    /// The total weight of all submissions so far that the credit covers. It is cumulative, like a
-    /// window in TCP, so a submitter on another thread can hold its own total against it.
+    /// Returns the total weight up to which transactions that give up may be submitted. It is
+    /// cumulative, like the edge of a window in TCP, so a submitter on another thread can compare
+    /// its own total with it.
     pub fn covered_weight(&self) -> u64 {
         let window = self.congestion_window.limit().min(self.credit.limit() / WINDOW_DIVISOR);
         self.dequeued_weight - self.in_flight_weight as u64 + window as u64
     }
 
-    /// Sends a transaction once more, to one replica. A copy of the newest submission
-    /// waits for that, or its block would be read before anything awaits it.
+    /// Sends a duplicate of a transaction to one replica. A duplicate of the newest queued
+    /// transaction waits for the original, or its block could be read before the session expects
+    /// it.
     pub fn send_copy(&mut self, transaction: &Transaction) {
         match self.queued.back_mut() {
             Some(newest) if newest.id == transaction.id() => newest.has_copy = true,
@@ -258,7 +263,7 @@ impl Dispatch {
         self.in_flight.get(id).or_else(|| self.deferred.get(id))
     }
 
-    /// By replica, all that is to be sent now.
+    /// Returns the transactions to send now, indexed by replica.
     pub fn flush(&mut self, now: Instant) -> Vec<Vec<Bytes>> {
         while !self.targets.is_empty()
             && (self.in_flight_weight < self.credit.limit() || !self.unqueued.is_empty())
@@ -271,7 +276,7 @@ impl Dispatch {
                 known.gives_up &= pending.gives_up;
                 continue;
             }
-            (pending.waits_since, pending.is_urgent) = (Some(now), false);
+            (pending.timer_started_at, pending.has_short_timeout) = (Some(now), false);
             pending.send(&self.targets, &mut self.outbox);
             if std::mem::take(&mut pending.has_copy) {
                 self.send_to_last(pending.bytes());
@@ -297,7 +302,8 @@ impl Dispatch {
         next.inspect(|pending| self.dequeued_weight += pending.weight() as u64)
     }
 
-    /// What is in flight is sent again only if fewer than 2f + 1 replicas are left that have it.
+    /// Records that a replica connected or disconnected. A replica that connects gets the
+    /// transactions in flight only if the others are fewer than a quorum.
     pub fn on_link(&mut self, replica: usize, is_up: bool) {
         self.targets.retain(|it| *it != replica);
         if !is_up {
@@ -314,10 +320,10 @@ impl Dispatch {
         self.block_at = Some(now);
     }
 
-    /// A block holds this transaction. Returns it, if it is ours.
+    /// Records that a final block holds a transaction, and returns it if it was pending here.
     pub fn on_final(&mut self, id: &Digest, now: Instant) -> Option<PendingTransaction> {
         let pending = self.remove(id)?;
-        let latency = now - pending.waits_since.unwrap_or(now);
+        let latency = now - pending.timer_started_at.unwrap_or(now);
         self.slowest = self.slowest.max(latency);
         self.retries.on_answer(now);
         self.credit.earn(pending.weight(), now - self.started);
@@ -325,12 +331,13 @@ impl Dispatch {
         Some(pending)
     }
 
-    /// The transaction, if it waits for a limit to pass.
+    /// Returns the transaction if it waits for a rate limit.
     pub fn deferred(&self, id: &Digest) -> Option<&PendingTransaction> {
         self.deferred.get(id)
     }
 
-    /// Forgets all that wait for a limit, and returns how many submissions they were.
+    /// Drops the transactions that wait for a rate limit, and returns how many submissions they
+    /// had.
     pub fn drop_deferred(&mut self) -> usize {
         self.deferred_until.clear();
         self.deferred.drain().map(|(_, pending)| pending.tags().count()).sum()
@@ -343,9 +350,10 @@ impl Dispatch {
         in_flight.or_else(|| self.deferred.remove(id))
     }
 
-    /// Returns the transaction once f + 1 replicas have found it invalid, or have said "try later"
-    /// and it gives up. A used nonce is never the last word, since the transaction itself may have
-    /// used it: see [`next_to_look_up`](Self::next_to_look_up).
+    /// Records a refusal. Returns the transaction if that ends it: f + 1 replicas have found it
+    /// invalid, or it gives up and enough replicas have said "try later". A used nonce never ends
+    /// it, since the transaction itself may have used the nonce: see
+    /// [`next_to_look_up`](Self::next_to_look_up).
     pub fn on_decline(
         &mut self,
         id: &Digest,
@@ -365,7 +373,7 @@ impl Dispatch {
         pending.declines.push(decline);
         let refusals = pending.declined(Declined::TryLater);
         let must_wait = quorums.confirms(refusals);
-        // The least of f + 1 is no more than an honest replica advised.
+        // The shortest of f + 1 advised waits is no longer than an honest replica's.
         let waits = pending.declines.iter().filter(|it| it.reason == Declined::TryLater);
         let retry_after = waits.map(|it| it.retry_after).min().unwrap_or_default();
         let is_full = lacks_room && retry_after.is_zero();
@@ -384,30 +392,30 @@ impl Dispatch {
         if must_wait && !retry_after.is_zero() {
             let pending = self.remove(id)?;
             self.deferred.insert(*id, pending);
-            let wait = retry_after.clamp(timing.short_timeout, timing.longest_timeout);
+            let wait = retry_after.clamp(timing.short_timeout, timing.max_timeout);
             self.deferred_until.push(Reverse((now + wait, *id)));
             return None;
         } else if must_wait {
             self.retries.on_overload(now + timing.timeout);
         }
-        if !pending.is_urgent
+        if !pending.has_short_timeout
             && (must_wait || decline.reason != Declined::TryLater && pending.timeouts == 0)
         {
-            (pending.waits_since, pending.is_urgent) = (Some(now), true);
-            self.search_at = self.search_at.min(now + timing.short_timeout);
+            (pending.timer_started_at, pending.has_short_timeout) = (Some(now), true);
+            self.next_overdue_at = self.next_overdue_at.min(now + timing.short_timeout);
         }
         None
     }
 
-    /// Lets time pass, and sends again what is overdue.
+    /// Advances the timers, and resends the overdue transactions.
     pub fn on_tick(&mut self, now: Instant) {
         self.credit.expire(self.timing.window, now - self.started);
         self.congestion_window.on_tick(2 * self.timing.window, now - self.started);
-        // A ledger that is slow, or our own delay in reading its blocks, is no reason to send more.
+        // A pause between blocks lengthens the timeouts, because retries would not end it.
         let silence = self.block_at.map(|at| now - at).filter(|it| *it > self.timing.window);
         self.slowest = (self.slowest * 15 / 16).max(silence.unwrap_or_default());
-        self.retries.on_tick(now, now >= self.search_at);
-        if now >= self.search_at {
+        self.retries.on_tick(now, now >= self.next_overdue_at);
+        if now >= self.next_overdue_at {
             self.send_overdue(now);
         }
     }
@@ -418,25 +426,27 @@ impl Dispatch {
         let (short, usual) =
             (timing.short_timeout.max(self.slowest), timing.timeout.max(2 * self.slowest));
         let due = |it: &PendingTransaction| {
-            let timeout = if it.is_urgent { short } else { usual * (1 << it.timeouts.min(8)) };
-            it.waits_since.unwrap_or(now) + timeout.min(timing.longest_timeout)
+            let timeout =
+                if it.has_short_timeout { short } else { usual * (1 << it.timeouts.min(8)) };
+            it.timer_started_at.unwrap_or(now) + timeout.min(timing.max_timeout)
         };
-        self.search_at = now + timing.timeout;
+        self.next_overdue_at = now + timing.timeout;
         let mut overdue = Vec::new();
         for pending in self.in_flight.values_mut() {
             if due(pending) <= now {
                 overdue.push(pending);
             } else {
-                self.search_at = self.search_at.min(due(pending));
+                self.next_overdue_at = self.next_overdue_at.min(due(pending));
             }
         }
-        overdue.sort_unstable_by_key(|it| it.waits_since);
+        overdue.sort_unstable_by_key(|it| it.timer_started_at);
         for pending in overdue {
             let were_busy = quorums.confirms(pending.declined(Declined::TryLater));
-            // Asking the others to confirm a refusal is free. It happens once for each transaction.
-            let confirms = pending.is_urgent && !were_busy;
+            // A retry that only confirms a refusal costs no budget. It happens once for each
+            // transaction.
+            let confirms = pending.has_short_timeout && !were_busy;
             if !confirms && !self.retries.try_spend() {
-                self.search_at = now;
+                self.next_overdue_at = now;
                 continue;
             }
             if pending.declined(Declined::NonceUsed) > 0 && !is_looking_up {
@@ -444,14 +454,14 @@ impl Dispatch {
             }
             pending.declines.retain(|it| it.reason != Declined::TryLater);
             pending.send(&self.targets, &mut self.outbox);
-            (pending.waits_since, pending.is_urgent) = (Some(now), false);
+            (pending.timer_started_at, pending.has_short_timeout) = (Some(now), false);
             pending.timeouts += u32::from(!were_busy);
             self.resent += 1;
-            self.search_at = self.search_at.min(due(pending));
+            self.next_overdue_at = self.next_overdue_at.min(due(pending));
         }
     }
 
-    /// An overdue transaction whose nonce is said to be used, which should be looked up.
+    /// Returns an overdue transaction whose nonce is reported as used, for the caller to look up.
     pub fn next_to_look_up(&mut self) -> Option<Transaction> {
         std::iter::from_fn(|| self.needs_lookup.pop_front())
             .find_map(|id| self.in_flight.get(&id)?.transaction().cloned())

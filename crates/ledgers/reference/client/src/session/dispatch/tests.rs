@@ -1,4 +1,4 @@
-//! Four replicas, some of them faulty or overloaded, on a clock that the test moves.
+//! Tests of [`Dispatch`] with four replicas, some faulty or overloaded, on a simulated clock.
 
 use tidewater_ledger_state::{AccountId, Action};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
@@ -25,12 +25,12 @@ fn submit(dispatch: &mut Dispatch, nonce: u64) -> Digest {
     transaction(nonce).id()
 }
 
-/// Bytes that count for 512 against the credit.
+/// Returns a submission whose weight is 512.
 fn filler(tag: u64) -> PendingTransaction {
     PendingTransaction::raw(tag.to_be_bytes().repeat(32).into(), tag)
 }
 
-/// How many transactions each replica is sent at `now`.
+/// Returns how many transactions each replica is sent at `now`.
 fn sent(dispatch: &mut Dispatch, now: Instant) -> Vec<usize> {
     dispatch.on_tick(now);
     dispatch.flush(now).iter().map(Vec::len).collect()
@@ -120,8 +120,8 @@ fn every_repeat_of_a_transaction_is_counted() {
     assert_eq!((sendings, dispatch.resent), (9, 8));
 }
 
-/// One round trip to a ledger that takes so many transactions and has no room for the others.
-/// Returns how many it was offered, and how many it took.
+/// Simulates one round trip to a ledger with `room` for that many transactions. Returns how many it
+/// was offered, and how many it took.
 fn offer(dispatch: &mut Dispatch, room: usize, now: Instant) -> (usize, usize) {
     dispatch.on_tick(now);
     let ids = Vec::from_iter(dispatch.flush(now)[0].iter().map(|bytes| Digest::of(bytes)));
@@ -199,8 +199,8 @@ fn a_ledger_that_gets_slower_and_slower_gets_nothing_twice() {
     }
 }
 
-/// Offers so many transactions in each 10 ms to a ledger that makes 1,000 final in that time.
-/// Returns how many became final in the last second, and the longest that one of those took.
+/// Offers `offered` transactions every 10 ms to a ledger that makes 1,000 final in that time.
+/// Returns how many became final in the last second, and the longest latency.
 fn overload(offered: u64) -> (usize, Duration) {
     let (mut dispatch, start) = four_replicas();
     let (mut queue, mut finals, mut longest) = (VecDeque::new(), 0, Duration::ZERO);
@@ -296,9 +296,9 @@ fn on_a_narrow_ledger_what_gives_up_is_taken_for_no_more_than_a_second_ahead() {
     }
 }
 
-/// So many clients offer all that they may to a ledger whose mempool holds 900 transactions, and which
-/// makes 300 final every 200 ms. After 10 s it makes all final every 50 ms.
-/// Returns, for each second, how many transactions became final and how many were refused.
+/// Simulates clients that offer all that they may to a ledger whose mempool holds 900 transactions,
+/// and which makes 300 final every 200 ms. After 10 s it makes all final every 50 ms. Returns, for
+/// each second, how many transactions became final and how many were refused.
 fn share_a_narrow_ledger(clients: u64) -> Vec<(usize, usize)> {
     let start = Instant::now();
     let mut all = Vec::from_iter((0..clients).map(|_| (four_replicas().0, 0)));
