@@ -21,7 +21,10 @@ fn a_killed_network_leaves_no_process_and_resumes_with_the_message_that_was_stuc
     workspace.run(&format!("{PAY} --wait {LONG_TIMEOUT}"));
     workspace.run("nodes stop validator/0..1");
     assert_eq!(workspace.run(&format!("{PAY} {LONG_TIMEOUT}"))["message"], "0/1/1");
-    workspace.wait_for("status 0/1/1", "/stage", "final");
+    workspace.wait_for("status 0/1/1", "/waiting/cause", "quorum");
+    let status = workspace.run("status 0/1/1");
+    let reached = status["timeline"].as_array().and_then(|steps| steps.last()).expect("a step");
+    assert_eq!([&status["stage"], &reached["stage"]], ["unknown", "final"]);
     workspace.assert_fails("up", "running already");
 
     signal(up.pids()[0], Signal::STOP);

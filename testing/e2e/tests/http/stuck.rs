@@ -106,6 +106,25 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
 }
 
 #[test]
+fn a_certified_message_is_not_shown_as_merely_final_when_its_validators_fall_silent() {
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let gateway = Gateway::of(&up);
+    workspace.run("nodes stop relayer/0");
+    submit(&gateway, &notices(&workspace, 1));
+    workspace.wait_for("status 0/1/0", "/stage", "certified");
+
+    workspace.run("nodes stop validator/0..1");
+    eventually(|| {
+        let statuses = [workspace.run("status 0/1/0"), gateway.get("/v1/messages/0/1/0").json()];
+        assert!(statuses.iter().all(|it| it["stage"] != "final"), "{statuses:?}");
+        statuses.iter().all(|it| it["stage"] == "unknown" && it["waiting"]["cause"] == "quorum")
+    });
+    workspace.run("nodes start validator/0..1");
+    workspace.wait_for("status 0/1/0", "/stage", "certified");
+}
+
+#[test]
 fn each_stage_has_the_time_at_which_it_was_reached_and_not_that_of_asking() {
     let workspace = &Workspace::new();
     let up = workspace.up(SMALL);

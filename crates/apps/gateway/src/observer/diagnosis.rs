@@ -55,6 +55,12 @@ impl Waiting {
         Self { cause, reason }
     }
 
+    /// Says that the gateway cannot tell whether a message was certified, and then why it waits.
+    pub(crate) fn with_unknown_certification(self) -> Self {
+        let reason = format!("cannot tell whether it was certified. It waits: {}", self.reason);
+        Self { reason, ..self }
+    }
+
     /// Explains that, with no quorum at one end of the lane, the gateway cannot tell whether the
     /// message `has_happened`.
     pub(crate) fn unknown(
@@ -137,7 +143,7 @@ impl Observations {
                 format!("ledger {source}'s clock is {seconds} s ahead of ledger {destination}'s");
             return Some((Cause::Clock, reason));
         }
-        let MissingVotes { votes, quorum, missing } = self.missing_votes.as_ref()?;
+        let MissingVotes { votes, quorum, missing, .. } = self.missing_votes.as_ref()?;
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
     }
 
@@ -197,7 +203,8 @@ mod tests {
         };
         worsen(Cause::Relayer, |it| it.lane.rate = Some(0.0));
         worsen(Cause::Quorum, |it| {
-            it.missing_votes = Some(MissingVotes { votes: 26, quorum: 27, missing: Vec::new() })
+            it.missing_votes =
+                Some(MissingVotes { votes: 26, quorum: 27, missing: Vec::new(), silent: 0 })
         });
         worsen(Cause::Clock, |it| it.clock_lead_ms = Some(60_000));
         worsen(Cause::Source, |it| it.lane.sent = None);

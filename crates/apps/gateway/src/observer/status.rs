@@ -176,12 +176,16 @@ impl Observer {
                     age_ms,
                 ));
             }
-            _ if block.is_some() && observations.is_some_and(|it| it.missing_votes.is_none()) => {
-                status.reach(
+            _ => match (block, observations.and_then(|it| it.missing_votes)) {
+                (Some(_), None) => status.reach(
                     by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms),
-                )
-            }
-            _ => {}
+                ),
+                (Some(_), Some(votes)) if !votes.may_be_certified() => {}
+                _ => {
+                    status.stage = Stage::Unknown;
+                    status.waiting = status.waiting.map(Waiting::with_unknown_certification);
+                }
+            },
         }
         self.follow_back(&mut status, tip.as_ref()).await;
         status.tighten();

@@ -49,8 +49,8 @@ pub enum Stage {
     /// The message failed on the destination, and its refund went to the source's suspense account,
     /// which governors pay out.
     Suspended,
-    /// A ledger that would know the stage does not answer. The message may have reached any stage
-    /// after those in its timeline.
+    /// The replicas or validators that would know the stage do not answer. The message may have
+    /// reached any stage after those in its timeline.
     Unknown,
 }
 

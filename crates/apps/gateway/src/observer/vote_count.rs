@@ -10,6 +10,15 @@ pub struct MissingVotes {
     pub votes: usize,
     pub quorum: usize,
     pub missing: Vec<String>,
+    /// How many of the missing validators did not answer. They may have voted before they fell silent.
+    pub silent: usize,
+}
+
+impl MissingVotes {
+    /// Whether the silent validators could have completed a quorum.
+    pub fn may_be_certified(&self) -> bool {
+        self.votes + self.silent >= self.quorum
+    }
 }
 
 impl Observer {
@@ -42,6 +51,7 @@ impl Observer {
             }
         }
         let votes = validators.len() - missing.len();
-        (votes < quorum).then_some(MissingVotes { votes, quorum, missing })
+        let silent = answers.iter().filter(|answer| answer.is_none()).count();
+        (votes < quorum).then_some(MissingVotes { votes, quorum, missing, silent })
     }
 }
