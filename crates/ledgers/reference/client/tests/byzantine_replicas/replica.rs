@@ -165,7 +165,7 @@ impl Replica {
         let batch = batch.unwrap_or_default();
         let (finality, entry, path) = (finality.to_bytes(), entry.to_bytes(), path.to_bytes());
         let held = pb::Held::Here.into();
-        pb::LookupReply { held, finality, entry, index, path, batch, ..Default::default() }
+        pb::LookupReply { held, finality, entry, index, path, excerpt: batch, ..Default::default() }
     }
 }
 

@@ -350,7 +350,8 @@ impl Dispatch {
         in_flight.or_else(|| self.deferred.remove(id))
     }
 
-    /// Records a refusal. Returns the transaction if that ends it: f + 1 replicas have found it
+    /// Records a refusal. Returns the transaction if it ends for this refusal's reason:
+    /// f + 1 replicas have found it
     /// invalid, or it gives up and enough replicas have said "try later". A used nonce never ends
     /// it, since the transaction itself may have used the nonce: see
     /// [`next_to_look_up`](Self::next_to_look_up).
@@ -383,7 +384,7 @@ impl Dispatch {
         if quorums.confirms(pending.declined_as_invalid()) {
             self.retries.on_answer(now);
             return self.remove(id);
-        } else if must_wait && pending.gives_up {
+        } else if must_wait && pending.gives_up && decline.reason == Declined::TryLater {
             // Until a quorum has refused it, an honest replica may hold it and will propose it.
             let may_be_held =
                 is_full && !quorums.is_quorum(refusals) && refusals < self.targets.len();

@@ -252,6 +252,20 @@ fn two_full_replicas_make_a_transaction_wait_and_only_a_quorum_makes_it_give_up(
 }
 
 #[test]
+fn one_replica_cannot_end_with_its_own_reason_a_transaction_that_two_had_no_room_for() {
+    for reason in [Declined::NonceUsed, Declined::BadSignature] {
+        let (mut dispatch, now) = four_replicas();
+        let id = transaction(0).id();
+        dispatch.submit(PendingTransaction::of(transaction(0), 0).giving_up());
+        sent(&mut dispatch, now);
+        for (replica, reason) in [(0, Declined::TryLater), (1, Declined::TryLater), (2, reason)] {
+            assert!(dispatch.on_decline(&id, decline(replica, reason), now).is_none());
+        }
+        assert!(dispatch.on_final(&id, now).is_some());
+    }
+}
+
+#[test]
 fn a_rate_limited_transaction_waits_as_an_honest_replica_advises_and_holds_up_no_other() {
     let (mut dispatch, now) = four_replicas();
     let limited = submit(&mut dispatch, 0);
