@@ -36,7 +36,7 @@ async def offer_void_proposals(network, client):
 
     async def offer(peer, flaw, identity, digest, proposal):
         """Makes the offer, and asks a second later what came of it."""
-        async with Link(peer, lambda *_: None, identity, "Rotation") as link:
+        async with Link(peer, lambda *_: None, identity) as link:
             for offered, wait in (b"\0" + proposal, 1), (None, 0):
                 request = pack(">Q", 0) + committee_digest(founders) + optional(offered)
                 if reply := await link.ask("Exchange", message=request):
