@@ -71,7 +71,7 @@ impl Config {
         600
     }
 
-    /// Reads the file, whose paths are relative to its own folder.
+    /// Reads the file, whose paths are relative to its own directory.
     pub fn load(file: &Path) -> Result<Self, FatalError> {
         versioned_toml::load_config(file, |it: &mut Self| {
             [&mut it.network, &mut it.key, &mut it.data]
@@ -193,7 +193,7 @@ impl<'a> Process<'a> {
         if let Some(seconds) = config.proof_retention_s {
             options.proof_retention_ms = seconds.saturating_mul(1000);
         }
-        // Both versions are checked before either folder is changed.
+        // Both versions are checked before either directory is changed.
         Store::check_versions(disk.clone(), options)?;
         let votes = config.data.join("engine");
         let wal = ConsensusWal::open(&Directory::open(&votes)?)

@@ -36,8 +36,8 @@ pub fn fits(block: &Block) -> bool {
 
 /// The length of a block's encoding.
 pub fn size(block: &Block) -> usize {
-    let Block { recovery_nonces: greetings, items, .. } = block;
-    let head = Block { recovery_nonces: greetings.clone(), ..Block::default() };
+    let Block { recovery_nonces: nonces, items, .. } = block;
+    let head = Block { recovery_nonces: nonces.clone(), ..Block::default() };
     head.to_bytes().len() + items.iter().map(item_size).sum::<usize>()
 }
 
@@ -88,10 +88,10 @@ mod tests {
         let block =
             |copies| Block { items: vec![large.clone().into(); copies], ..Block::default() };
         assert!(fits(&block(most)) && !fits(&block(most + 1)));
-        let mut greeted = Block { recovery_nonces: vec![1, 2], ..block(200) };
-        assert_eq!(size(&greeted), greeted.to_bytes().len());
-        truncate(&mut greeted);
-        assert_eq!(greeted.items.len(), BLOCK_BYTES / (1 + large.bytes().len()));
+        let mut with_nonces = Block { recovery_nonces: vec![1, 2], ..block(200) };
+        assert_eq!(size(&with_nonces), with_nonces.to_bytes().len());
+        truncate(&mut with_nonces);
+        assert_eq!(with_nonces.items.len(), BLOCK_BYTES / (1 + large.bytes().len()));
 
         let mut source = Testnet::new(4, 2).source(LedgerId(1));
         let checkpoint = source.cut().checkpoint();

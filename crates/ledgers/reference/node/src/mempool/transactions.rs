@@ -314,82 +314,82 @@ mod tests {
 
     #[test]
     fn fifty_accounts_that_send_all_they_can_leave_room_and_the_next_block_to_another() {
-        let mut pool = Transactions::default();
+        let mut mempool = Transactions::default();
         for (nonce, size) in (0..40).map(|nonce| (nonce, 200_000 >> (nonce / 10))) {
-            (0..50).for_each(|account| _ = pool.insert(deploy(account, nonce, size), 0));
+            (0..50).for_each(|account| _ = mempool.insert(deploy(account, nonce, size), 0));
         }
-        assert!(pool.used.bytes > MAX_CAPACITY.bytes * 9 / 20);
+        assert!(mempool.used.bytes > MAX_CAPACITY.bytes * 9 / 20);
         let honest = deploy(50, 0, 200);
-        assert!(pool.insert(honest.clone(), 0));
-        assert_eq!(pool.select(usize::MAX, |_| true).next(), Some(honest));
+        assert!(mempool.insert(honest.clone(), 0));
+        assert_eq!(mempool.select(usize::MAX, |_| true).next(), Some(honest));
     }
 
     #[test]
     fn accounts_that_each_take_what_is_left_leave_room_for_a_payment() {
-        let (mut pool, overhead) = (Transactions::default(), deploy(0, 0, 0).bytes().len());
+        let (mut mempool, overhead) = (Transactions::default(), deploy(0, 0, 0).bytes().len());
         let sizes = [1 << 20; (MAX_CAPACITY.bytes >> 20) - 1]
             .into_iter()
             .chain((8..20).rev().map(|power| 1 << power));
         for (account, size) in (0..).zip(sizes) {
-            pool.insert(deploy(account, 0, size - overhead), 0);
+            mempool.insert(deploy(account, 0, size - overhead), 0);
         }
-        assert!(pool.insert(deploy(500, 0, 200), 0));
+        assert!(mempool.insert(deploy(500, 0, 200), 0));
     }
 
     #[test]
     fn a_few_sponsors_who_fill_all_they_can_leave_room_for_a_message_of_the_largest_size() {
-        let mut pool = Transactions::default();
+        let mut mempool = Transactions::default();
         for (nonce, size) in (0..).zip([MAX_DATA; 4].into_iter().chain([100_000, 100_000, 10_000]))
         {
             for account in 0..20 {
-                pool.insert(deploy(account, nonce, size), 0);
+                mempool.insert(deploy(account, nonce, size), 0);
             }
         }
-        assert!(pool.insert(deploy(50, 0, MAX_DATA), 0));
+        assert!(mempool.insert(deploy(50, 0, MAX_DATA), 0));
     }
 
     #[test]
     fn of_the_transactions_that_share_a_nonce_only_one_gets_into_a_block() {
-        let mut pool = Transactions::default();
-        (1..=3).for_each(|size| _ = pool.insert(deploy(0, 0, size), 0));
-        let [chosen] = &Vec::from_iter(pool.select(usize::MAX, |_| true))[..] else { panic!() };
+        let mut mempool = Transactions::default();
+        (1..=3).for_each(|size| _ = mempool.insert(deploy(0, 0, size), 0));
+        let [chosen] = &Vec::from_iter(mempool.select(usize::MAX, |_| true))[..] else { panic!() };
         let block = Block { items: vec![chosen.clone().into()], ..Block::default() };
-        pool.set_pending(&[Arc::new(block)]);
-        assert_eq!(pool.select(usize::MAX, |_| true).count(), 0);
+        mempool.set_pending(&[Arc::new(block)]);
+        assert_eq!(mempool.select(usize::MAX, |_| true).count(), 0);
         let (id, verdict) = (chosen.id(), TransactionResult::Deployed(AccountId(1)));
-        pool.remove(&[id]);
-        pool.remove_rivals(&[LedgerEvent::Transaction(TransactionEvent {
+        mempool.remove(&[id]);
+        mempool.remove_rivals(&[LedgerEvent::Transaction(TransactionEvent {
             account: AccountId(0),
             nonce: 0,
             id,
             result: verdict,
         })]);
-        assert_eq!(pool.len(), 0);
+        assert_eq!(mempool.len(), 0);
     }
 
     #[test]
     fn the_accounts_that_one_sponsor_opens_share_its_place() {
-        let mut pool = Transactions { sponsors: Sponsors::new(2), ..Transactions::default() };
+        let mut mempool = Transactions { sponsors: Sponsors::new(2), ..Transactions::default() };
         for account in 2..400 {
-            pool.sponsors.push(AccountId(0));
-            pool.insert(deploy(account, 0, 0), 0);
-            pool.insert(deploy(account, 1, 100_000), 0);
+            mempool.sponsors.push(AccountId(0));
+            mempool.insert(deploy(account, 0, 0), 0);
+            mempool.insert(deploy(account, 1, 100_000), 0);
         }
         let honest = deploy(1, 0, 100_000);
-        assert!(pool.insert(honest.clone(), 0));
-        assert!(pool.select(usize::MAX, |_| true).take(3).any(|it| it == honest));
+        assert!(mempool.insert(honest.clone(), 0));
+        assert!(mempool.select(usize::MAX, |_| true).take(3).any(|it| it == honest));
     }
 
     #[test]
     fn a_proposal_omits_what_pending_blocks_hold_until_they_are_abandoned() {
-        let (mut pool, all) = (Transactions::default(), [0, 1, 2].map(|it| deploy(0, it, 1)));
-        all.iter().for_each(|it| _ = pool.insert(it.clone(), 0));
+        let (mut mempool, all) = (Transactions::default(), [0, 1, 2].map(|it| deploy(0, it, 1)));
+        all.iter().for_each(|it| _ = mempool.insert(it.clone(), 0));
         let block =
             |it: Transaction| Arc::new(Block { items: vec![it.into()], ..Block::default() });
         let blocks = all.map(block);
         let mut selected = |pending| {
-            pool.set_pending(pending);
-            Vec::from_iter(pool.select(usize::MAX, |_| true).map(|it| it.nonce()))
+            mempool.set_pending(pending);
+            Vec::from_iter(mempool.select(usize::MAX, |_| true).map(|it| it.nonce()))
         };
         assert_eq!(selected(&blocks[..1]), [1, 2]);
         assert_eq!(selected(&blocks[..2]), [2]);
@@ -398,29 +398,29 @@ mod tests {
 
     #[test]
     fn the_mempool_admits_no_more_than_the_ledger_has_recently_executed() {
-        let (mut pool, ms) = (Transactions::default(), Duration::from_millis);
-        (0..10).for_each(|block| pool.on_drained(5000, ms(200), ms(50 * block)));
-        assert_eq!(pool.room(), 25_000);
-        pool.on_drained(0, ms(200), ms(1000));
-        assert_eq!(pool.room(), MIN_CAPACITY);
+        let (mut mempool, ms) = (Transactions::default(), Duration::from_millis);
+        (0..10).for_each(|block| mempool.on_drained(5000, ms(200), ms(50 * block)));
+        assert_eq!(mempool.room(), 25_000);
+        mempool.on_drained(0, ms(200), ms(1000));
+        assert_eq!(mempool.room(), MIN_CAPACITY);
     }
 
     #[test]
     fn one_sponsor_gets_a_clients_least_credit_and_fifty_leave_room_for_a_payment() {
-        let mut pool = Transactions::default();
-        assert!((0..8192).all(|nonce| pool.insert(deploy(0, nonce, 0), 0)));
+        let mut mempool = Transactions::default();
+        assert!((0..8192).all(|nonce| mempool.insert(deploy(0, nonce, 0), 0)));
         for account in 1..50 {
-            (0..).take_while(|nonce| pool.insert(deploy(account, *nonce, 0), 0)).count();
+            (0..).take_while(|nonce| mempool.insert(deploy(account, *nonce, 0), 0)).count();
         }
-        assert!(pool.insert(deploy(50, 0, 200), 0));
+        assert!(mempool.insert(deploy(50, 0, 200), 0));
     }
 
     #[test]
     fn when_blocks_shrink_the_mempool_holds_only_a_few_of_them() {
-        let mut pool = Transactions { block_bytes: 100_000, ..Transactions::default() };
-        (0..1000).for_each(|account| _ = pool.insert(deploy(account, 0, 1000), 0));
-        assert!((300_000..302_000).contains(&pool.used.bytes));
-        let selected: usize = pool.select(100_000, |_| true).map(|it| it.bytes().len()).sum();
+        let mut mempool = Transactions { block_bytes: 100_000, ..Transactions::default() };
+        (0..1000).for_each(|account| _ = mempool.insert(deploy(account, 0, 1000), 0));
+        assert!((300_000..302_000).contains(&mempool.used.bytes));
+        let selected: usize = mempool.select(100_000, |_| true).map(|it| it.bytes().len()).sum();
         assert!((98_000..=100_000).contains(&selected));
     }
 }

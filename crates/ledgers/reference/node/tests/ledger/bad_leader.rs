@@ -137,7 +137,7 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
     run_test(async |cluster| {
         cluster.pay_through(0).await;
         cluster.delay(|_, _| 10);
-        let seats =
+        let signer =
             SigningScheme::new(&cluster.network.genesis, HERE, &replica_key(HERE, BYZANTINE))
                 .unwrap();
         let (divert, diverted) = channel();
@@ -166,7 +166,7 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
                         (early, late, split_ms) = (late, early, now_ms + late_ms + 15);
                         let round = Round::new(Epoch::zero(), View::new(view));
                         let nullify =
-                            Nullify::sign::<sha256::Digest>(seats.scheme(), round).unwrap();
+                            Nullify::sign::<sha256::Digest>(signer.scheme(), round).unwrap();
                         let resignation = Vote::Nullify(nullify);
                         due.push((now_ms, early, frame(&vote)));
                         due.extend([0, early].map(|to| (split_ms, to, frame(&resignation))));

@@ -52,9 +52,9 @@ async fn a_payment_is_checkpointed_despite_a_byzantine_leader(cluster: &mut Clus
         _ => Some(frame),
     });
     let mut sealed = cluster.replica(0).sealed();
-    for greeting in 0..2000 {
-        cluster.inject(BYZANTINE, &Frame::Request(0, PeerRequest::Status(Some(greeting))));
-        if greeting == 500 {
+    for nonce in 0..2000 {
+        cluster.inject(BYZANTINE, &Frame::Request(0, PeerRequest::Status(Some(nonce))));
+        if nonce == 500 {
             let transfer = cluster.transfer();
             cluster.replica(0).submit(vec![transfer]).await;
         }

@@ -249,12 +249,12 @@ impl Cluster {
         self.context.child("task").spawn(|_| task);
     }
 
-    /// Delivers a message from `liar` to one replica.
+    /// Delivers a message from `byzantine` to one replica.
     pub fn send(&self, byzantine: u16, to: usize, frame: &Frame) {
         let _ = self.inboxes.lock()[to].as_ref().unwrap().try_send((byzantine, frame.to_bytes()));
     }
 
-    /// Delivers a message from `liar` to all other replicas.
+    /// Delivers a message from `byzantine` to all other replicas.
     pub fn inject(&self, byzantine: u16, frame: &Frame) {
         let inboxes = self.inboxes.lock();
         for (_, inbox) in (0..).zip(&*inboxes).filter(|(peer, _)| *peer != byzantine) {

@@ -13,9 +13,9 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
             source.send(HERE, b"not a body, so refused");
         }
         let checkpoint = source.cut().checkpoint();
-        let (replica, mut standing) = (cluster.replica(0).clone(), Reputation::default());
+        let (replica, mut reputation) = (cluster.replica(0).clone(), Reputation::default());
         let mut relay =
-            async |delivery| replica.relay(Submission::Delivery(delivery), &mut standing).await;
+            async |delivery| replica.relay(Submission::Delivery(delivery), &mut reputation).await;
 
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Accepted);
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, SubmitResult::Redundant);
@@ -61,10 +61,10 @@ fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_s
         source.applied[HERE.index()] = 1;
         let checkpoint = source.cut().checkpoint();
         let early = Submission::Acknowledgement(source.certify(&checkpoint));
-        let mut standing = Reputation::Good;
-        let verdict = cluster.replica(0).relay(early, &mut standing).await;
+        let mut reputation = Reputation::Good;
+        let verdict = cluster.replica(0).relay(early, &mut reputation).await;
         assert_eq!(verdict, SubmitResult::Invalid(VerifyError::NeverSent { found: 1, sent: 0 }));
-        assert_eq!(standing, Reputation::Good);
+        assert_eq!(reputation, Reputation::Good);
     });
 }
 
@@ -80,9 +80,10 @@ fn a_delivery_sent_to_one_replica_is_applied_though_the_other_leaders_lack_it_or
             source.send(HERE, b"not a body, so refused");
             let checkpoint = source.cut().checkpoint();
             let delivery = source.delivery(&checkpoint, HERE, sequence..sequence + 1);
-            let (door, standing) = (cluster.replica(sequence as usize % 3), &mut Reputation::Good);
+            let (replica, reputation) =
+                (cluster.replica(sequence as usize % 3), &mut Reputation::Good);
             assert_eq!(
-                door.relay(Submission::Delivery(delivery), standing).await,
+                replica.relay(Submission::Delivery(delivery), reputation).await,
                 SubmitResult::Accepted
             );
             while (0..3).any(|index| cluster.replica(index).state().header().applied[1] <= sequence)
@@ -178,7 +179,7 @@ fn a_bundle_is_applied_in_one_block_at_once_whichever_replica_leads() {
 fn an_untimely_delivery_holds_up_no_other_in_its_bundle_and_a_false_one_ends_it() {
     run_test(async |cluster| {
         cluster.pay_through(0).await;
-        let (single_message_deliveries, standing) =
+        let (single_message_deliveries, reputation) =
             (single_message_deliveries(cluster, 2), &mut Reputation::Good);
         let (mut early, mut forged) =
             (single_message_deliveries[1].clone(), single_message_deliveries[1].clone());
@@ -187,19 +188,19 @@ fn an_untimely_delivery_holds_up_no_other_in_its_bundle_and_a_false_one_ends_it(
         assert_eq!(
             cluster
                 .replica(0)
-                .relay_bundle(vec![early, single_message_deliveries[0].clone()], standing)
+                .relay_bundle(vec![early, single_message_deliveries[0].clone()], reputation)
                 .await,
             1
         );
-        assert_eq!(*standing, Reputation::Good);
+        assert_eq!(*reputation, Reputation::Good);
         assert_eq!(
             cluster
                 .replica(0)
-                .relay_bundle(vec![forged, single_message_deliveries[1].clone()], standing)
+                .relay_bundle(vec![forged, single_message_deliveries[1].clone()], reputation)
                 .await,
             0
         );
-        assert_eq!(*standing, Reputation::Penalized);
+        assert_eq!(*reputation, Reputation::Penalized);
     });
 }
 
@@ -233,7 +234,7 @@ fn a_leader_that_leaves_deliveries_out_keeps_none_waiting() {
             upload_to_all_but_the_first(cluster, single_message_deliveries(cluster, 1).remove(0))
                 .await;
             cluster.sleep(1000).await;
-            assert_eq!(applied(cluster), 1, "liar {byzantine}");
+            assert_eq!(applied(cluster), 1, "Byzantine replica {byzantine}");
         });
     }
 }

@@ -53,10 +53,13 @@ impl BlockSize {
     }
 
     pub fn on_view_end(&mut self, view: View, end: ViewEnd, now: Duration) {
-        let Some((ours, bytes, at)) = self.proposed.take_if(|(ours, ..)| *ours <= view) else {
+        let Some((proposed_view, bytes, at)) =
+            self.proposed.take_if(|(proposed_view, ..)| *proposed_view <= view)
+        else {
             return;
         };
-        let (taken, has_passed) = (now.saturating_sub(at), ours == view && end == ViewEnd::Block);
+        let (taken, has_passed) =
+            (now.saturating_sub(at), proposed_view == view && end == ViewEnd::Block);
         // A block that is built to the lowest limit slightly exceeds it, because of its header.
         if has_passed && bytes <= MIN_BYTES + MIN_BYTES / 8 {
             self.latency = taken;
