@@ -5,7 +5,9 @@
 //!   [`connect_all`] makes one for each ledger of a network.
 //! - [`replicas`] turns the replies of a ledger's replicas, of which f may be Byzantine, into one answer.
 //! - [`pb`] holds the gRPC messages and services of ledgers and validators.
+//! - [`api`] is the interface that a ledger's connector implements for the owner's agent.
 
+pub mod api;
 mod destination;
 mod grpc;
 pub mod pb;

@@ -1,0 +1,76 @@
+//! The interface between the owner's agent and a ledger's connector.
+//!
+//! `proto/connector.proto` states every obligation of a connector. [`Connector`] is the same
+//! interface for a connector that runs in the agent's process, and uses the same messages.
+
+use tonic::{Code, Status};
+
+#[allow(missing_docs)]
+mod generated {
+    include!(concat!(env!("OUT_DIR"), "/tidewater.connector.v1.rs"));
+}
+
+pub use generated::{
+    AssetInfo, CommitRequest, Effect, EffectKind, EffectRefusal, LedgerInfo, LoadReply,
+    LoadRequest, LogPrefix, Numbered, OpenRequest, Outgoing, PollReply, PollRequest, Record,
+    RefusalReason, Refused, Returned, Settled, StepResult, Take,
+};
+pub use tonic::async_trait;
+
+/// The version of the interface, for [`OpenRequest::version`].
+pub const VERSION: u32 = 1;
+/// The most bytes in an encoded request or reply.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+/// A ledger's connector. Each method is the call of the same name in `connector.proto`.
+///
+/// The agent drops a call's future when the call times out, and then calls [`open`](Self::open).
+#[async_trait]
+pub trait Connector: Send + Sync + 'static {
+    /// Takes the lease, and returns the result of the last step.
+    async fn open(&self, request: OpenRequest) -> Result<StepResult, ConnectorError>;
+
+    /// Performs one step as one durable transaction.
+    async fn commit(&self, request: CommitRequest) -> Result<StepResult, ConnectorError>;
+
+    /// Reports which destinations have a waiting send.
+    async fn poll(&self, request: PollRequest) -> Result<PollReply, ConnectorError>;
+
+    /// Reads records of one log. It may be called while any other call is running.
+    async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError>;
+}
+
+/// The failure of a call to a connector. Each variant holds a message for the operator.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectorError {
+    /// The lease is not the current one, or the step is not the next one. Nothing changed.
+    #[error("the connector has fenced this agent: {0}")]
+    Fenced(String),
+    /// The operator must act, as for a wrong password or a store that does not sync.
+    #[error("the connector is misconfigured: {0}")]
+    Misconfigured(String),
+    /// A passing failure. A step may or may not have been committed.
+    #[error("the connector is unavailable: {0}")]
+    Unavailable(String),
+}
+
+impl From<ConnectorError> for Status {
+    fn from(error: ConnectorError) -> Self {
+        match error {
+            ConnectorError::Fenced(message) => Self::aborted(message),
+            ConnectorError::Misconfigured(message) => Self::failed_precondition(message),
+            ConnectorError::Unavailable(message) => Self::unavailable(message),
+        }
+    }
+}
+
+impl From<Status> for ConnectorError {
+    fn from(status: Status) -> Self {
+        let message = status.message().to_owned();
+        match status.code() {
+            Code::Aborted => Self::Fenced(message),
+            Code::FailedPrecondition => Self::Misconfigured(message),
+            code => Self::Unavailable(format!("{message} ({code:?})")),
+        }
+    }
+}
