@@ -92,7 +92,8 @@ mod tests {
     use crate::Limits;
 
     #[tokio::test]
-    async fn strangers_who_fill_the_ration_lose_their_work_and_a_newcomer_gets_its_own_done() {
+    async fn public_clients_that_fill_their_allowance_lose_their_work_and_a_newcomer_gets_its_own_done()
+     {
         let (limiter, all) =
             (ConnectionLimiter::new(Limits::default()), Limits::default().public.bytes);
         let [victim, newcomer] = [(); 2].map(|()| {
