@@ -136,7 +136,8 @@ Each begins with a summary.
 | --- | --- |
 | [Separate machines, with rotating leaders](machines-with-rotating-leaders.md) | superseded |
 | [Stable leaders on separate machines](separate-machines.md) | partly superseded |
-| [Narrow links and power loss, with rotating leaders](narrow-links-on-machines.md) | current |
+| [Narrow links and power loss, with rotating leaders](narrow-links-on-machines.md) | partly superseded |
+| [A congestion window for clients](congestion-window.md) | current |
 
 ## Testing
 

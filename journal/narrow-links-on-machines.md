@@ -1,3 +1,5 @@
+> **Partly superseded** by [congestion-window.md](congestion-window.md).
+
 # Narrow links and power loss, with rotating leaders
 
 ## The problem
