@@ -6,7 +6,7 @@ use serde::Serialize;
 use tidewater_protocol::{LedgerId, MessageId};
 use utoipa::ToSchema;
 
-use crate::{LaneHealth, observer::STALE_MS, observer::vote_count::MissingVotes};
+use crate::{LaneHealth, observer::STALE_MS, observer::vote_count::VoteCount};
 
 /// The reason for a message's delay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -99,7 +99,7 @@ pub struct Observations {
     pub clock_lead_ms: Option<u64>,
     /// Whether the source's committee is not on this observer's chain of committees.
     pub is_off_chain: bool,
-    pub missing_votes: Option<MissingVotes>,
+    pub vote_count: Option<VoteCount>,
 }
 
 impl Observations {
@@ -143,7 +143,8 @@ impl Observations {
                 format!("ledger {source}'s clock is {seconds} s ahead of ledger {destination}'s");
             return Some((Cause::Clock, reason));
         }
-        let MissingVotes { votes, quorum, missing, .. } = self.missing_votes.as_ref()?;
+        let VoteCount { votes, quorum, missing, .. } =
+            self.vote_count.as_ref().filter(|it| !it.is_certified())?;
         Some((Cause::Quorum, format!("{votes} of {quorum} votes, missing {}", missing.join(", "))))
     }
 
@@ -203,8 +204,8 @@ mod tests {
         };
         worsen(Cause::Relayer, |it| it.lane.rate = Some(0.0));
         worsen(Cause::Quorum, |it| {
-            it.missing_votes =
-                Some(MissingVotes { votes: 26, quorum: 27, missing: Vec::new(), silent: 0 })
+            it.vote_count =
+                Some(VoteCount { votes: 26, quorum: 27, missing: Vec::new(), silent: 0 })
         });
         worsen(Cause::Clock, |it| it.clock_lead_ms = Some(60_000));
         worsen(Cause::Source, |it| it.lane.sent = None);

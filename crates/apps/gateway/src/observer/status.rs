@@ -176,8 +176,8 @@ impl Observer {
                     age_ms,
                 ));
             }
-            _ => match (block, observations.and_then(|it| it.missing_votes)) {
-                (Some(_), None) => status.reach(
+            _ => match (block, observations.and_then(|it| it.vote_count)) {
+                (Some(_), Some(votes)) if votes.is_certified() => status.reach(
                     by_now(Stage::Certified, lane.source).refined(Clock::Votes, certified_ms),
                 ),
                 (Some(_), Some(votes)) if !votes.may_be_certified() => {}
@@ -262,8 +262,7 @@ impl Observer {
         if let Some(from) = from {
             observations.is_off_chain =
                 !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
-            observations.missing_votes =
-                self.missing_votes(block.unwrap_or(&from.tip), &from.tip).await;
+            observations.vote_count = self.vote_count(block.unwrap_or(&from.tip), &from.tip).await;
         }
         let lead_ms =
             from.zip(to).map(|(from, to)| from.tip.time_ms.saturating_sub(to.tip.time_ms));

@@ -5,8 +5,8 @@ use tidewater_protocol::Header;
 
 use crate::{Observer, observer::validator_status::ValidatorReply};
 
-/// The votes for a block that does not have a quorum yet.
-pub struct MissingVotes {
+/// The votes for a block that validators report.
+pub struct VoteCount {
     pub votes: usize,
     pub quorum: usize,
     pub missing: Vec<String>,
@@ -14,7 +14,12 @@ pub struct MissingVotes {
     pub silent: usize,
 }
 
-impl MissingVotes {
+impl VoteCount {
+    /// Whether a quorum has voted.
+    pub fn is_certified(&self) -> bool {
+        self.votes >= self.quorum
+    }
+
     /// Whether the silent validators could have completed a quorum.
     pub fn may_be_certified(&self) -> bool {
         self.votes + self.silent >= self.quorum
@@ -34,8 +39,8 @@ impl Observer {
         times.get(committee.quorum() - 1).map(|time_ms| block.time_ms.max(*time_ms))
     }
 
-    /// Returns the missing votes for `block`, or `None` if it has a quorum.
-    pub(crate) async fn missing_votes(&self, block: &Header, tip: &Header) -> Option<MissingVotes> {
+    /// Counts the votes for `block`. Returns `None` if its committee is unknown.
+    pub(crate) async fn vote_count(&self, block: &Header, tip: &Header) -> Option<VoteCount> {
         let (source, roster) = (tip.ledger, self.roster(tip.ledger, Some(tip)).await);
         // Until a handover is certified, delivery waits for the outgoing committee.
         let (epoch, height) = match roster.awaited().next().map(|it| it.finality.header()) {
@@ -52,6 +57,6 @@ impl Observer {
         }
         let votes = validators.len() - missing.len();
         let silent = answers.iter().filter(|answer| answer.is_none()).count();
-        (votes < quorum).then_some(MissingVotes { votes, quorum, missing, silent })
+        Some(VoteCount { votes, quorum, missing, silent })
     }
 }
