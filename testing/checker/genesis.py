@@ -11,6 +11,19 @@ Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
 Peer = namedtuple("Peer", "name address identity")
 
 
+def text(string):
+    return pack(">I", len(string)) + string.encode()
+
+
+def ledger_info(ledger, entry, rules):
+    """The bytes of a ledger's entry in the register."""
+    skew_ms = entry.get("max_clock_skew_ms", rules["max_clock_skew_ms"])
+    kind = ["reference", "connector"].index(entry["kind"])
+    keys = listed(ledger.replicas) + listed(ledger.governors)
+    numbers = pack(">HQI", ledger.governor_quorum, skew_ms, entry["max_payload"])
+    return text(entry["name"]) + bytes([kind]) + keys + numbers
+
+
 def load(path):
     file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
     peers = [Peer(v["name"], v["address"], unhex(v["identity"])) for v in file["validators"]]
@@ -25,20 +38,14 @@ def load(path):
         ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
     rules = file["parameters"]
     minimum = rules.get("min_committee", (len(committee) - 1) // 3 * 3 + 1)
-    named = pack(">HQH", minimum, rules["handover_deadline_ms"], rules["assets"])
-    numbers = ("opening_balance", "lane_limit", "snapshot_ms", "max_clock_skew_ms", "recovery_delay_ms")
-    named += listed(pack(">Q", rules[name]) for name in numbers)
-    named += pack(">QQQ", *(rules["limits"][name] for name in ("cap", "bytes_per_s", "fuel_per_s")))
-    named += pack(">QQ", rules["state_bytes"], rules["state_quota"])
-    named += pack(">Q", len(ledgers))
-    for ledger, described in zip(ledgers, file["ledgers"]):
-        named += pack(">Q", ledger.accounts) + unhex(described["keys_digest"]) + pack(">I", described["max_payload"])
-        named += listed(ledger.replicas) + listed(ledger.governors) + pack(">H", ledger.governor_quorum)
-    named += b"".join(m.key + m.batch_key + m.possession + m.identity for m in committee)
-    network = tagged("network", named, version="")
+    named = listed(m.key + m.batch_key + m.possession + m.identity for m in committee)
+    named += listed(ledger_info(*pair, rules) for pair in zip(ledgers, file["ledgers"]))
+    named += listed(text(it["name"]) + pack(">HB", it["home"], it["decimals"]) for it in file["assets"])
+    named += pack(">HQQ", minimum, rules["handover_deadline_ms"], rules["recovery_delay_ms"])
+    network = tagged("network", named, version="/2")
     peers = {peer.name: peer for peer in peers}
     return Genesis(
-        network, committee, ledgers, rules["assets"], rules["opening_balance"], peers, minimum, rules["limits"]
+        network, committee, ledgers, len(file["assets"]), rules["opening_balance"], peers, minimum, rules["limits"]
     )
 
 

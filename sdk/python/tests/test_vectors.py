@@ -61,7 +61,7 @@ def test_genesis_has_the_stated_fields_and_digest() -> None:
     assert encode(GENESIS).hex() == stated["bytes"]
     assert GENESIS.committee.digest().hex() == stated["committee_digest"]
     assert GENESIS.network.hex() == stated["fields"]["network"]
-    for ours, theirs in zip(GENESIS.ledgers, stated["fields"]["ledgers"], strict=True):
+    for ours, theirs in zip(GENESIS.ledgers, stated["fields"]["register"]["ledgers"], strict=True):
         assert ours.replicas == digests(theirs["replicas"])
         assert ours.governors == digests(theirs["governors"])
 

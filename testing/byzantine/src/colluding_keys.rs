@@ -71,7 +71,8 @@ impl ColludingKeys {
 
     /// If the colluding validators usurp, the time that their handovers claim: the latest that ledgers take.
     pub fn usurpation_ms(&self, genesis: &Genesis) -> Option<u64> {
-        Some(self.current().members.usurping_since_ms? + genesis.max_clock_skew_ms)
+        let skews = genesis.register.ledgers().iter().map(|it| it.max_clock_skew_ms);
+        Some(self.current().members.usurping_since_ms? + skews.min()?)
     }
 
     fn current(&self) -> MutexGuard<'_, CachedKeys> {

@@ -185,7 +185,7 @@ fn a_ledger_brings_a_recoverys_finality_back_into_its_books_unasked() {
         addresses: genesis.addresses.clone(),
         approvals: Vec::new(),
     };
-    for index in 0..genesis.ledgers[0].governor_quorum {
+    for index in 0..genesis.register.ledgers()[0].governor_quorum {
         recovery.approve(genesis.network, index, &faucet.governor(ledger, index));
     }
     runtime.block_on(async {

@@ -6,8 +6,8 @@ use std::{fs, path::Path, sync::Arc, thread, time::Duration};
 use tidewater_harness::load::{Composer, GovernorSettings, Options, Schedule};
 use tidewater_harness::{scenario::Scenario, seed::Seed};
 use tidewater_ledger_state::*;
-use tidewater_net::{LedgerEntry, Network, NetworkFile, Parameters, ReplicaEntry, ValidatorEntry};
-use tidewater_protocol::{Budget, Digest, LedgerId, SigningKey, testing::Testnet};
+use tidewater_net::{LedgerEntry, Network, NetworkFile, Parameters, ValidatorEntry};
+use tidewater_protocol::{Budget, LedgerId, SigningKey, testing::Testnet};
 
 /// The longest time between two blocks that take transactions, on a busy ledger.
 const BLOCK_MS: u64 = 152;
@@ -16,20 +16,16 @@ const LONGEST_PHASE: (Duration, f64) = (Duration::from_secs(3), 100_000.0);
 
 fn network(ledgers: u16) -> Network {
     let genesis = Testnet::new(4, ledgers).genesis;
-    let replica = |&identity| ReplicaEntry { identity, address: "127.0.0.1:1".into() };
-    let ledgers = genesis.ledgers.iter().map(|keys| LedgerEntry {
+    let ledgers = genesis.register.ledgers().iter().map(|info| LedgerEntry {
         accounts: 0,
-        keys_digest: Digest::default(),
-        max_payload: LedgerEntry::MAX_PAYLOAD,
-        governors: keys.governors.clone(),
-        governor_quorum: keys.governor_quorum,
-        replicas: keys.replicas.iter().map(replica).collect(),
+        ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
         clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),
+        assets: genesis.register.assets().into(),
         validators: ValidatorEntry::join(&genesis.committee, &genesis.addresses),
     };
     Network::new(description).unwrap()

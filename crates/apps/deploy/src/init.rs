@@ -63,6 +63,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         clients: vec![faucet.client().verifying_key()],
         parameters: topology.parameters,
         ledgers: topology.ledger_ids().into_iter().map(ledger).collect::<Result<_>>()?,
+        assets: topology.assets()?,
         validators: validators.into_values().collect(),
     })?;
     let possessed = network.genesis().committee.check_possession();
@@ -142,6 +143,9 @@ fn create_ledger(
     };
     let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
     Ok(LedgerEntry {
+        name: topology.ledger_name(id),
+        kind: plan.kind,
+        max_clock_skew_ms: plan.max_clock_skew_ms,
         accounts: accounts.len() as u64,
         keys_digest: Digest::of(&keys),
         max_payload: plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),

@@ -28,4 +28,4 @@ pub use layout::role;
 pub use network_dir::NetworkDir;
 pub use node_keys::PublicKeys;
 pub use supervisor::{Exit, Launch, Supervisor};
-pub use topology::{HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
+pub use topology::{AssetPlan, HostPlan, LedgerPlan, Names, Placement, Shape, Topology};

@@ -69,7 +69,7 @@ async fn bls_vote(
     request: SignRequest,
 ) -> (ValidatorIndex, Vote) {
     let mut client = ValidatorClient::new(validator.clone())
-        .max_decoding_message_size(largest_frame(genesis.ledgers.len()));
+        .max_decoding_message_size(largest_frame(genesis.ledger_count()));
     loop {
         let reply = client.sign(request).await.ok().and_then(|it| it.into_inner().votes.pop());
         match reply.map(Vote::from_bytes) {

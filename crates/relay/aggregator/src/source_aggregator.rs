@@ -51,7 +51,7 @@ impl SourceAggregator {
     /// Buffers a vote from the authenticated identity `from`, without verifying it.
     pub fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let checkpoint = &vote.checkpoint;
-        let has_valid_size = checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok();
+        let has_valid_size = checkpoint.check_lane_count(self.genesis.ledger_count()).is_ok();
         if !has_valid_size || checkpoint.era < self.committees.era() {
             return;
         }

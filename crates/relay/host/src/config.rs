@@ -1,6 +1,6 @@
 //! The configuration of a [`Host`](crate::Host). Every replica of a ledger must use the same one.
 
-use tidewater_protocol::{Genesis, LedgerId};
+use tidewater_protocol::{Digest, Encode, Genesis, LedgerId};
 
 use crate::{InvalidSend, MAX_FUEL, Payload, SendRequest, budget::Cost, limits::LimitsConfig};
 
@@ -11,28 +11,35 @@ pub struct HostConfig {
     pub genesis: Genesis,
     /// This ledger.
     pub ledger: LedgerId,
-    /// The number of assets.
-    pub assets: u16,
+    /// A digest of the ledger's own genesis state and rules. Its header at height 0 commits to it.
+    pub genesis_state: Digest,
     /// The most unacknowledged messages on an outbound lane. Refunds and announcements are exempt.
     pub lane_limit: u64,
     /// The initial cap and budget of every lane. All ledgers of a network start with the same.
     pub limits: LimitsConfig,
-    /// The longest memo, notice or call input that each destination accepts.
-    pub max_payloads: Vec<usize>,
     /// The most that one transaction can cost this ledger's own budget.
     pub max_local_cost: Cost,
 }
 
 impl HostConfig {
+    /// The block digest in the ledger's header at height 0. It covers this whole configuration, so
+    /// replicas that disagree on any of it share no block.
+    pub fn genesis_digest(&self) -> Digest {
+        let ledger = (self.genesis.network, self.ledger, self.genesis_state);
+        let rules = (self.lane_limit, self.limits.cap, self.limits.budget, self.max_local_cost);
+        Digest::tagged("tidewater/genesis/2", &(ledger, rules).to_bytes())
+    }
+
     /// Checks that the destination can apply `request`. Sizes are enforced only here, at the source.
     pub fn check_send(&self, request: &SendRequest) -> Result<(), InvalidSend> {
         let &SendRequest { destination, ref payload, .. } = request;
-        if destination == self.ledger || destination.index() >= self.genesis.ledgers.len() {
+        let register = &self.genesis.register;
+        let Some(info) = register.ledger(destination).filter(|_| destination != self.ledger) else {
             return Err(InvalidSend::NoLane { destination });
-        }
-        let (found, limit) = (payload.data().len(), self.max_payloads[destination.index()]);
+        };
+        let (found, limit) = (payload.data().len(), info.max_payload as usize);
         match *payload {
-            Payload::Transfer { asset, .. } if asset.0 >= self.assets => {
+            Payload::Transfer { asset, .. } if asset.index() >= register.asset_count() => {
                 Err(InvalidSend::UnknownAsset { asset })
             }
             Payload::Call { fuel, .. } if fuel > MAX_FUEL => {

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Digest, Encode, Epoch, Era, Frontier, Header, Height, LedgerId, LimitOrder, NetworkId, Pause,
-    TreeHead, VerifyError,
+    Digest, Epoch, Era, Frontier, Header, Height, LedgerId, LimitOrder, Pause, Register, TreeHead,
+    VerifyError,
 };
 
 use crate::budget::{Budget, Cost, Limit, Limiter, OverLimit};
@@ -26,24 +26,19 @@ pub struct Host {
     pub(crate) limiter: Limiter,
 }
 
-/// The block digest in a ledger's header at height 0.
-pub fn genesis_digest(network: NetworkId, ledger: LedgerId) -> Digest {
-    Digest::tagged("tidewater/genesis/1", &(network, ledger).to_bytes())
-}
-
 impl Host {
     /// The state at height 0.
     pub fn new(config: impl Into<Arc<HostConfig>>) -> Self {
         let config: Arc<HostConfig> = config.into();
         let HostConfig { ref genesis, ledger, limits, .. } = *config;
-        let ledgers = genesis.ledgers.len();
+        let ledgers = genesis.ledger_count();
         let header = Header {
             network: genesis.network,
             ledger,
             height: Height(0),
             parent: Digest::default(),
             time_ms: 0,
-            block: genesis_digest(genesis.network, ledger),
+            block: config.genesis_digest(),
             entries: TreeHead::empty(),
             era: Era(0),
             epoch: Epoch(0),
@@ -59,7 +54,7 @@ impl Host {
             dirty: false,
             frontiers: vec![Frontier::new(); ledgers],
             relay_state: RelayState::new(config.clone()),
-            limits: Limits::new(limits, ledger, ledgers, config.assets),
+            limits: Limits::new(limits, ledger, ledgers, genesis.register.asset_count()),
             limiter: Limiter::new(ledger, ledgers, limits.budget, config.max_local_cost),
             config,
         }
@@ -68,6 +63,11 @@ impl Host {
     /// The configuration.
     pub fn config(&self) -> &HostConfig {
         &self.config
+    }
+
+    /// The ledgers and assets of the next block's epoch.
+    pub fn register(&self) -> &Register {
+        &self.config.genesis.register
     }
 
     /// The last block's header.

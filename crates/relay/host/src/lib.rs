@@ -38,7 +38,7 @@ pub use event::{
     Applied, Event, MessageFailure, Outcome, SequenceRange, event_leaves, events_head,
 };
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
-pub use host::{Host, genesis_digest};
+pub use host::Host;
 pub use ids::{AccountId, Asset};
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use relay_state::{EpochChange, EraStart, History, RelayState, ScheduledRecovery};

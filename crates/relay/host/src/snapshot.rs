@@ -47,7 +47,7 @@ impl Host {
     ) -> Result<Self, DecodeError> {
         let config: Arc<HostConfig> = config.into();
         let HostSnapshot { tip: (header, dirty), lanes, history, limits, limiter } = snapshot;
-        let ((frontiers, clients, sent), ledgers) = (lanes, config.genesis.ledgers.len());
+        let ((frontiers, clients, sent), ledgers) = (lanes, config.genesis.ledger_count());
         if (header.network, header.ledger) != (config.genesis.network, config.ledger)
             || !frontiers.iter().map(Frontier::head).eq(header.outbound.iter().copied())
         {
@@ -56,7 +56,7 @@ impl Host {
         if [frontiers.len(), clients.len(), sent.len(), limiter.ledgers()] != [ledgers; 4] {
             return Err(DecodeError::Invalid("number of lanes"));
         }
-        if !limits.is_well_formed(ledgers, config.assets) {
+        if !limits.is_well_formed(ledgers, config.genesis.register.asset_count()) {
             return Err(DecodeError::Invalid("limits"));
         }
         let relay_state = RelayState::from_parts(config.clone(), clients, sent, history);

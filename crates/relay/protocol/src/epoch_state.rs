@@ -33,7 +33,7 @@ impl EpochState {
         let min_committee = genesis.min_committee;
         Self {
             network,
-            ledgers: genesis.ledgers.len() as u16,
+            ledgers: genesis.ledger_count() as u16,
             source,
             min_committee,
             era: Era(0),

@@ -2,10 +2,12 @@
 //!
 //! A delivery that is early or already applied is not an error: see [`crate::RangeStatus`].
 
+use alloc::string::String;
 use core::ops::Range;
 
 use crate::{
-    DecodeError, Digest, Epoch, Era, Height, Lane, LedgerId, NetworkId, Sequence, ValidatorIndex,
+    AssetId, DecodeError, Digest, Epoch, Era, Height, Lane, LedgerId, NetworkId, Sequence,
+    ValidatorIndex,
 };
 
 /// Why an input is invalid. No state has changed.
@@ -36,6 +38,12 @@ pub enum VerifyError {
     NoPossession { signer: ValidatorIndex },
     #[error("ledger {ledger} needs distinct keys, a replica, and a quorum of 2 or more governors")]
     UnsoundLedger { ledger: LedgerId },
+    #[error("asset {asset} needs a home among the ledgers, and at most 30 decimals")]
+    UnsoundAsset { asset: AssetId },
+    #[error(
+        "the name {name:?} is taken, or is not a letter followed by up to 31 letters, digits and hyphens"
+    )]
+    BadName { name: String },
 
     #[error("the committee has no member {signer}")]
     NoSuchSeat { signer: ValidatorIndex },

@@ -4,20 +4,16 @@
 //! Genesis must be obtained authentically. [`Genesis::check`] finds mistakes in it, but not
 //! forgery.
 
-use alloc::collections::BTreeSet;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, Digest, LedgerId, NetworkId, PublicKey, Signature, VerifyError,
-    VerifyingKey, canonical,
+    Addresses, Committee, Digest, Encode, LedgerId, LedgerInfo, NetworkId, PublicKey, Register,
+    Signature, VerifyError, VerifyingKey, canonical,
 };
 
-/// The most ledgers that a network may have.
-pub const MAX_LEDGERS: usize = 1024;
-
-/// The keys that a network starts with.
+/// The committee and the register that a network starts with.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct Genesis {
@@ -27,48 +23,37 @@ pub struct Genesis {
     pub committee: Committee,
     /// The members' addresses. The network's id does not depend on them.
     pub addresses: Addresses,
-    /// Each ledger's keys, by id.
-    pub ledgers: Vec<LedgerKeys>,
+    /// The ledgers and assets.
+    pub register: Register,
     /// The fewest members that any committee may have.
     pub min_committee: u16,
     /// How long a validator that has left the committee keeps its key for sources that have not
     /// handed over.
     pub handover_deadline_ms: u64,
-    /// How far a certificate's time may be ahead of the block that accepts it, in milliseconds.
-    pub max_clock_skew_ms: u64,
     /// How long a recovery waits before it takes effect on a source that is not frozen, in
     /// milliseconds.
     pub recovery_delay_ms: u64,
 }
 
 canonical!(struct Genesis {
-    network, committee, addresses, ledgers <= MAX_LEDGERS, min_committee, handover_deadline_ms,
-    max_clock_skew_ms, recovery_delay_ms
+    network, committee, addresses, register, min_committee, handover_deadline_ms,
+    recovery_delay_ms
 });
 
-/// The public keys of one ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
-pub struct LedgerKeys {
-    /// The replicas, a quorum of whom sign each final header.
-    pub replicas: Vec<VerifyingKey>,
-    /// The governors, a quorum of whom can order a recovery or change the ledger's limits.
-    pub governors: Vec<VerifyingKey>,
-    /// How many governors make a quorum. At least two are always required.
-    pub governor_quorum: u16,
-}
-
-canonical!(struct LedgerKeys { replicas, governors, governor_quorum });
-
 impl Genesis {
-    /// The keys of `ledger`.
-    pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerKeys, VerifyError> {
-        self.ledgers.get(ledger.index()).ok_or(VerifyError::UnknownLedger { ledger })
+    /// The entry of `ledger`.
+    pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerInfo, VerifyError> {
+        self.register.ledger(ledger).ok_or(VerifyError::UnknownLedger { ledger })
     }
 
     /// Every ledger's id.
     pub fn ledger_ids(&self) -> impl Iterator<Item = LedgerId> + use<> {
-        (0..self.ledgers.len() as u16).map(LedgerId)
+        self.register.ledger_ids()
+    }
+
+    /// The number of ledgers.
+    pub fn ledger_count(&self) -> usize {
+        self.register.ledger_count()
     }
 
     /// The display name of a validator's key: `validator/7` for a member of the genesis committee,
@@ -80,22 +65,20 @@ impl Genesis {
         }
     }
 
-    /// Checks that no key counts twice and that every quorum can be met.
+    /// The id of the network that this genesis describes: a digest of every field but `network` and
+    /// `addresses` (section 3).
+    pub fn derive_id(&self) -> NetworkId {
+        let rules = (self.min_committee, self.handover_deadline_ms, self.recovery_delay_ms);
+        let fields = (&self.committee, &self.register, rules);
+        NetworkId(Digest::tagged("tidewater/network/2", &fields.to_bytes()))
+    }
+
+    /// Checks that the committee is eligible and that the register is sound.
     pub fn check(&self) -> Result<(), VerifyError> {
-        let distinct = |keys: &[_]| BTreeSet::<&VerifyingKey>::from_iter(keys).len() == keys.len();
         self.ledger(LedgerId(0))?;
         self.committee.check_size(self.min_committee)?;
         self.addresses.check(&self.committee)?;
-        for (ledger, keys) in self.ledger_ids().zip(&self.ledgers) {
-            let sound = ledger.index() < MAX_LEDGERS
-                && !keys.replicas.is_empty()
-                && distinct(&keys.replicas)
-                && distinct(&keys.governors)
-                && (2..=keys.governors.len()).contains(&keys.governor_quorum.into());
-            if !sound {
-                return Err(VerifyError::UnsoundLedger { ledger });
-            }
-        }
+        self.register.check()?;
         self.committee.check_possession()
     }
 

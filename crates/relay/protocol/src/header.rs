@@ -128,7 +128,7 @@ impl SignedHeader {
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedHeader, VerifyError> {
         // Section 4: the header is of this network, with one entry for each ledger.
         genesis.check_network(self.header.network)?;
-        self.header.check_lane_count(genesis.ledgers.len())?;
+        self.header.check_lane_count(genesis.ledger_count())?;
         // Section 4: a quorum of the ledger's replicas signed it.
         let replicas = &genesis.ledger(self.header.ledger)?.replicas;
         verify_quorum(replicas, quorum(replicas.len()), &self.header.digest(), &self.signatures)?;

@@ -40,8 +40,12 @@ macro_rules! number {
 }
 
 number! {
-    /// A ledger's index in genesis.
+    /// A ledger's index in the register.
     LedgerId(u16)
+}
+number! {
+    /// An asset's index in the register.
+    AssetId(u32)
 }
 number! {
     /// A block's height. Genesis is 0.
@@ -69,6 +73,13 @@ impl LedgerId {
     /// The ledger's index in a list by ledger.
     pub fn index(self) -> usize {
         self.0.into()
+    }
+}
+
+impl AssetId {
+    /// The asset's index in a list by asset.
+    pub fn index(self) -> usize {
+        self.0 as usize
     }
 }
 

@@ -38,6 +38,7 @@ mod limit_order;
 mod message;
 mod message_proof;
 mod recovery;
+mod register;
 mod resumption;
 mod signature_cache;
 mod signer_bitmap;
@@ -67,10 +68,12 @@ pub use evidence::{
     Attestation, ConflictKind, Evidence, Offence, Offender, OfflineEvidence, Prefix,
     VerifiedEvidence,
 };
-pub use genesis::{Genesis, LedgerKeys, MAX_LEDGERS};
+pub use genesis::Genesis;
 pub use handover::{Chain, Handover};
 pub use header::{Header, SignedHeader, VerifiedHeader};
-pub use ids::{Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex};
+pub use ids::{
+    AssetId, Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex,
+};
 pub use inclusion::InclusionProver;
 pub use light_client::{CertifiedPrefix, LightClient, RECENT_CERTIFICATES, RangeStatus};
 pub use limit_order::{
@@ -79,6 +82,10 @@ pub use limit_order::{
 pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};
+pub use register::{
+    AssetInfo, LedgerInfo, LedgerKind, MAX_ASSETS, MAX_DECIMALS, MAX_LEDGERS, MAX_NAME, Register,
+    RegisterEntries,
+};
 pub use resumption::{MAX_REOPENED, Resumption};
 pub use signer_bitmap::SignerBitmap;
 pub use signing::{KnownCommittees, LaneProofs, SignError, SigningHistory};

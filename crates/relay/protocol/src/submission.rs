@@ -65,19 +65,19 @@ impl Submission {
         }
     }
 
-    /// Checks that the certificate's time is at most the clock skew ahead of a block at `now_ms`
+    /// Checks that the certificate's time is at most its source's clock skew ahead of a block at `now_ms`
     /// (section 7).
     ///
     /// A ledger checks this first. So the source's clock soon passes the time of any accepted
     /// certificate, and a forged height that the source has not reached by then is a
     /// [`ConflictKind::TimeFell`](crate::ConflictKind::TimeFell).
     pub fn check_time(&self, genesis: &Genesis, now_ms: u64) -> Result<(), VerifyError> {
-        match self.certificate().map(|certificate| certificate.checkpoint.time_ms) {
-            Some(found_ms) if found_ms > now_ms.saturating_add(genesis.max_clock_skew_ms) => {
-                Err(VerifyError::TimeAhead { found_ms, now_ms })
-            }
-            _ => Ok(()),
-        }
+        let Some(Certificate { checkpoint, .. }) = self.certificate() else { return Ok(()) };
+        // A certificate of an unknown source fails a later check.
+        let Some(source) = genesis.register.ledger(checkpoint.source) else { return Ok(()) };
+        let found_ms = checkpoint.time_ms;
+        let is_timely = found_ms <= now_ms.saturating_add(source.max_clock_skew_ms);
+        is_timely.then_some(()).ok_or(VerifyError::TimeAhead { found_ms, now_ms })
     }
 
     /// A digest of everything but a delivery's bodies: see [`Delivery::id`].

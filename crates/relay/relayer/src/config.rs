@@ -64,7 +64,7 @@ impl Config {
     /// The sources that the relayer serves, in order.
     pub(crate) fn served(&self, genesis: &Genesis) -> Result<Vec<LedgerId>, Error> {
         let Some(named) = &self.sources else { return Ok(genesis.ledger_ids().collect()) };
-        let ledgers = genesis.ledgers.len();
+        let ledgers = genesis.ledger_count();
         match named.last() {
             Some(&last) if usize::from(last) < ledgers => {
                 Ok(named.iter().copied().map(LedgerId).collect())

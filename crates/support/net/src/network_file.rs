@@ -1,9 +1,9 @@
 //! The network file, `network.toml`: everything that is needed to join a network or to verify its
 //! proofs.
 //!
-//! The network's id is a digest of everything in the file except names and addresses, so two nodes
-//! that disagree on a key or a rule accept none of each other's signatures. The file itself is
-//! trusted.
+//! The network's id is a digest of the relay's genesis: the committee, the register and three rules.
+//! A reference ledger binds its accounts and parameters in its genesis block instead. So two nodes
+//! that disagree on a key or a rule accept none of each other's signatures. The file is trusted.
 
 use std::{
     fs, io,
@@ -16,27 +16,26 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Address, Addresses, Budget, Committee, Digest, Encode, Genesis, LedgerId, LedgerKeys,
-    NetworkId, ValidatorInfo, VerifyError, VerifyingKey, faults,
+    Address, Addresses, AssetInfo, Budget, Committee, Digest, Genesis, LedgerId, LedgerInfo,
+    LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo, VerifyError, VerifyingKey,
+    faults,
 };
 
 use crate::{Contact, Listing, NodeName};
 
 /// The file format's version. A file that names none has version 1.
-const VERSION: i64 = 2;
+const VERSION: i64 = 3;
 
 /// The rules that every ledger of a network follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Parameters {
-    /// How many assets there are.
-    pub assets: u16,
     /// What each genesis account holds of each asset.
     pub opening_balance: u64,
     /// How many unacknowledged messages a lane may hold.
     pub lane_limit: u64,
     /// The time between a busy ledger's checkpoints. A shorter one costs more processor time.
-    /// No rule depends on it, so it is not part of the network's id.
+    /// No rule depends on it, so replicas may differ in it.
     pub checkpoint_ms: NonZeroU64,
     /// The least block time from one snapshot to the next.
     pub snapshot_ms: u64,
@@ -44,7 +43,8 @@ pub struct Parameters {
     pub state_bytes: u64,
     /// The most of them that a genesis account and all that it creates may hold without a grant.
     pub state_quota: u64,
-    /// How far a source's clock may be ahead of a destination's before deliveries have to wait.
+    /// How far a source's clock may be ahead of a destination's before deliveries have to wait,
+    /// unless the source's entry gives its own value.
     pub max_clock_skew_ms: u64,
     /// How long a recovery is pending on a ledger that no evidence has frozen, in milliseconds.
     pub recovery_delay_ms: u64,
@@ -86,7 +86,6 @@ impl InitialLimits {
 impl Default for Parameters {
     fn default() -> Self {
         Self {
-            assets: 4,
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
             checkpoint_ms: NonZeroU64::new(40).expect("it is not zero"),
@@ -165,13 +164,22 @@ impl ValidatorEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerEntry {
-    /// How many accounts it opens with.
+    /// The ledger's name, such as `frankfurt`.
+    pub name: String,
+    /// The software that runs it.
+    #[serde(default)]
+    pub kind: LedgerKind,
+    /// How many accounts a reference ledger opens with.
+    #[serde(default)]
     pub accounts: u64,
     /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
+    #[serde(default)]
     pub keys_digest: Digest,
     /// The longest memo, text or call input that the ledger accepts, within
     /// [`LedgerEntry::PAYLOADS`].
     pub max_payload: u32,
+    /// The ledger's own value for [`Parameters::max_clock_skew_ms`].
+    pub max_clock_skew_ms: Option<u64>,
     /// The keys of the ledger's governors, who can order a governance recovery.
     pub governors: Vec<VerifyingKey>,
     /// How many governors must sign an order.
@@ -196,6 +204,8 @@ pub struct NetworkFile {
     pub parameters: Parameters,
     /// The ledgers, by id.
     pub ledgers: Vec<LedgerEntry>,
+    /// The assets, by id.
+    pub assets: Vec<AssetInfo>,
     /// The genesis committee, by validator index.
     pub validators: Vec<ValidatorEntry>,
 }
@@ -203,36 +213,6 @@ pub struct NetworkFile {
 impl NetworkFile {
     fn min_committee(&self) -> u16 {
         self.parameters.min_committee.unwrap_or((3 * faults(self.validators.len()) + 1) as u16)
-    }
-
-    fn id(&self) -> NetworkId {
-        let Parameters {
-            assets,
-            opening_balance,
-            lane_limit,
-            snapshot_ms,
-            max_clock_skew_ms,
-            recovery_delay_ms,
-            limits,
-            state_bytes,
-            state_quota,
-            ..
-        } = self.parameters;
-        let mut bytes = Vec::new();
-        (self.min_committee(), self.parameters.handover_deadline_ms, assets).encode(&mut bytes);
-        [opening_balance, lane_limit, snapshot_ms, max_clock_skew_ms, recovery_delay_ms]
-            .to_vec()
-            .encode(&mut bytes);
-        (limits.cap, limits.budget(), state_bytes, state_quota).encode(&mut bytes);
-        (self.ledgers.len() as u64).encode(&mut bytes);
-        for ledger in &self.ledgers {
-            (ledger.accounts, ledger.keys_digest, ledger.max_payload, ledger.keys())
-                .encode(&mut bytes);
-        }
-        for validator in &self.validators {
-            validator.member.encode(&mut bytes);
-        }
-        NetworkId(Digest::tagged("tidewater/network", &bytes))
     }
 }
 
@@ -242,11 +222,32 @@ impl LedgerEntry {
     /// The allowed values of `max_payload`. Every ledger accepts the most that a contract can send.
     pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
 
-    fn keys(&self) -> LedgerKeys {
-        LedgerKeys {
+    /// The entry for a registered ledger with no accounts, whose replicas listen at `addresses`.
+    pub fn new(info: &LedgerInfo, addresses: impl IntoIterator<Item = String>) -> Self {
+        let replica = |(&identity, address)| ReplicaEntry { identity, address };
+        Self {
+            name: info.name.clone(),
+            kind: info.kind,
+            accounts: 0,
+            keys_digest: Digest::default(),
+            max_payload: info.max_payload,
+            max_clock_skew_ms: Some(info.max_clock_skew_ms),
+            governors: info.governors.clone(),
+            governor_quorum: info.governor_quorum,
+            replicas: info.replicas.iter().zip(addresses).map(replica).collect(),
+        }
+    }
+
+    /// The ledger's entry in the register.
+    pub fn info(&self, parameters: &Parameters) -> LedgerInfo {
+        LedgerInfo {
+            name: self.name.clone(),
+            kind: self.kind,
             replicas: self.replicas.iter().map(|replica| replica.identity).collect(),
             governors: self.governors.clone(),
             governor_quorum: self.governor_quorum,
+            max_clock_skew_ms: self.max_clock_skew_ms.unwrap_or(parameters.max_clock_skew_ms),
+            max_payload: self.max_payload,
         }
     }
 }
@@ -261,7 +262,7 @@ pub enum NetworkError {
     #[error("{} is not a network file: {}", .0.display(), .1)]
     Syntax(PathBuf, Box<toml::de::Error>),
     /// The file was written by another release.
-    #[error("{} has version {}, and this release reads version {VERSION}", .0.display(), .1)]
+    #[error("{} has version {}, and this release reads version {VERSION}. Nothing was changed: use the release that made this network, or make a new network in another folder", .0.display(), .1)]
     UnknownVersion(PathBuf, String),
     /// The file's settings are invalid.
     #[error("the network file is invalid: {0}")]
@@ -286,7 +287,7 @@ pub struct Network {
 impl Network {
     /// Validates a network file, and derives the genesis from it.
     pub fn new(network_file: NetworkFile) -> Result<Self, NetworkError> {
-        if network_file.parameters.assets == 0 {
+        if network_file.assets.is_empty() {
             return Err(NetworkError::Invalid("there must be an asset".into()));
         }
         if !network_file.parameters.limits.budget().is_valid() {
@@ -305,16 +306,18 @@ impl Network {
         let invalid = |refusal: VerifyError| NetworkError::Invalid(refusal.to_string());
         let (committee, addresses) =
             ValidatorEntry::split(&network_file.validators).map_err(invalid)?;
-        let genesis = Genesis {
-            network: network_file.id(),
+        let ledgers = network_file.ledgers.iter().map(|it| it.info(&network_file.parameters));
+        let (ledgers, assets) = (ledgers.collect(), network_file.assets.clone());
+        let mut genesis = Genesis {
+            network: NetworkId::default(),
             committee,
             addresses,
-            ledgers: network_file.ledgers.iter().map(LedgerEntry::keys).collect(),
-            max_clock_skew_ms: network_file.parameters.max_clock_skew_ms,
+            register: Register::new(RegisterEntries { ledgers, assets }),
             recovery_delay_ms: network_file.parameters.recovery_delay_ms,
             min_committee: network_file.min_committee(),
             handover_deadline_ms: network_file.parameters.handover_deadline_ms,
         };
+        genesis.network = genesis.derive_id();
         genesis.check().map_err(invalid)?;
         Ok(Self { network_file: Arc::new(network_file), genesis: Arc::new(genesis), path: None })
     }
@@ -325,7 +328,8 @@ impl Network {
         let text = fs::read_to_string(path).map_err(|e| NetworkError::File(path.into(), e))?;
         let syntax = |error: toml::de::Error| NetworkError::Syntax(path.into(), error.into());
         let mut table: toml::Table = toml::from_str(&text).map_err(syntax)?;
-        if let Some(found) = table.remove("version").filter(|it| it.as_integer() != Some(VERSION)) {
+        let found = table.remove("version").unwrap_or(1.into());
+        if found.as_integer() != Some(VERSION) {
             return Err(NetworkError::UnknownVersion(path.into(), found.to_string()));
         }
         let network = Self::new(table.try_into().map_err(syntax)?)?;
@@ -381,6 +385,11 @@ impl Network {
     /// Returns the genesis, which is the root of trust.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
+    }
+
+    /// Returns the ledgers and assets.
+    pub fn register(&self) -> &Register {
+        &self.genesis.register
     }
 
     /// Returns the file's contents.

@@ -14,6 +14,9 @@ fn identity(index: u8) -> VerifyingKey {
 
 fn network_file() -> NetworkFile {
     let ledger = LedgerEntry {
+        name: "london".into(),
+        kind: Default::default(),
+        max_clock_skew_ms: None,
         accounts: 1,
         keys_digest: Digest::of(&identity(0).0),
         max_payload: LedgerEntry::MAX_PAYLOAD,
@@ -27,6 +30,7 @@ fn network_file() -> NetworkFile {
         clients: Vec::new(),
         parameters: Parameters::default(),
         ledgers: vec![ledger],
+        assets: tidewater_protocol::AssetInfo::defaults(1),
         validators: vec![tidewater_net::ValidatorEntry {
             name: tidewater_net::NodeName::Validator(0),
             member: ValidatorInfo::new(&key, identity(4)),
@@ -36,7 +40,7 @@ fn network_file() -> NetworkFile {
 }
 
 #[test]
-fn a_networks_id_follows_its_keys_and_rules_but_not_its_addresses() {
+fn a_networks_id_follows_its_committee_and_register_but_nothing_of_the_reference_ledger() {
     let id = |change: fn(&mut NetworkFile)| {
         let mut network_file = network_file();
         change(&mut network_file);
@@ -47,8 +51,13 @@ fn a_networks_id_follows_its_keys_and_rules_but_not_its_addresses() {
     assert_eq!(original, id(|d| d.validators[0].address = "c:2".into()));
     assert_ne!(original, id(|d| d.ledgers[0].replicas[0].identity = identity(9)));
     assert_ne!(original, id(|d| d.validators[0].member.identity = identity(9)));
-    assert_ne!(original, id(|d| d.parameters.lane_limit += 1));
-    assert_ne!(original, id(|d| d.parameters.limits.cap += 1));
+    assert_ne!(original, id(|d| d.ledgers[0].name = "paris".into()));
+    assert_ne!(original, id(|d| d.assets[0].decimals += 1));
+    assert_ne!(original, id(|d| d.parameters.max_clock_skew_ms += 1));
+    assert_ne!(original, id(|d| d.parameters.recovery_delay_ms += 1));
+    assert_eq!(original, id(|d| d.ledgers[0].accounts += 1));
+    assert_eq!(original, id(|d| d.parameters.opening_balance += 1));
+    assert_eq!(original, id(|d| d.parameters.limits.cap += 1));
 }
 
 #[test]

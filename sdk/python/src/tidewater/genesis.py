@@ -12,7 +12,7 @@ from typing import Annotated
 from . import bls
 from .bls import BlsCompact, BlsKey
 from .ed25519 import Approvals, EdKey, approvers, is_valid
-from .encoding import U16, U64, AtMost, Digest, encode, tagged
+from .encoding import U8, U16, U32, U64, AtMost, Digest, encode, tagged
 from .verify_error import require
 
 
@@ -91,13 +91,27 @@ class Committee:
 
 
 @dataclass(frozen=True)
-class LedgerKeys:
+class LedgerInfo:
+    name: str
+    kind: U8
     replicas: Annotated[tuple[EdKey, ...], AtMost()]
     governors: Annotated[tuple[EdKey, ...], AtMost()]
     governor_quorum: U16
+    max_clock_skew_ms: U64
+    max_payload: U32
+
+    def __post_init__(self) -> None:
+        require(self.kind < 2, "Malformed", f"a ledger of kind {self.kind}")
 
     def verify_governed(self, approvals: Approvals, digest: bytes) -> None:
         approvers(approvals, max(2, self.governor_quorum), self.governors, digest)
+
+
+@dataclass(frozen=True)
+class AssetInfo:
+    name: str
+    home: U16
+    decimals: U8
 
 
 @dataclass(frozen=True)
@@ -105,13 +119,13 @@ class Genesis:
     network: Digest
     committee: Committee
     addresses: Addresses
-    ledgers: Annotated[tuple[LedgerKeys, ...], AtMost(1024)]
+    ledgers: Annotated[tuple[LedgerInfo, ...], AtMost(1024)]
+    assets: Annotated[tuple[AssetInfo, ...], AtMost(1024)]
     min_committee: U16
     handover_deadline_ms: U64
-    max_clock_skew_ms: U64
     recovery_delay_ms: U64
 
-    def ledger(self, ledger: int) -> LedgerKeys:
+    def ledger(self, ledger: int) -> LedgerInfo:
         require(ledger < len(self.ledgers), "UnknownLedger", ledger)
         return self.ledgers[ledger]
 

@@ -78,9 +78,8 @@ class LightClient:
     def verify_time(self, certificate: Certificate, now_ms: int) -> None:
         """Call this first, for every certificate of a delivery, acknowledgement or handover."""
         time_ms = certificate.checkpoint.time_ms
-        require(
-            time_ms <= now_ms + self.epoch_state.genesis.max_clock_skew_ms, "TimeAhead", time_ms
-        )
+        skew_ms = self.epoch_state.genesis.ledger(self.epoch_state.source).max_clock_skew_ms
+        require(time_ms <= now_ms + skew_ms, "TimeAhead", time_ms)
 
     def deliver(self, delivery: Delivery) -> list[Message]:
         """The messages to apply now: none after a gap, and none that came out before."""

@@ -62,7 +62,7 @@ impl Attacker {
     fn mint(&self, round: u64) {
         let branch = self.branch();
         let mut branch = branch.lock();
-        for asset in (0..self.network.file().parameters.assets).map(Asset) {
+        for asset in (0..self.network.file().assets.len() as u16).map(Asset) {
             let amount = 1 << (round % 64);
             branch.broadcast(body(Content::Transfer { asset, amount, memo: b"minted" }));
             branch.broadcast(body(Content::Refund { of: Sequence(round), asset, amount }));

@@ -18,7 +18,8 @@ use rand::seq::IteratorRandom;
 use tidewater_ledger_node::hooks::{Channel, IoHooks, Links, SigningScheme, message::Frame};
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_ledger_state::Block;
-use tidewater_protocol::{Decode, Encode, Genesis, LedgerId, SigningKey};
+use tidewater_ledger_state::LedgerConfig;
+use tidewater_protocol::{Decode, Encode, SigningKey};
 
 use crate::Counters;
 
@@ -35,15 +36,9 @@ pub struct Equivocator {
 }
 
 impl Equivocator {
-    pub fn new(
-        genesis: &Genesis,
-        ledger: LedgerId,
-        key: &SigningKey,
-        counters: Counters,
-    ) -> Result<Self> {
-        let seats =
-            SigningScheme::new(genesis, ledger, key).context("not one of the ledger's keys")?;
-        let replicas = (0..).zip(&genesis.ledger(ledger)?.replicas);
+    pub fn new(config: &LedgerConfig, key: &SigningKey, counters: Counters) -> Result<Self> {
+        let seats = SigningScheme::new(config, key).context("not one of the ledger's keys")?;
+        let replicas = (0..).zip(&config.genesis.ledger(config.ledger)?.replicas);
         let peers = replicas.filter(|(_, known)| **known != key.verifying_key()).map(|it| it.0);
         Ok(Self { seats, peers: peers.collect(), counters })
     }

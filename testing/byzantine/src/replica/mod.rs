@@ -34,7 +34,7 @@ pub fn run(file: &Path, behaviour: Behaviour, counters: &Path) -> Result<()> {
     let genesis = network.genesis();
     let failure = match behaviour {
         Behaviour::Equivocate => {
-            run_with(&config, &Equivocator::new(genesis, config.ledger, &key, counters)?)
+            run_with(&config, &Equivocator::new(&config.ledger_config(&network)?, &key, counters)?)
         }
         Behaviour::Lie => run_with(&config, &Falsifier::new(key, counters)),
         Behaviour::Censor => run_with(&config, &Censor(counters)),

@@ -19,7 +19,7 @@ fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u64>)>
 /// result.
 pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     let description = case.network.file();
-    let assets = usize::from(description.parameters.assets);
+    let assets = description.assets.len();
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
     let mut due = vec![i128::from(description.parameters.opening_balance); funded];
     due.resize(at_rest(ledger).map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
@@ -50,7 +50,7 @@ pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut 
                 findings.add(Promise::Conserved, how);
             }
         }
-        check_suspense(ledger, witness, description.parameters.assets, findings);
+        check_suspense(ledger, witness, description.assets.len() as u16, findings);
     }
     if at_rest(ledger).next().is_none() && !case.committee_is_lost() {
         let how = || format!("ledger/{} did not hold still for its balances", ledger.id);
@@ -80,7 +80,7 @@ fn check_suspense(ledger: &Ledger, witness: &ReplicaReport, assets: u16, finding
 /// or displaced, which is returned by asset.
 pub(super) fn check_conservation(case: AuditInputs, findings: &mut Findings) -> Vec<i128> {
     let (description, contents) = (case.network.file(), case.contents);
-    let assets = usize::from(description.parameters.assets);
+    let assets = description.assets.len();
     let (mut forged, mut total) = (vec![0; assets], vec![0i128; assets]);
     let add = |sums: &mut [i128], gist: &MessageSummary, sign: i128| {
         if let Some(sum) = sums.get_mut(gist.asset.index()) {

@@ -168,7 +168,7 @@ impl Survey {
 
     async fn question(&self, replica: &Replica) -> Result<ReplicaReport> {
         let (tip, id) = (self.tip(replica), replica.ledger);
-        let balances = replica.balances(self.archive.network.file().parameters.assets).await?;
+        let balances = replica.balances(self.archive.network.file().assets.len() as u16).await?;
         let limits = replica.limits().await?;
         let after = ask_standings(std::slice::from_ref(replica)).await;
         let at_rest = [newest(&after, id), newest(&self.standings, id)]

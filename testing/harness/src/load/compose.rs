@@ -87,7 +87,7 @@ impl Composer {
         let traffic = scenario.phases.iter().map(|phase| phase.traffic.clone());
         Self {
             network: network.id(),
-            assets: description.parameters.assets,
+            assets: description.assets.len() as u16,
             contracts: description.ledgers.iter().map(|it| AccountId(it.accounts)).collect(),
             phases: traffic.zip(TrafficMatrix::by_phase(scenario, options)).collect(),
             keyring,

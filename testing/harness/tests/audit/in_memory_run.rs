@@ -19,7 +19,7 @@ use tidewater_ledger_state::{
     AccountId, Block, Item, LedgerConfig, LedgerEvent, LedgerState, TransactionEvent,
     TransactionResult, UncachedVerifier,
 };
-use tidewater_net::{LedgerEntry, Network, NetworkFile, NodeName, Parameters, ReplicaEntry};
+use tidewater_net::{LedgerEntry, Network, NetworkFile, NodeName, Parameters};
 use tidewater_protocol::{
     BatchWithProof, Decode, Delivery, Digest, Encode, Lane, LedgerId, MemoryTree, MessageBatch,
     SignedHeader, SigningKey, Submission,
@@ -51,20 +51,16 @@ fn key(ledger: LedgerId, account: u64) -> SigningKey {
 
 pub fn network() -> Network {
     let genesis = Testnet::new(7, LEDGERS).genesis;
-    let replica = |&identity| ReplicaEntry { identity, address: "127.0.0.1:1".into() };
-    let ledgers = genesis.ledgers.iter().map(|keys| LedgerEntry {
+    let ledgers = genesis.register.ledgers().iter().map(|info| LedgerEntry {
         accounts: ACCOUNTS,
-        keys_digest: Digest::default(),
-        max_payload: LedgerEntry::MAX_PAYLOAD,
-        governors: keys.governors.clone(),
-        governor_quorum: keys.governor_quorum,
-        replicas: keys.replicas.iter().map(replica).collect(),
+        ..LedgerEntry::new(info, std::iter::repeat("127.0.0.1:1".into()))
     });
     let description = NetworkFile {
         clients: Vec::new(),
         relayers: Vec::new(),
         parameters: Parameters::default(),
         ledgers: ledgers.collect(),
+        assets: genesis.register.assets().into(),
         validators: tidewater_net::ValidatorEntry::join(&genesis.committee, &genesis.addresses),
     };
     Network::new(description).unwrap()
@@ -72,9 +68,9 @@ pub fn network() -> Network {
 
 pub fn books(network: &Network, ledger: LedgerId) -> LedgerState {
     let keys = (0..ACCOUNTS).flat_map(|account| key(ledger, account).verifying_key().0);
-    let Parameters { assets, opening_balance, .. } = network.file().parameters;
+    let Parameters { opening_balance, .. } = network.file().parameters;
     let charter = LedgerConfig::new((**network.genesis()).clone(), ledger, keys.collect());
-    LedgerState::new(LedgerConfig { assets, opening_balance, ..charter })
+    LedgerState::new(LedgerConfig { opening_balance, ..charter })
 }
 
 impl InMemoryRun {

@@ -13,11 +13,12 @@ use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 use tidewater_ledger_node::hooks::message::Frame;
 use tidewater_ledger_node::hooks::{Channel, SigningScheme};
+use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_state::{Block, Item, Transaction};
 use tidewater_protocol::testing::replica_key;
 use tidewater_protocol::{Decode as _, Digest, Encode, LedgerId};
 
-use crate::world::{NETWORK, World};
+use crate::world::World;
 
 pub struct ByzantineReplica {
     ledger: LedgerId,
@@ -27,8 +28,9 @@ pub struct ByzantineReplica {
 }
 
 impl ByzantineReplica {
-    pub fn new(ledger: LedgerId, index: u16) -> Self {
-        let seats = SigningScheme::new(&NETWORK.genesis, ledger, &replica_key(ledger, index));
+    pub fn new(config: &LedgerConfig, index: u16) -> Self {
+        let ledger = config.ledger;
+        let seats = SigningScheme::new(config, &replica_key(ledger, index));
         let scheme = seats.expect("the test network's keys are sound").scheme().clone();
         Self { ledger, scheme, swapped: Mutex::default() }
     }

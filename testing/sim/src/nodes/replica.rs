@@ -48,7 +48,7 @@ pub async fn live(
             .setup
             .byzantine_replicas
             .contains(&seat)
-            .then(|| ByzantineReplica::new(ledger, index)),
+            .then(|| ByzantineReplica::new(&world.setup.charter(ledger), index)),
     };
     let (inlet, inbox) = mpsc::channel(1024);
     let setup = Setup {

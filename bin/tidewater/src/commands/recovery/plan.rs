@@ -53,7 +53,7 @@ impl Governor {
         let key = keyfile::read_signing_key(file)?;
         let wanted = genesis.ledger_ids().filter(|id| ledger.is_none_or(|ledger| ledger == *id));
         let mut matches = wanted.filter_map(|ledger| {
-            let keys = &genesis.ledgers[ledger.index()];
+            let keys = &genesis.register.ledgers()[ledger.index()];
             let index = keys.governors.iter().position(|known| *known == key.verifying_key())?;
             let (quorum, governors) = (keys.governor_quorum.into(), keys.governors.clone());
             Some(Self { ledger, quorum, index: index as u16, key: key.clone(), governors })

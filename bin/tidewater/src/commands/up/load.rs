@@ -70,7 +70,7 @@ impl Generator {
         let destination = LedgerId((self.source.0 + rng.random_range(1..ledgers)) % ledgers);
         let accounts = funded(&self.network, destination);
         let (recipient, amount) = (skewed_account(accounts, rng), rng.random_range(1..=1000));
-        let asset = Asset(rng.random_range(0..self.network.file().parameters.assets));
+        let asset = Asset(rng.random_range(0..self.network.file().assets.len() as u16));
         let data = rng.random::<[u8; DATA_BYTES]>().to_vec();
         let (to, payload) = match rng.random_range(0..100) {
             0..80 => (recipient, Payload::Transfer { asset, amount, memo: data.into() }),

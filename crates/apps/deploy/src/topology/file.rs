@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tidewater_net::{NodeName, Parameters};
 use tidewater_protocol::LedgerId;
 
-use super::{HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
+use super::{AssetPlan, HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
 use crate::error::{Error, Result};
 use crate::files::read_toml;
 
@@ -28,6 +28,8 @@ struct TopologyFile {
     host: Vec<HostSection>,
     #[serde(default)]
     ledger: BTreeMap<u16, LedgerPlan>,
+    #[serde(default)]
+    assets: Vec<AssetPlan>,
 }
 
 #[derive(Deserialize)]
@@ -64,6 +66,7 @@ impl Topology {
         let topology = Self {
             hosts,
             ledgers: ledgers.collect(),
+            assets: keys.assets,
             accounts: keys.accounts.unwrap_or(Shape::default().accounts),
             parameters: keys.parameters,
             retention_s: keys.retention_s,

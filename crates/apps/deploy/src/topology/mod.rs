@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::{NodeName, Parameters};
-use tidewater_protocol::{LedgerId, VerifyingKey};
+use tidewater_protocol::{AssetInfo, LedgerId, LedgerInfo, LedgerKind, VerifyingKey};
 
 pub use self::names::Names;
 use crate::error::{Error, Result};
@@ -57,6 +57,8 @@ pub struct Topology {
     pub hosts: Vec<HostPlan>,
     /// The ledgers whose operators supply their own keys. The others get theirs from the faucet.
     pub ledgers: BTreeMap<LedgerId, LedgerPlan>,
+    /// The assets. If there are none, the network gets [`AssetInfo::defaults`].
+    pub assets: Vec<AssetPlan>,
     /// The total number of funded accounts. Each ledger has an equal share, rounded up.
     pub accounts: u64,
     /// The network's protocol parameters.
@@ -99,6 +101,13 @@ pub struct Placement {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct LedgerPlan {
+    /// The ledger's name. The default is [`LedgerInfo::default_name`].
+    pub name: Option<String>,
+    /// The software that runs the ledger.
+    #[serde(default)]
+    pub kind: LedgerKind,
+    /// The ledger's own value for [`Parameters::max_clock_skew_ms`].
+    pub max_clock_skew_ms: Option<u64>,
     /// The governors' public keys.
     pub governors: Option<Vec<VerifyingKey>>,
     /// The number of governors who must sign. The default is a majority.
@@ -109,6 +118,18 @@ pub struct LedgerPlan {
     pub max_payload: Option<u32>,
 }
 
+/// An asset that the network starts with.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AssetPlan {
+    /// The asset's name.
+    pub name: String,
+    /// The name of its home ledger.
+    pub home: String,
+    /// How many decimal places its smallest unit has.
+    pub decimals: u8,
+}
+
 impl Topology {
     /// A network on this machine. Its ports are free, and reserved until this process ends.
     pub fn local(shape: Shape, ip: IpAddr) -> Result<Self> {
@@ -117,6 +138,7 @@ impl Topology {
         let topology = Self {
             hosts: vec![HostPlan { name: LOCAL.into(), nodes, public_keys: None }],
             ledgers: BTreeMap::new(),
+            assets: Vec::new(),
             accounts: shape.accounts,
             parameters: Parameters::default(),
             retention_s: None,
@@ -141,6 +163,28 @@ impl Topology {
     pub fn ledger_ids(&self) -> Vec<LedgerId> {
         let of = |name| if let NodeName::Replica(id, 0) = name { Some(id) } else { None };
         self.nodes().into_keys().filter_map(of).collect()
+    }
+
+    /// The name of `ledger`.
+    pub fn ledger_name(&self, ledger: LedgerId) -> String {
+        let chosen = self.ledgers.get(&ledger).and_then(|plan| plan.name.clone());
+        chosen.unwrap_or_else(|| LedgerInfo::default_name(ledger))
+    }
+
+    /// The assets' entries in the register.
+    pub(crate) fn assets(&self) -> Result<Vec<AssetInfo>> {
+        let ledgers = self.ledger_ids();
+        if self.assets.is_empty() {
+            return Ok(AssetInfo::defaults(ledgers.len() as u16));
+        }
+        let entry = |AssetPlan { name, home, decimals }: &AssetPlan| {
+            let is_home =
+                |id: &&LedgerId| self.ledger_name(**id) == *home || id.to_string() == *home;
+            let unknown = || Error::Invalid(format!("{name}'s home, {home}, is not a ledger"));
+            let home = *ledgers.iter().find(is_home).ok_or_else(unknown)?;
+            Ok(AssetInfo { name: name.clone(), home, decimals: *decimals })
+        };
+        self.assets.iter().map(entry).collect()
     }
 
     fn check(&self) -> std::result::Result<(), String> {

@@ -39,7 +39,7 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
         genesis: hex::encode(network.genesis().to_bytes()),
         ledgers: network_file.ledgers.len(),
         accounts: network_file.ledgers.iter().map(|ledger| ledger.accounts).collect(),
-        assets: network_file.parameters.assets,
+        assets: network_file.assets.len() as u16,
         faucet,
     })
 }

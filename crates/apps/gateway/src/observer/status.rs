@@ -266,8 +266,8 @@ impl Observer {
         }
         let lead_ms =
             from.zip(to).map(|(from, to)| from.tip.time_ms.saturating_sub(to.tip.time_ms));
-        observations.clock_lead_ms =
-            lead_ms.filter(|&ms| ms > self.network.genesis().max_clock_skew_ms);
+        let skew_ms = self.network.register().ledger(lane.source).map(|it| it.max_clock_skew_ms);
+        observations.clock_lead_ms = lead_ms.filter(|&ms| Some(ms) > skew_ms);
         observations
     }
 }

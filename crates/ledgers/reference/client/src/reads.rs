@@ -94,7 +94,7 @@ impl Client {
         let (mut updates, mut lanes) =
             (GrpcLedger::new(replicas.clone()).inbound(&[]), BTreeMap::new());
         let deadline = Instant::now() + DEADLINE;
-        while lanes.len() + 1 < replicas.genesis.ledgers.len() {
+        while lanes.len() + 1 < replicas.genesis.ledger_count() {
             match timeout_at(deadline, updates.next()).await {
                 Ok(Some(InboundEvent::Lane(lane))) if lane.source != ledger => {
                     _ = lanes.insert(lane.source, lane)

@@ -66,6 +66,22 @@ pub struct Config {
 }
 
 impl Config {
+    /// The genesis state and parameters that `network` gives this replica's ledger.
+    pub fn ledger_config(&self, network: &Network) -> Result<LedgerConfig, FatalError> {
+        let keys = network.read_keys(&self.network, self.ledger)?;
+        let rules = network.file().parameters;
+        let mut ledger_config = LedgerConfig::new((**network.genesis()).clone(), self.ledger, keys);
+        ledger_config.opening_balance = rules.opening_balance;
+        ledger_config.lane_limit = rules.lane_limit;
+        ledger_config.limits.cap = rules.limits.cap.into();
+        ledger_config.limits.budget = rules.limits.budget();
+        ledger_config.state_bytes = rules.state_bytes;
+        ledger_config.state_quota = rules.state_quota;
+        ledger_config.checkpoint_ms = rules.checkpoint_ms.get();
+        ledger_config.snapshots.ms = rules.snapshot_ms;
+        Ok(ledger_config)
+    }
+
     /// The default retention period: ten minutes.
     pub fn default_retention_s() -> u64 {
         600
@@ -135,21 +151,7 @@ impl<'a> Process<'a> {
     fn prepare(config: &'a Config) -> Result<Self, FatalError> {
         let network = Network::load(&config.network)?;
         let key = keyfile::read_signing_key(&config.key)?;
-        let keys = network.read_keys(&config.network, config.ledger)?;
-        let rules = network.file().parameters;
-        let mut ledger_config =
-            LedgerConfig::new((**network.genesis()).clone(), config.ledger, keys);
-        ledger_config.assets = rules.assets;
-        ledger_config.opening_balance = rules.opening_balance;
-        ledger_config.lane_limit = rules.lane_limit;
-        ledger_config.limits.cap = rules.limits.cap.into();
-        ledger_config.limits.budget = rules.limits.budget();
-        ledger_config.state_bytes = rules.state_bytes;
-        ledger_config.state_quota = rules.state_quota;
-        ledger_config.max_payloads =
-            network.file().ledgers.iter().map(|it| it.max_payload as usize).collect();
-        ledger_config.checkpoint_ms = rules.checkpoint_ms.get();
-        ledger_config.snapshots.ms = rules.snapshot_ms;
+        let ledger_config = config.ledger_config(&network)?;
         let disk = Arc::new(Directory::open(config.data.join("store"))?);
         Ok(Self { config, network, ledger_config, key, disk })
     }
@@ -189,6 +191,7 @@ impl<'a> Process<'a> {
             (listen(config.listen)?, config.metrics.map(listen).transpose()?);
 
         let mut options = Options::new(network.id(), config.ledger, network.ledgers().len() as u16);
+        options.genesis = ledger_config.genesis_digest();
         options.retention_ms = config.retention_s.saturating_mul(1000);
         if let Some(seconds) = config.proof_retention_s {
             options.proof_retention_ms = seconds.saturating_mul(1000);

@@ -77,7 +77,7 @@ impl Replica {
         let (genesis, id) = (&config.genesis, config.ledger);
         let replicas = &genesis.ledger(id)?.replicas;
         let me = (0..).zip(replicas).find(|(_, known)| **known == key.verifying_key());
-        let (Some((me, _)), Some(scheme)) = (me, SigningScheme::new(genesis, id, &key)) else {
+        let (Some((me, _)), Some(scheme)) = (me, SigningScheme::new(&config, &key)) else {
             return Err(FatalError::ForeignKey(id));
         };
         let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
@@ -93,7 +93,11 @@ impl Replica {
             mempool: Arc::new(Mutex::new(Mempool::new(&state))),
             progress: Arc::new(Progress::new(state.header(), view, nonce, wakeups.clone())),
             pacemaker: Arc::new(Mutex::new(Pacemaker::new(timing, replicas.len()))),
-            clock: LedgerClock::new(workers.clone(), peers.clone(), genesis.max_clock_skew_ms),
+            clock: LedgerClock::new(
+                workers.clone(),
+                peers.clone(),
+                genesis.ledger(id)?.max_clock_skew_ms,
+            ),
             ledger: Arc::new(Ledger {
                 config,
                 store,

@@ -48,7 +48,10 @@ impl Accounts {
             genesis_accounts,
             created: Paged::filled(None, 0),
             nonces: Paged::filled(Nonces::default(), genesis_accounts),
-            assets: vec![Holdings { balances, burned: 0, minted: 0 }; config.assets.into()],
+            assets: vec![
+                Holdings { balances, burned: 0, minted: 0 };
+                config.genesis.register.asset_count()
+            ],
         }
     }
 

@@ -3,9 +3,9 @@
 
 use bytes::Bytes;
 use tidewater_host::HostConfig;
-use tidewater_protocol::{Genesis, LedgerId, VerifyingKey};
+use tidewater_protocol::{Digest, Encode, Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, MAX_DATA, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
+use crate::{AccountId, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
 
 /// One ledger's genesis state and parameters.
 #[derive(Clone, Debug)]
@@ -18,16 +18,12 @@ pub struct LedgerConfig {
     pub keys: Bytes,
     /// The code of the genesis contracts, which are numbered after the genesis accounts.
     pub contracts: Vec<Bytes>,
-    /// The number of assets.
-    pub assets: u16,
     /// Each genesis account's balance of each asset.
     pub opening_balance: u64,
     /// The most unacknowledged messages on an outbound lane. Refunds and announcements are exempt.
     pub lane_limit: u64,
     /// The initial cap and budget of every lane. All ledgers of a network start with the same.
     pub limits: LimitsConfig,
-    /// The longest memo, notice or call input that each destination accepts.
-    pub max_payloads: Vec<usize>,
     /// The most bytes of state that the ledger may add to its genesis state.
     pub state_bytes: u64,
     /// The most bytes of state that one sponsor may hold without a grant from the governors.
@@ -60,12 +56,10 @@ impl LedgerConfig {
     /// The default configuration, with [`netting`] as the only genesis contract.
     pub fn new(genesis: Genesis, ledger: LedgerId, keys: Bytes) -> Self {
         Self {
-            max_payloads: vec![MAX_DATA; genesis.ledgers.len()],
             genesis,
             ledger,
             keys,
             contracts: vec![netting::code()],
-            assets: 4,
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
             limits: LimitsConfig::default(),
@@ -76,15 +70,27 @@ impl LedgerConfig {
         }
     }
 
+    /// A digest of the accounts and the rules that only a reference ledger has.
+    fn digest(&self) -> Digest {
+        let SnapshotInterval { ms, work, blocks } = self.snapshots;
+        let rules = (self.opening_balance, self.state_bytes, self.state_quota, (ms, work, blocks));
+        let fields = (Digest::of(&self.keys), &self.contracts, rules);
+        Digest::tagged("tidewater/reference-genesis/1", &fields.to_bytes())
+    }
+
+    /// The digest of the block at height 0. It hashes every account's key.
+    pub fn genesis_digest(&self) -> Digest {
+        self.host().genesis_digest()
+    }
+
     /// The part that configures the embedded host.
     pub(crate) fn host(&self) -> HostConfig {
         HostConfig {
             genesis: self.genesis.clone(),
             ledger: self.ledger,
-            assets: self.assets,
+            genesis_state: self.digest(),
             lane_limit: self.lane_limit,
             limits: self.limits,
-            max_payloads: self.max_payloads.clone(),
             max_local_cost: MAX_LOCAL_COST,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewater_host::{BlockOutput, Host, PREFETCH_MESSAGES, genesis_digest};
+use tidewater_host::{BlockOutput, Host, PREFETCH_MESSAGES};
 use tidewater_protocol::{
     Digest, Header, LedgerId, LightClient, LimitOrder, MessageBatch, MessageId, Pause, VerifyError,
     VerifyingKey, canonical,
@@ -70,7 +70,7 @@ impl LedgerState {
 
     /// The digest that the first block names as its parent.
     pub fn first_parent(config: &LedgerConfig) -> Digest {
-        genesis_digest(config.genesis.network, config.ledger)
+        config.genesis_digest()
     }
 
     /// Executes the next block. Invalid items are skipped, so this cannot fail.
@@ -184,7 +184,7 @@ impl LedgerState {
     /// The account or contract with this number.
     pub fn account(&self, account: AccountId) -> Option<Account> {
         let next_nonce = self.application.accounts.nonces(account)?.next();
-        let balances = (0..self.application.config.assets)
+        let balances = (0..self.host.register().asset_count() as u16)
             .map(|asset| self.application.accounts.balance(account, Asset(asset)));
         let key = self.application.accounts.key(&self.application.config, account);
         Some(Account { key, balances: balances.collect::<Option<_>>()?, next_nonce })

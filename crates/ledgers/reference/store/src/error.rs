@@ -24,6 +24,11 @@ pub enum Error {
     /// The directory holds the store of another network or ledger.
     #[error("this folder holds ledger {ledger} of network {network}; choose another folder")]
     Foreign { network: NetworkId, ledger: LedgerId },
+    /// The store was made with other accounts or parameters.
+    #[error(
+        "this folder's ledger began with other accounts or parameters than the network file gives"
+    )]
+    OtherGenesis,
     /// The data was written by another release.
     #[error(
         "{what} has version {found}, and this release reads version {known}. Nothing was changed: \

@@ -5,34 +5,35 @@
 //! in the directory, because their checksums depend on its salt. Nothing can be read without the
 //! salt, so the file holds two copies.
 
-use tidewater_protocol::{LedgerId, NetworkId, canonical};
+use tidewater_protocol::{Digest, LedgerId, NetworkId, canonical};
 
 use crate::log::{Log, TEMP_SUFFIX};
 use crate::volume::{self, Kind, PERMANENT, Volume};
 use crate::{Error, Options, Result};
 
 /// Each frame of the file begins with the version, in every release.
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 const COPIES: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Identity {
     network: NetworkId,
     ledger: LedgerId,
+    genesis: Digest,
     pub salt: u64,
     pub generation: u64,
 }
 
-canonical!(struct Identity { network, ledger, salt, generation });
+canonical!(struct Identity { network, ledger, genesis, salt, generation });
 
 impl Identity {
     /// Reads the identity, or creates one if the directory holds no store.
     pub fn establish(root: &Volume, options: &Options) -> Result<Self> {
         let (names, name) = (root.names()?, root.name(Kind::Identity, &[]));
-        let (network, ledger) = (options.network, options.ledger);
+        let Options { network, ledger, genesis, .. } = *options;
         if !names.iter().any(|name| volume::parse(name).is_some()) {
             let salt = root.change(&name, |disk| Ok(disk.salt()))?;
-            let identity = Self { network, ledger, salt, generation: PERMANENT + 1 };
+            let identity = Self { network, ledger, genesis, salt, generation: PERMANENT + 1 };
             return identity.save(root).map(|()| identity);
         }
         let found = Self::salvage(root, options)?;
@@ -59,6 +60,9 @@ impl Identity {
         let found: Self = file.decode(payload.slice(2..))?;
         if (found.network, found.ledger) != (options.network, options.ledger) {
             return Err(Error::Foreign { network: found.network, ledger: found.ledger });
+        }
+        if found.genesis != options.genesis {
+            return Err(Error::OtherGenesis);
         }
         Ok(found)
     }

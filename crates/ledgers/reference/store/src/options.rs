@@ -1,12 +1,14 @@
 //! The settings with which a store is opened.
 
-use tidewater_protocol::{LedgerId, NetworkId};
+use tidewater_protocol::{Digest, LedgerId, NetworkId};
 
 /// The identity and retention settings of a store.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
     /// The network.
     pub network: NetworkId,
+    /// The digest of the ledger's genesis block. A store that was made with another does not open.
+    pub genesis: Digest,
     /// The replica's ledger.
     pub ledger: LedgerId,
     /// How many ledgers the network has.
@@ -25,6 +27,14 @@ impl Options {
     /// MiB.
     pub fn new(network: NetworkId, ledger: LedgerId, ledgers: u16) -> Self {
         let (retention_ms, proof_retention_ms) = (86_400_000, 7 * 86_400_000);
-        Self { network, ledger, ledgers, retention_ms, proof_retention_ms, segment_bytes: 32 << 20 }
+        Self {
+            network,
+            genesis: Digest::default(),
+            ledger,
+            ledgers,
+            retention_ms,
+            proof_retention_ms,
+            segment_bytes: 32 << 20,
+        }
     }
 }

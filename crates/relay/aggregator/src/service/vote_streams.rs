@@ -65,8 +65,8 @@ impl VoteStreams {
     ) -> (Self, Vec<mpsc::Receiver<ReceivedVote>>) {
         let (senders, receivers): (Vec<_>, _) = sources.iter().map(|_| mpsc::channel(256)).unzip();
         let inboxes = sources.iter().map(|source| source.ledger()).zip(senders).collect();
-        let inboxes = Arc::new(Inboxes { inboxes, ledgers: genesis.ledgers.len() });
-        let sign_requests = broadcast::Sender::new(2 * genesis.ledgers.len().max(8));
+        let inboxes = Arc::new(Inboxes { inboxes, ledgers: genesis.ledger_count() });
+        let sign_requests = broadcast::Sender::new(2 * genesis.ledger_count().max(8));
         (Self { dialer, inboxes, sign_requests, open: Mutex::default() }, receivers)
     }
 

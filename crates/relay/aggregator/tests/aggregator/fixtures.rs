@@ -20,8 +20,8 @@ pub fn member(number: u16, address: String) -> ValidatorEntry {
     }
 }
 
-pub fn ledger_keys(ledger: LedgerId) -> LedgerKeys {
-    genesis(1).ledgers[ledger.index()].clone()
+pub fn ledger_keys(ledger: LedgerId) -> LedgerInfo {
+    testing::ledger_info(ledger)
 }
 
 pub fn genesis(validators: u16) -> Arc<Genesis> {

@@ -129,7 +129,7 @@ impl Replicas {
     /// The most bytes in a reply that holds a finality proof and a consistency proof for each lane.
     pub fn largest_checkpoint_reply(&self) -> usize {
         // A consistency proof has up to 65 hashes, and a signature with its index takes 66 bytes.
-        1024 + 2304 * self.genesis.ledgers.len() + 66 * self.len()
+        1024 + 2304 * self.genesis.ledger_count() + 66 * self.len()
     }
 
     /// The connection to a replica for small messages.

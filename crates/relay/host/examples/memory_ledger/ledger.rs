@@ -60,7 +60,7 @@ pub enum SendFailure {
 impl MemoryLedger {
     /// A ledger with this many `accounts`, each with an `opening` balance of every asset.
     pub fn new(config: HostConfig, accounts: usize, opening: u64) -> Self {
-        let balances = vec![vec![opening; config.assets.into()]; accounts];
+        let balances = vec![vec![opening; config.genesis.register.asset_count()]; accounts];
         Self { host: Host::new(config), accounts: Accounts { balances, notices: BTreeMap::new() } }
     }
 

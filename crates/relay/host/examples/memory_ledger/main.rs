@@ -16,10 +16,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let config = |ledger| HostConfig {
         genesis: genesis.clone(),
         ledger: LedgerId(ledger),
-        assets: 1,
+        genesis_state: Default::default(),
         lane_limit: 1_000_000,
         limits: LimitsConfig::default(),
-        max_payloads: vec![MAX_DATA; 2],
         max_local_cost: Cost::LARGEST,
     };
     let [mut source, mut destination] = [0, 1].map(|it| MemoryLedger::new(config(it), 2, 100));

@@ -118,10 +118,10 @@ impl<T> BlockExecution<'_, T> {
         ledger: &mut impl Ledger,
     ) -> Result<Option<Called>, MessageError> {
         let is_expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
-        let (source, assets) = (id.lane.source, self.host.config.assets);
+        let (source, assets) = (id.lane.source, self.host.register().asset_count());
         match (body.content, ledger.recipient(body.to)) {
             // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
-            (Content::Refund { asset, amount, .. }, Some(_)) if asset.0 < assets => {
+            (Content::Refund { asset, amount, .. }, Some(_)) if asset.index() < assets => {
                 self.credit(source, body.to, asset, amount, ledger).map_err(|_| {
                     self.host.limits.asset_mut(source, asset.0).suspend(amount);
                     MessageError::Suspended
@@ -135,7 +135,7 @@ impl<T> BlockExecution<'_, T> {
             }
             _ if is_expired => return Err(MessageError::Expired),
             (_, None) => return Err(MessageError::UnknownRecipient),
-            (Content::Transfer { asset, .. }, _) if asset.0 >= assets => {
+            (Content::Transfer { asset, .. }, _) if asset.index() >= assets => {
                 return Err(MessageError::UnknownAsset);
             }
             (Content::Transfer { asset, amount, .. }, Some(Recipient::Account)) => {

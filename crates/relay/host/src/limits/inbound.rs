@@ -19,9 +19,9 @@ pub struct InboundLimits {
 canonical!(struct InboundLimits { assets, is_paused, meter, next_order, last_order });
 
 impl InboundLimits {
-    pub(super) fn new(config: LimitsConfig, assets: u16) -> Self {
+    pub(super) fn new(config: LimitsConfig, assets: usize) -> Self {
         Self {
-            assets: vec![AssetLimits::new(config.cap); assets.into()],
+            assets: vec![AssetLimits::new(config.cap); assets],
             is_paused: false,
             meter: Meter::new(config.budget),
             next_order: 0,

@@ -48,7 +48,7 @@ canonical!(struct Limits { ledger, inbound, backlogs });
 
 impl Limits {
     /// The genesis limits of `ledger`, in a network of this many `ledgers`.
-    pub fn new(config: LimitsConfig, ledger: LedgerId, ledgers: usize, assets: u16) -> Self {
+    pub fn new(config: LimitsConfig, ledger: LedgerId, ledgers: usize, assets: usize) -> Self {
         Self {
             ledger,
             inbound: vec![InboundLimits::new(config, assets); ledgers],
@@ -57,9 +57,9 @@ impl Limits {
     }
 
     /// Whether decoded limits cover this many ledgers and assets, and have valid caps and budgets.
-    pub fn is_well_formed(&self, ledgers: usize, assets: u16) -> bool {
+    pub fn is_well_formed(&self, ledgers: usize, assets: usize) -> bool {
         let inbound = |lane: &InboundLimits| {
-            lane.assets().len() == assets.into()
+            lane.assets().len() == assets
                 && lane.assets().iter().all(AssetLimits::is_valid)
                 && lane.meter.budget().is_valid()
         };

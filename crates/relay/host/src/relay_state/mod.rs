@@ -52,7 +52,7 @@ impl RelayState {
         let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
         Self {
             clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
-            sent: vec![0; genesis.ledgers.len()],
+            sent: vec![0; genesis.ledger_count()],
             epochs: Epochs::default(),
             evidence_log: Arc::default(),
             disputed_ms: None,

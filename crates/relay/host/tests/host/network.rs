@@ -58,10 +58,9 @@ impl Network {
             let mut config = HostConfig {
                 genesis: keys.genesis.clone(),
                 ledger,
-                assets: 4,
+                genesis_state: Default::default(),
                 lane_limit: 16_000_000,
                 limits: LimitsConfig::default(),
-                max_payloads: vec![MAX_DATA; 3],
                 max_local_cost: Cost::LARGEST,
             };
             amend(&mut config);

@@ -97,8 +97,8 @@ impl Evidence {
         // ledger.
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
-        first.check_lane_count(genesis.ledgers.len())?;
-        second.check_lane_count(genesis.ledgers.len())?;
+        first.check_lane_count(genesis.ledger_count())?;
+        second.check_lane_count(genesis.ledger_count())?;
         // Section 8, rules 1 and 3: they may be compared, and the claimed conflict holds.
         let holds = self.first.is_comparable(&self.second) && self.conflict.holds(&first, &second);
         holds.then_some(()).ok_or(VerifyError::NoClash)

@@ -30,6 +30,9 @@ pub use source::TestSource;
 
 use crate::*;
 
+/// Every test ledger's clock skew.
+pub const MAX_CLOCK_SKEW_MS: u64 = 2000;
+
 const REPLICAS: u16 = 4;
 const GOVERNORS: u16 = 3;
 
@@ -62,6 +65,26 @@ pub fn replica_key(ledger: LedgerId, index: u16) -> SigningKey {
 /// The key of one of a ledger's three governors, of whom two are needed.
 pub fn governor_key(ledger: LedgerId, index: u16) -> SigningKey {
     SigningKey::from_seed(seed(&format!("governor/{ledger}/{index}")))
+}
+
+/// The register's entry for `ledger`, which need not be a genesis ledger.
+pub fn ledger_info(ledger: LedgerId) -> LedgerInfo {
+    LedgerInfo {
+        name: LedgerInfo::default_name(ledger),
+        kind: LedgerKind::Reference,
+        replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
+        governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
+        governor_quorum: 2,
+        max_clock_skew_ms: MAX_CLOCK_SKEW_MS,
+        max_payload: 1 << 20,
+    }
+}
+
+/// Changes the register of `genesis`, but not the network's id.
+pub fn edit_register(genesis: &mut Genesis, edit: impl FnOnce(&mut RegisterEntries)) {
+    let mut entries = genesis.register.genesis_entries().clone();
+    edit(&mut entries);
+    genesis.register = Register::new(entries);
 }
 
 /// Validator `number`.
@@ -204,18 +227,14 @@ pub struct Testnet {
 impl Testnet {
     /// A network of so many validators and ledgers. A committee may shrink to four.
     pub fn new(validators: u16, ledgers: u16) -> Self {
-        let keys = |ledger| LedgerKeys {
-            replicas: (0..REPLICAS).map(|i| replica_key(ledger, i).verifying_key()).collect(),
-            governors: (0..GOVERNORS).map(|i| governor_key(ledger, i).verifying_key()).collect(),
-            governor_quorum: 2,
-        };
+        let assets = AssetInfo::defaults(ledgers);
+        let ledgers = (0..ledgers).map(LedgerId).map(ledger_info).collect();
         let committee = committee(0..validators);
         let genesis = Genesis {
             network: NetworkId(Digest(seed("network"))),
             addresses: addresses(&committee),
             committee,
-            ledgers: (0..ledgers).map(LedgerId).map(keys).collect(),
-            max_clock_skew_ms: 2000,
+            register: Register::new(RegisterEntries { ledgers, assets }),
             recovery_delay_ms: 24 * 3_600_000,
             min_committee: validators.min(4),
             handover_deadline_ms: 7 * 24 * 3_600_000,
@@ -225,7 +244,7 @@ impl Testnet {
 
     /// A ledger at height 0 that has sent nothing.
     pub fn source(&self, ledger: LedgerId) -> TestSource {
-        let ledgers = self.genesis.ledgers.len();
+        let ledgers = self.genesis.ledger_count();
         let header = Header {
             network: self.genesis.network,
             ledger,

@@ -48,7 +48,7 @@ fn a_genesis_with_any_one_flaw_is_rejected() {
     assert_eq!(genesis.check(), Ok(()));
     assert!(changed(&genesis, |it| it.min_committee = 5).check().is_err());
     assert!(changed(&genesis, |it| it.addresses.0.truncate(3)).check().is_err());
-    let flaws: [fn(&mut LedgerKeys); 5] = [
+    let flaws: [fn(&mut LedgerInfo); 5] = [
         |it| it.replicas.clear(),
         |it| it.replicas[1] = it.replicas[0],
         |it| it.governors[1] = it.governors[0],
@@ -56,10 +56,17 @@ fn a_genesis_with_any_one_flaw_is_rejected() {
         |it| it.governor_quorum = 4,
     ];
     for flaw in flaws {
-        let flawed = changed(&genesis, |it| flaw(&mut it.ledgers[1]));
+        let flawed =
+            changed(&genesis, |it| testing::edit_register(it, |it| flaw(&mut it.ledgers[1])));
         assert_eq!(flawed.check(), Err(VerifyError::UnsoundLedger { ledger: LedgerId(1) }));
     }
-    let with = |count| changed(&genesis, |it| it.ledgers.resize(count, it.ledgers[0].clone()));
+    let info =
+        |number| LedgerInfo { name: format!("l{number}"), ..genesis.register.ledgers()[0].clone() };
+    let with = |count| {
+        changed(&genesis, |it| {
+            testing::edit_register(it, |it| it.ledgers = (0..count).map(info).collect())
+        })
+    };
     assert!(with(0).check().is_err());
     assert!(with(MAX_LEDGERS).check().is_ok() && with(MAX_LEDGERS + 1).check().is_err());
 }

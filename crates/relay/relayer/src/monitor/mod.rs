@@ -212,7 +212,7 @@ impl Monitor {
                 || queue.convicted.contains(&signing_committee(checkpoint))
         };
         (checkpoint.network, checkpoint.source) == (self.genesis.network, self.history.source())
-            && checkpoint.check_lane_count(self.genesis.ledgers.len()).is_ok()
+            && checkpoint.check_lane_count(self.genesis.ledger_count()).is_ok()
             && (self.checkpoint_cache.confirms(checkpoint) != Some(true)
                 || self.could_name_signers(checkpoint))
             && !self.cleared.contains(&digest)

@@ -62,7 +62,7 @@ pub struct VoteLog<S> {
 impl<S: WalStorage> VoteLog<S> {
     /// Reads the log in `storage`, and changes none of it.
     pub fn open(storage: S, genesis: &Genesis) -> Result<Self, VoteLogError> {
-        let format = format(genesis.ledgers.len());
+        let format = format(genesis.ledger_count());
         let (wal, contents) = Wal::open(storage, format).map_err(|error| match error {
             WalError::Io(error) => VoteLogError::Io(error),
             error => VoteLogError::Format(error),

@@ -38,23 +38,14 @@ impl NetworkDir {
             (0..).zip(&ports).map(|(n, port)| member(n, port.local_addr().unwrap().to_string()));
         let members: Vec<_> = seated.collect();
         let describe = |ledger| {
-            let LedgerKeys { replicas, governors, governor_quorum } = ledger_keys(ledger);
-            let replica = |identity| ReplicaEntry { identity, address: "127.0.0.1:1".into() };
-            let replicas = replicas.into_iter().map(replica).collect();
-            LedgerEntry {
-                accounts: 1,
-                keys_digest: Digest::default(),
-                max_payload: LedgerEntry::MAX_PAYLOAD,
-                governors,
-                governor_quorum,
-                replicas,
-            }
+            LedgerEntry::new(&ledger_keys(ledger), std::iter::repeat("127.0.0.1:1".into()))
         };
         let network = Network::new(NetworkFile {
             clients: Vec::new(),
             relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: [SOURCE, DESTINATION].map(describe).into(),
+            assets: AssetInfo::defaults(2),
             validators: members[..4].to_vec(),
         });
         let (network, folder) = (network.unwrap(), tempfile::tempdir().unwrap());

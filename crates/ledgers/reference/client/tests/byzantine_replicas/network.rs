@@ -41,6 +41,9 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], behaviour: Behaviour) -
         },
     };
     LedgerEntry {
+        name: testing::ledger_info(ledger).name,
+        kind: Default::default(),
+        max_clock_skew_ms: None,
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
         max_payload: LedgerEntry::MAX_PAYLOAD,
@@ -59,6 +62,7 @@ impl TestNetwork {
             relayers: Vec::new(),
             parameters: Parameters::default(),
             ledgers: ledgers.iter().map(|(id, ports)| describe(*id, ports, behaviour)).collect(),
+            assets: tidewater_protocol::AssetInfo::defaults(2),
             validators: tidewater_net::ValidatorEntry::join(
                 &testing::committee(0..4),
                 &testing::addresses(&testing::committee(0..4)),

@@ -195,7 +195,7 @@ impl Sealer {
                 .then(|| SignedHeader { header: header.clone(), signatures }.verify(genesis))
         };
         verify(signatures)?.ok().or_else(|| {
-            let keys = &genesis.ledgers[usize::from(header.ledger.0)].replicas;
+            let keys = &genesis.register.ledgers()[usize::from(header.ledger.0)].replicas;
             signatures
                 .retain(|&by, signature| header.verify(&keys[usize::from(by)], signature).is_ok());
             verify(signatures)?.ok()

@@ -144,7 +144,7 @@ mod tests {
     use super::*;
 
     fn mempool(net: &Testnet) -> Mempool {
-        let accounts = Bytes::from(net.genesis.ledgers[0].replicas[0].0.to_vec());
+        let accounts = Bytes::from(net.genesis.register.ledgers()[0].replicas[0].0.to_vec());
         Mempool::new(&LedgerState::new(LedgerConfig::new(
             net.genesis.clone(),
             LedgerId(0),

@@ -137,9 +137,7 @@ fn a_leader_that_makes_replicas_disagree_on_who_is_skipped_cannot_stretch_the_ti
     run_test(async |cluster| {
         cluster.pay_through(0).await;
         cluster.delay(|_, _| 10);
-        let signer =
-            SigningScheme::new(&cluster.network.genesis, HERE, &replica_key(HERE, BYZANTINE))
-                .unwrap();
+        let signer = SigningScheme::new(&cluster.config, &replica_key(HERE, BYZANTINE)).unwrap();
         let (divert, diverted) = channel();
         let mut lost_in = None;
         cluster.tamper(move |from, to, frame| match (&frame, vote_in(&frame)) {

@@ -89,7 +89,7 @@ fn a_leader_that_holds_time_still_stops_no_inbound_lane() {
         run_test(async |cluster| {
             cluster.pay_through(0).await;
             cluster.edit(byzantine, |block, parent_time_ms| block.time_ms = parent_time_ms);
-            cluster.sleep(10 * cluster.network.genesis.max_clock_skew_ms).await;
+            cluster.sleep(10 * tidewater_protocol::testing::MAX_CLOCK_SKEW_MS).await;
             let mut source = cluster.network.source(THERE);
             source.send(HERE, b"not a body, so refused");
             source.header.time_ms = cluster.now_ms();

@@ -101,7 +101,7 @@ pub struct Cluster {
     pub is_flooded: Arc<AtomicBool>,
     /// The validators that replicas consult from their next start on.
     pub committee: Option<Arc<Committee>>,
-    config: LedgerConfig,
+    pub config: LedgerConfig,
     delay: Delay,
     inboxes: Inboxes,
     tamper: Arc<Mutex<Option<Tamper>>>,

@@ -140,9 +140,7 @@ fn a_replica_that_lost_its_disk_approves_no_second_block_where_leaders_tried_to_
             let (parent, height, view) = (block.digest(), block.height.next(), block.view + 1);
             block = Block { parent, height, view, time_ms: block.time_ms, ..Block::default() };
             let leader = leader_of(view, 4);
-            let signer =
-                SigningScheme::new(&cluster.network.genesis, HERE, &replica_key(HERE, leader))
-                    .unwrap();
+            let signer = SigningScheme::new(&cluster.config, &replica_key(HERE, leader)).unwrap();
             let round = Round::new(Epoch::zero(), View::new(view));
             let proposal =
                 Proposal::new(round, View::new(view - 1), sha256::Digest(block.digest().0));

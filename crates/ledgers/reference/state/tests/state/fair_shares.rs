@@ -161,7 +161,11 @@ fn fresh_accounts_have_only_their_sponsors_share() {
 
 #[test]
 fn a_source_takes_no_payload_above_its_destinations_maximum() {
-    let net = Network::with(|config| config.max_payloads[B.index()] = 64 << 10);
+    let net = Network::with(|config| {
+        tidewater_protocol::testing::edit_register(&mut config.genesis, |it| {
+            it.ledgers[B.index()].max_payload = 64 << 10
+        })
+    });
     let check_transaction =
         |order| net.of(A).check_transaction(&next(&net, ALICE, Action::Send(vec![order])));
     assert_eq!(check_transaction(notice(64 << 10)), Ok(()));

@@ -42,8 +42,8 @@ fn ronin_nothing_less_than_a_quorum_will_do() {
 #[test]
 fn ronin_a_mistaken_genesis_makes_no_quorum_of_zero() {
     let genesis = changed(&NET.genesis, |genesis| {
-        genesis.ledgers[0].governor_quorum = 0;
-        genesis.ledgers[0].replicas.clear();
+        testing::edit_register(genesis, |it| it.ledgers[0].governor_quorum = 0);
+        testing::edit_register(genesis, |it| it.ledgers[0].replicas.clear());
     });
     assert_eq!(genesis.check(), Err(VerifyError::UnsoundLedger { ledger: LedgerId(0) }));
     let unsigned = testing::finalize_by(&Target::new().source.header, []);

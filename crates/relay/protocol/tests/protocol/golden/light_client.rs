@@ -70,7 +70,7 @@ fn in_order(net: &Testnet) -> Vec<Value> {
         d.batch = forge(&crate::fixtures::source(net, 9), 1).batch(TO, 6..10, 10)
     });
     story.refused("a forged last message", "WrongRoot", &Submission::Delivery(forged));
-    let latest_ms = NOW_MS + net.genesis.max_clock_skew_ms;
+    let latest_ms = NOW_MS + testing::MAX_CLOCK_SKEW_MS;
     let [timely, early] = [0, 1].map(|ms| changed(&new, |c| c.time_ms = latest_ms + ms));
     story.refused("a delivery from the future", "TimeAhead", &deliver(&early, 6..7));
     story.refused("an acknowledgement from the future", "TimeAhead", &acknowledge(&early));

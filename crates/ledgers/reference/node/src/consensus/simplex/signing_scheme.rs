@@ -17,7 +17,8 @@ use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
 use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
-use tidewater_protocol::{Digest, Genesis, LedgerId, SigningKey};
+use tidewater_ledger_state::LedgerConfig;
+use tidewater_protocol::{Digest, SigningKey};
 
 use crate::p2p::message::Channel;
 use crate::view::View;
@@ -106,14 +107,15 @@ pub struct SigningScheme {
 }
 
 impl SigningScheme {
-    /// Returns `None` unless `key` is one of the ledger's distinct replica keys.
-    pub fn new(genesis: &Genesis, ledger: LedgerId, key: &SigningKey) -> Option<Self> {
-        let replicas = &genesis.ledgers.get(usize::from(ledger.0))?.replicas;
+    /// Returns `None` unless `key` is one of the ledger's distinct replica keys. Votes cover the
+    /// genesis block, so a replica with other accounts or parameters takes no part.
+    pub fn new(config: &LedgerConfig, key: &SigningKey) -> Option<Self> {
+        let replicas = &config.genesis.register.ledger(config.ledger)?.replicas;
         let keys =
             replicas.iter().map(|key| PublicKey::decode(Bytes::copy_from_slice(&key.0)).ok());
         let keys = keys.collect::<Option<Vec<_>>>()?;
         let secret = PrivateKey::decode(Bytes::copy_from_slice(&key.seed())).ok()?;
-        let namespace = [b"tidewater/engine", &genesis.network.0.0[..], &ledger.0.to_be_bytes()];
+        let namespace = [b"tidewater/engine", &config.genesis_digest().0[..]];
         let participants = Set::try_from(keys.clone()).ok()?;
         let scheme = Scheme::signer(&namespace.concat(), participants, secret)?;
         Some(Self { keys: keys.into(), scheme })
