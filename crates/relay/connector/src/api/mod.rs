@@ -3,6 +3,8 @@
 //! `proto/connector.proto` states every obligation of a connector. [`Connector`] is the same
 //! interface for a connector that runs in the agent's process, and uses the same messages.
 
+pub mod socket;
+
 use tonic::{Code, Status};
 
 #[allow(missing_docs)]
@@ -20,7 +22,7 @@ pub use tonic::async_trait;
 /// The version of the interface, for [`OpenRequest::version`].
 pub const VERSION: u32 = 1;
 /// The most bytes in an encoded request or reply.
-pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// A ledger's connector. Each method is the call of the same name in `connector.proto`.
 ///
