@@ -9,10 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-/// The crates that still have a cycle. In the client, `session` uses `nonces` and `reads`, which
-/// extend `Client`, which is built on `session`.
-const EXCEPTIONS: [&str; 1] = ["crates/ledgers/reference/client/src"];
-
 #[test]
 fn the_top_level_modules_of_a_crate_that_ships_do_not_import_each_other_in_a_cycle() {
     let mut cycles = Vec::new();
@@ -21,9 +17,6 @@ fn the_top_level_modules_of_a_crate_that_ships_do_not_import_each_other_in_a_cyc
     for lib in files.filter(|it| it.ends_with("src/lib.rs")) {
         let src = lib.parent().unwrap();
         let (path, imports) = (src.strip_prefix(&root).unwrap(), module_imports(src));
-        if EXCEPTIONS.iter().any(|it| path == Path::new(it)) {
-            continue;
-        }
         let reach = |module| reachable(&imports, module);
         for (module, direct) in &imports {
             let on_cycle = Vec::from_iter(direct.iter().filter(|it| reach(it).contains(module)));

@@ -1,4 +1,4 @@
-//! Looks up and verifies the receipt of a transaction or a message.
+//! Looks up and verifies the receipt of a transaction or a message, and reads an account.
 
 use tidewater_connector::{
     LedgerError,
@@ -8,9 +8,11 @@ use tidewater_ledger_rpc::{
     LedgerStub,
     pb::{self, MAX_FOLLOWING, lookup_request::Subject},
 };
-use tidewater_ledger_state::{AccountId, BoundReceipt, LedgerEvent, Receipt, TransactionEvent};
+use tidewater_ledger_state::{
+    Account, AccountId, BoundReceipt, LedgerEvent, Receipt, TransactionEvent,
+};
 use tidewater_net::MAX_FRAME;
-use tidewater_protocol::{BatchWithProof, Decode, MessageId};
+use tidewater_protocol::{BatchWithProof, Decode, Height, MessageId, VerifyingKey};
 
 /// The state of one sequence number on a lane's destination.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -177,4 +179,15 @@ fn inbound(id: MessageId) -> Subject {
 
 pub fn about(subject: Subject) -> pb::LookupRequest {
     pb::LookupRequest { subject: Some(subject), ..Default::default() }
+}
+
+/// Reads an account from one replica, with the height at which the replica read it.
+pub async fn read_account(
+    stub: Stub,
+    id: AccountId,
+) -> Result<(Height, Option<Account>), ReplicaError> {
+    let reply = stub.ledger().account(pb::AccountRequest { account: id.0 }).await?.into_inner();
+    let key = VerifyingKey::from_bytes(reply.key).ok();
+    let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
+    Ok((Height(reply.height), reply.exists.then_some(found)))
 }

@@ -20,11 +20,11 @@ use tidewater_connector::{
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Account, AccountId, Body, ScheduledRecovery};
 use tidewater_protocol::{
-    Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader, VerifyingKey,
+    Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader,
 };
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Client, Error, client::RETRY};
+use crate::{Client, Error, client::RETRY, lookup::read_account};
 
 const PAGE: u32 = 256;
 const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,16 +58,6 @@ impl Notice {
         let (source, sequence) = (self.id.lane.source.0.into(), self.id.sequence.0);
         pb::NoticePlace { height: self.height.0, source, sequence }
     }
-}
-
-pub async fn read_account(
-    stub: Stub,
-    id: AccountId,
-) -> Result<(Height, Option<Account>), ReplicaError> {
-    let reply = stub.ledger().account(pb::AccountRequest { account: id.0 }).await?.into_inner();
-    let key = VerifyingKey::from_bytes(reply.key).ok();
-    let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
-    Ok((Height(reply.height), reply.exists.then_some(found)))
 }
 
 impl Client {

@@ -34,8 +34,13 @@ use super::{
     event_builder::EventBuilder,
     receipt_lookup::{self, Finding},
     receipts::Receipts,
+    used_nonce::UsedNonce,
 };
-use crate::{FinalBlock, blocks::blocks, lookup::Lookups, nonces::UsedNonce, reads::read_account};
+use crate::{
+    FinalBlock,
+    blocks::blocks,
+    lookup::{Lookups, read_account},
+};
 
 const TICK: Duration = Duration::from_millis(25);
 /// How long sending waits for the first block, so that the session sees every outcome.

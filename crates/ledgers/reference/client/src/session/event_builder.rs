@@ -15,8 +15,9 @@ use super::{
     dispatch::{Decline, Dispatch, PendingTransaction},
     receipt_lookup::Finding,
     receipts::{Receipts, SentRange},
+    used_nonce::UsedNonce,
 };
-use crate::{FinalBlock, nonces::UsedNonce};
+use crate::FinalBlock;
 
 pub struct EventBuilder<'a> {
     dispatch: &'a mut Dispatch,

@@ -10,6 +10,7 @@ mod event;
 mod event_builder;
 mod receipt_lookup;
 mod receipts;
+mod used_nonce;
 
 use std::sync::{
     Arc,
