@@ -151,7 +151,11 @@ fn a_replica_proves_what_happened_and_survives_questions_about_what_never_could(
             .await
             .unwrap();
         client.relay().evidence(pb::EvidenceRequest { skip: far }).await.unwrap();
-        client.relay().claim(pb::ClaimRequest { source: 1, size: far }).await.unwrap();
+        client
+            .relay()
+            .claim(pb::ClaimRequest { source: 1, size: far, max_messages: Some(far) })
+            .await
+            .unwrap();
 
         let junk = (0..9).map(|tag| pb::SubmitRequest {
             tag,

@@ -89,6 +89,7 @@ pub trait Destination: Send + Sync {
         &self,
         source: LedgerId,
         size: u64,
+        max_messages: Option<u64>,
     ) -> Result<Option<Range<Sequence>>, LedgerError>;
 
     /// Returns the evidence that the ledger has recorded. **Not verified**.

@@ -21,7 +21,8 @@ async fn leave_a_gap(relayer: ByzantineRelayer, opportunity: Opportunity) -> Opt
     let (lane, size, mut range) =
         (opportunity.lane, opportunity.head.size, opportunity.next.clone());
     if size - range.start > BACKLOG {
-        let claim = relayer.destinations[lane.destination.index()].claim(lane.source, size).await;
+        let claim =
+            relayer.destinations[lane.destination.index()].claim(lane.source, size, None).await;
         range = claim.ok()?.map_or(range, |chunk| chunk.start.0..chunk.end.0);
     }
     relayer.counters.withheld(1);

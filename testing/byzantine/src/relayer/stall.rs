@@ -44,7 +44,7 @@ async fn hoard(relayer: &ByzantineRelayer, destination: &dyn Destination, source
     let mut highest = None;
     loop {
         for _ in 0..MAX_CLAIMS_AT_ONCE {
-            let Ok(granted) = destination.claim(source, u64::MAX).await else { break };
+            let Ok(granted) = destination.claim(source, u64::MAX, None).await else { break };
             relayer.counters.sent(1);
             let Some(chunk) = granted else {
                 relayer.counters.refused(1);

@@ -50,7 +50,7 @@ impl Starver {
         pb::CheckpointUpdate { consistency_proofs: Vec::new(), batches: Vec::new(), ..checkpoint }
     }
 
-    pub fn grant(&self, pb::ClaimRequest { source, size }: pb::ClaimRequest) -> pb::ClaimReply {
+    pub fn grant(&self, pb::ClaimRequest { source, size, .. }: pb::ClaimRequest) -> pb::ClaimReply {
         let cursor = self.replica.state().header().applied.get(source as usize).copied();
         let (now, mut grants) = (Instant::now(), self.grants.lock());
         let (granted, due) = grants.entry(source).or_insert((0, now));

@@ -282,7 +282,7 @@ impl Relayer {
                     .await;
                 Some(Answer::Read(read_request, excerpt))
             }),
-            Action::Claim { lane, size } => self.call(async move |caller| {
+            Action::Claim { lane, size, max_messages } => self.call(async move |caller| {
                 caller.world.counters.lock().add("claims on a backlog", 1);
                 let grant = caller.ask(lane.destination, |it, _| {
                     Ok(Lookup::Found(it.with_pool(|pool| {
@@ -290,6 +290,7 @@ impl Relayer {
                             it.runtime().now(),
                             lane.source,
                             tidewater_protocol::Sequence(size),
+                            max_messages,
                             None,
                         )
                     })))

@@ -57,10 +57,13 @@ impl Destination for GrpcLedger {
         &self,
         source: LedgerId,
         size: u64,
+        max_messages: Option<u64>,
     ) -> Result<Option<Range<Sequence>>, LedgerError> {
         let request_fn = |stub: Stub| async move {
-            let reply =
-                stub.relay().claim(pb::ClaimRequest { source: source.0.into(), size }).await?;
+            let reply = stub
+                .relay()
+                .claim(pb::ClaimRequest { source: source.0.into(), size, max_messages })
+                .await?;
             let granted = reply.into_inner().granted;
             let sensible = granted.is_none_or(|span| span.start < span.end && span.end <= size);
             ReplicaError::unless(sensible, "a grant outside the lane")?;

@@ -62,7 +62,7 @@ pub enum Route {
     Shared(usize),
     /// Round robin, to spread the load. The request ends as soon as a quorum says "not yet".
     RoundRobin,
-    /// Round robin, over the connections for large messages.
+    /// The replica with the fewest open bulk requests, over the connections for large messages.
     Bulk,
 }
 
@@ -82,6 +82,8 @@ pub struct Replicas {
     pub quorums: Quorums,
     small: Vec<Stub>,
     bulk: Vec<Stub>,
+    /// By replica, a token of which each open bulk request holds a copy.
+    bulk_requests: Vec<Arc<()>>,
     rotation: AtomicUsize,
     demoted_until: Mutex<Vec<Instant>>,
     /// The moving average latency of small and of bulk requests.
@@ -111,6 +113,7 @@ impl Replicas {
                 quorums: Quorums::of(contacts.len()),
                 small: stubs(&small, SMALL_REPLY),
                 bulk: stubs(&bulk, MAX_FRAME),
+                bulk_requests: contacts.iter().map(|_| Arc::default()).collect(),
                 rotation: AtomicUsize::new(0),
                 demoted_until: Mutex::new(vec![Instant::now(); contacts.len()]),
                 average_latency: Mutex::default(),
@@ -209,7 +212,8 @@ impl Replicas {
             if let Some(replica) = order.next() {
                 let reply = request_fn([&self.small, &self.bulk][class][replica].clone());
                 let began = Instant::now();
-                asked.push(async move { (replica, began, reply.await) });
+                let token = (class == 1).then(|| self.bulk_requests[replica].clone());
+                asked.push(async move { ((replica, began, reply.await), token).0 });
                 silent.push(replica);
             }
             // Once a quorum has replied, a silent replica gets only one more hedging delay.
@@ -347,6 +351,9 @@ impl Replicas {
             Route::RoundRobin | Route::Bulk => self.salt + self.rotation.fetch_add(1, Relaxed),
         };
         let mut order: Vec<_> = (0..self.len()).map(|step| (first + step) % self.len()).collect();
+        if matches!(route, Route::Bulk) {
+            order.sort_by_cached_key(|replica| Arc::strong_count(&self.bulk_requests[*replica]));
+        }
         let (now, demoted_until) = (Instant::now(), self.demoted_until.lock());
         order.sort_by_key(|replica| demoted_until[*replica] > now);
         order

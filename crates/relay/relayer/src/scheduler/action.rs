@@ -37,6 +37,8 @@ pub enum Action {
         lane: Lane,
         /// The lane's certified size.
         size: u64,
+        /// The most messages to claim, if reads of a whole chunk are too slow.
+        max_messages: Option<u64>,
     },
 }
 

@@ -111,6 +111,12 @@ impl Backlog {
         }
     }
 
+    /// The reduced number of messages in a read, if reads have been slow. A claim asks for no more,
+    /// so that on a narrow link all relayers read near the cursor, and none holds a claim for long.
+    pub fn read_limit(&self) -> Option<u64> {
+        self.read_limit
+    }
+
     /// Returns whether to make one more claim now. If so, the claim counts as open.
     pub fn next_claim(&mut self, now: Duration) -> bool {
         let due = self.claim_at <= now

@@ -179,7 +179,11 @@ impl LaneState {
             actions.push(Action::Read(ReadRequest { lane, sequences, head, certified }));
         }
         while self.draining && self.backlog.next_claim(now) {
-            actions.push(Action::Claim { lane: self.lane, size: head.size });
+            actions.push(Action::Claim {
+                lane: self.lane,
+                size: head.size,
+                max_messages: self.backlog.read_limit(),
+            });
         }
         actions.extend(self.acknowledgement(now, &certified));
         bundled

@@ -82,8 +82,13 @@ pub(super) async fn run(context: Arc<Context>, mut events: mpsc::Receiver<Event>
                     let span = span(request.lane, &request.sequences);
                     calls.spawn(read(context.clone(), request).instrument(span));
                 }
-                Action::Claim { lane, size } => {
-                    calls.spawn(claim(context.destination(lane.destination).clone(), lane, size));
+                Action::Claim { lane, size, max_messages } => {
+                    calls.spawn(claim(
+                        context.destination(lane.destination).clone(),
+                        lane,
+                        size,
+                        max_messages,
+                    ));
                 }
             }
         }
@@ -123,8 +128,13 @@ async fn read(context: Arc<Context>, request: ReadRequest) -> Response {
     Response::Read(request, batch.ok())
 }
 
-async fn claim(destination: Arc<dyn Destination>, lane: Lane, size: u64) -> Response {
-    let response = match destination.claim(lane.source, size).await {
+async fn claim(
+    destination: Arc<dyn Destination>,
+    lane: Lane,
+    size: u64,
+    max_messages: Option<u64>,
+) -> Response {
+    let response = match destination.claim(lane.source, size, max_messages).await {
         Ok(Some(chunk)) => ClaimResponse::Chunk(chunk),
         Ok(None) => ClaimResponse::Nothing,
         Err(_) => ClaimResponse::Unanswered,

@@ -55,13 +55,14 @@ impl Claims {
     }
 
     /// Grants the first of the `missing` messages that nobody has claimed, or else those of the overdue
-    /// chunk that was granted least often. Each range lies within one chunk.
+    /// chunk that was granted least often. Each range lies within one chunk, and has `max_messages` at most.
     pub fn grant(
         &mut self,
         now: Duration,
         relayer: Option<VerifyingKey>,
         cursor: Sequence,
         missing: &[Range<Sequence>],
+        max_messages: Option<u64>,
     ) -> Option<Range<Sequence>> {
         let rank = match relayer {
             None => Rank::Unlisted,
@@ -83,7 +84,10 @@ impl Claims {
             (start < range.end).then_some((grants, range.start, start..range.end))
         };
         let offers = missing.iter().filter_map(offer);
-        let (_, first_missing, range) = offers.min_by_key(|&(grants, first, _)| (grants, first))?;
+        let (_, first_missing, mut range) =
+            offers.min_by_key(|&(grants, first, _)| (grants, first))?;
+        range.end =
+            range.end.min(Sequence(range.start.0 + max_messages.unwrap_or(CHUNK).clamp(1, CHUNK)));
 
         let chunk = first_missing.0 / CHUNK;
         match own.get_mut(&chunk).filter(|claim| claim.end > first_missing) {

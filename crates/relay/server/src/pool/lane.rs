@@ -202,6 +202,7 @@ impl LaneQueue {
         &mut self,
         now: Duration,
         size: Sequence,
+        max_messages: Option<u64>,
         relayer: Option<VerifyingKey>,
         pool_bytes: usize,
     ) -> Option<Range<Sequence>> {
@@ -217,7 +218,7 @@ impl LaneQueue {
             (first < end).then_some(first..end)
         });
         let missing = Vec::from_iter(missing.take(if is_full { 1 } else { usize::MAX }));
-        self.claims.grant(now, relayer, self.cursor, &missing)
+        self.claims.grant(now, relayer, self.cursor, &missing, max_messages)
     }
 
     /// Notes that a listed relayer's large delivery, starting at `first`, was accepted. That raises
@@ -237,7 +238,7 @@ mod tests {
     const RIVAL: VerifyingKey = VerifyingKey([2; 32]);
 
     fn granted(lane: &mut LaneQueue, now_ms: u64, size: u64) -> Option<Range<u64>> {
-        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), LISTED, 0)?;
+        let range = lane.claim(Duration::from_millis(now_ms), Sequence(size), None, LISTED, 0)?;
         Some(range.start.0..range.end.0)
     }
 
@@ -255,7 +256,7 @@ mod tests {
     #[test]
     fn an_unlisted_relayers_claims_do_not_delay_a_listed_relayer() {
         let lane = &mut LaneQueue::new(Sequence(0));
-        while lane.claim(Duration::ZERO, Sequence(u64::MAX), None, 0).is_some() {}
+        while lane.claim(Duration::ZERO, Sequence(u64::MAX), None, None, 0).is_some() {}
         assert_eq!(granted(lane, 0, 3000), Some(0..3000));
     }
 
@@ -264,7 +265,7 @@ mod tests {
         let claim_all = |lane: &mut LaneQueue, now_ms| {
             let now = Duration::from_millis(now_ms);
             (0..CLAIM_WINDOW / CHUNK)
-                .for_each(|_| _ = lane.claim(now, Sequence(u64::MAX), Some(RIVAL), 0));
+                .for_each(|_| _ = lane.claim(now, Sequence(u64::MAX), None, Some(RIVAL), 0));
         };
         let lane = &mut LaneQueue::new(Sequence(0));
         lane.on_delivered(LISTED.unwrap(), Sequence(0));
@@ -288,8 +289,19 @@ mod tests {
     fn a_relayer_that_has_yet_to_deliver_does_not_repeat_the_work_of_one_that_has() {
         let lane = &mut LaneQueue::new(Sequence(0));
         lane.on_delivered(RIVAL, Sequence(0));
-        lane.claim(Duration::ZERO, Sequence(u64::MAX), Some(RIVAL), 0);
+        lane.claim(Duration::ZERO, Sequence(u64::MAX), None, Some(RIVAL), 0);
         assert_eq!(granted(lane, 0, u64::MAX), Some(CHUNK..2 * CHUNK));
+    }
+
+    #[test]
+    fn relayers_that_claim_less_than_a_chunk_are_granted_consecutive_parts_of_it() {
+        let lane = &mut LaneQueue::new(Sequence(0));
+        let parts = [100, 0, 300].map(|most| {
+            let part = lane.claim(Duration::ZERO, Sequence(u64::MAX), Some(most), LISTED, 0);
+            part.map(|part| part.start.0..part.end.0)
+        });
+        assert_eq!(parts, [Some(0..100), Some(100..101), Some(101..401)]);
+        assert_eq!(granted(lane, 0, u64::MAX), Some(401..CHUNK));
     }
 
     #[test]
@@ -320,7 +332,7 @@ mod tests {
         let (mut ahead, behind) =
             (LaneQueue::new(Sequence(27 * CHUNK)), LaneQueue::new(Sequence(0)));
         let grants =
-            std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), LISTED, 0));
+            std::iter::from_fn(|| ahead.claim(Duration::ZERO, Sequence(u64::MAX), None, LISTED, 0));
         let admissions = Vec::from_iter(grants.map(|chunk| behind.classify(&chunk)));
         assert!(!admissions.is_empty() && admissions.iter().all(|room| *room == Admission::Wanted));
     }

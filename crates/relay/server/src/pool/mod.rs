@@ -74,10 +74,11 @@ impl SubmissionPool {
         now: Duration,
         source: LedgerId,
         size: Sequence,
+        max_messages: Option<u64>,
         relayer: Option<VerifyingKey>,
     ) -> Option<Range<Sequence>> {
         let pool_bytes = self.delivery_bytes();
-        self.lane(source)?.claim(now, size, relayer, pool_bytes)
+        self.lane(source)?.claim(now, size, max_messages, relayer, pool_bytes)
     }
 
     /// Returns the waiting delivery with this id, so that its messages need not be hashed again.

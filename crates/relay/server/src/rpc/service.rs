@@ -97,9 +97,10 @@ impl<L: FinalChain> Relay for RelayService<L> {
             return Err(catching_up());
         }
         let relayer = Caller::of(&request).and_then(Caller::listed_key);
-        let pb::ClaimRequest { source, size } = request.into_inner();
+        let pb::ClaimRequest { source, size, max_messages } = request.into_inner();
         let (source, now) = (self.frontend.other_ledger(source)?, ledger.runtime().now());
-        let granted = ledger.with_pool(|pool| pool.claim(now, source, Sequence(size), relayer));
+        let granted =
+            ledger.with_pool(|pool| pool.claim(now, source, Sequence(size), max_messages, relayer));
         Ok(Response::new(pb::ClaimReply { granted: granted.map(Into::into) }))
     }
 

@@ -132,7 +132,12 @@ impl Destination for Ledger {
         stream::pending().boxed()
     }
 
-    async fn claim(&self, _: LedgerId, _: u64) -> Result<Option<Range<Sequence>>, LedgerError> {
+    async fn claim(
+        &self,
+        _: LedgerId,
+        _: u64,
+        _: Option<u64>,
+    ) -> Result<Option<Range<Sequence>>, LedgerError> {
         Ok(None)
     }
 

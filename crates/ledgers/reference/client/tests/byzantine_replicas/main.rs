@@ -160,7 +160,7 @@ async fn no_replica_decides_on_a_lanes_claims_for_good() {
     let network = TestNetwork::start(Behaviour::Throttler);
     let (_, destinations) = connect_all(&network.file, &Dialer::anonymous(), 0);
     let granted = async {
-        while destinations[1].claim(LedgerId(0), 9).await.unwrap().is_none() {
+        while destinations[1].claim(LedgerId(0), 9, None).await.unwrap().is_none() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
