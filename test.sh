@@ -8,15 +8,21 @@ if ! command -v cargo >/dev/null; then
   exit 1
 fi
 
-# The cryptography libraries bring C and assembly of their own, and some tests look for processes with `ps`.
-if ! command -v cc >/dev/null || ! command -v ps >/dev/null; then
+# The cryptography libraries bring C and assembly of their own, some tests look for processes with `ps`,
+# and some run PostgreSQL servers of their own.
+missing=()
+command -v cc >/dev/null || missing+=(build-essential)
+command -v ps >/dev/null || missing+=(procps)
+command -v "${TIDEWATER_POSTGRES_BIN:+$TIDEWATER_POSTGRES_BIN/}initdb" >/dev/null ||
+  compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing+=(postgresql)
+if [ ${#missing[@]} != 0 ]; then
   if ! command -v apt-get >/dev/null; then
-    echo "Tidewater needs a C compiler and ps: install them and run this again" >&2
+    echo "The tests need what Debian calls ${missing[*]}: install that and run this again" >&2
     exit 1
   fi
   as_root=$([ "$(id -u)" = 0 ] || echo sudo)
   $as_root apt-get update
-  $as_root apt-get install --yes build-essential procps
+  $as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
 fi
 
 cargo test --workspace --all-features --locked "$@"

@@ -14,6 +14,7 @@ mod lanes;
 mod limits;
 mod nodes;
 mod notices;
+mod postgres;
 mod proof;
 mod recovery;
 mod relayer;
@@ -69,6 +70,8 @@ pub enum Command {
     Recovery(recovery::Args),
     /// Create a network for several machines from a topology file
     Init(init::Args),
+    /// Set up and prune a PostgreSQL database that is a ledger
+    Postgres(postgres::Args),
     /// Run one replica of a ledger
     Replica(replica::Args),
     /// Run one validator
@@ -107,6 +110,7 @@ impl Command {
             Self::Evidence(args) => evidence::run(args, out),
             Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
+            Self::Postgres(args) => postgres::run(args, out),
             Self::Replica(args) => replica::run(args),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),

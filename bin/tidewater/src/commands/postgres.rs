@@ -1,0 +1,92 @@
+//! `tidewater postgres`: sets up and maintains a PostgreSQL database that is a ledger.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::json;
+use tidewater_cli::{Output, block_on};
+use tidewater_postgres::{DEFAULT_ROLE_PREFIX, Database, InstallOptions, SCHEMA_VERSION};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    subcommand: Subcommand,
+}
+
+#[derive(clap::Subcommand)]
+enum Subcommand {
+    /// Create or upgrade Tidewater's tables, functions and roles in an existing database
+    Install {
+        #[command(flatten)]
+        database: DatabaseArgs,
+
+        /// Also create the example double-entry ledger, in the schema `ledger`
+        #[arg(long)]
+        example_ledger: bool,
+
+        /// The start of the three roles' names. Each ledger on one server needs its own
+        #[arg(long, value_name = "PREFIX", default_value = DEFAULT_ROLE_PREFIX)]
+        role_prefix: String,
+    },
+    /// Delete old sends that have ended, with their keys and proofs, and old receipts
+    Prune {
+        #[command(flatten)]
+        database: DatabaseArgs,
+
+        /// How many days of history to keep
+        #[arg(long, value_name = "DAYS")]
+        keep_days: u32,
+    },
+}
+
+#[derive(clap::Args)]
+struct DatabaseArgs {
+    /// The connection string of the database's owner, such as postgresql://owner@host/bank. The
+    /// password may be in PGPASSWORD
+    #[arg(long, env = "TIDEWATER_DATABASE", hide_env_values = true, value_name = "URL")]
+    database: String,
+
+    /// Require TLS, and trust only the certificate authorities in this PEM file
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+impl DatabaseArgs {
+    fn parse(&self) -> Result<Database> {
+        let database = Database::new(&self.database)?;
+        Ok(match &self.ca_file {
+            Some(file) => database.with_ca_file(file)?,
+            None => database,
+        })
+    }
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    block_on(async {
+        match args.subcommand {
+            Subcommand::Install { database, example_ledger, role_prefix } => {
+                let database = database.parse()?;
+                let options = InstallOptions { role_prefix: &role_prefix, example_ledger };
+                let found = tidewater_postgres::install(&database, options).await?;
+                let verb = if found == SCHEMA_VERSION { "Found" } else { "Installed" };
+                out.result(
+                    &json!({ "previous_version": found, "version": SCHEMA_VERSION }),
+                    format_args!(
+                        "{verb} schema version {SCHEMA_VERSION} in {database}.\n\
+                         Grant {role_prefix}_agent to the agent's login, and {role_prefix}_app to \
+                         the applications'."
+                    ),
+                )?;
+            }
+            Subcommand::Prune { database, keep_days } => {
+                let keep = Duration::from_secs(u64::from(keep_days) * 24 * 60 * 60);
+                let deleted = tidewater_postgres::prune(&database.parse()?, keep).await?;
+                let text = format_args!("Deleted {deleted} sends, receipts and records.");
+                out.result(&json!({ "deleted": deleted }), text)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    })
+}

@@ -1,0 +1,201 @@
+-- The four calls of connector.proto, which only the agent's role may make.
+--
+-- SQLSTATE TW001 means that the caller is fenced, and TW002 that the operator must act.
+-- The planner settings and the LATERAL subqueries force lookups by key. Otherwise a plan that was cached
+-- while a table was small would scan all of it in every step.
+
+-- Fails unless a commit of this transaction will be durable, and pins the setting against a reload.
+create function tidewater_private.require_durability() returns void
+language plpgsql as $$
+declare
+    level text := current_setting('synchronous_commit');
+begin
+    if current_setting('fsync') = 'off' then
+        raise sqlstate 'TW002' using message =
+            'fsync is off, so a power loss could undo a step that the agent has signed: set fsync = on';
+    elsif level = 'off' or (level <> all ('{on,remote_apply}') and current_setting('synchronous_standby_names') <> '') then
+        raise sqlstate 'TW002' using message = format(
+            'synchronous_commit is %s, so a crash or a failover could undo a step that the agent has signed: '
+            'run ALTER ROLE %I SET synchronous_commit = on', level, session_user);
+    end if;
+    perform set_config('synchronous_commit', level, true);
+end $$;
+
+-- A `StepResult`, with one array for each field of its lists.
+create type tidewater_private.step_result as (
+    step bigint, refused integer[], reasons text[], ids bigint[], destinations text[], senders text[],
+    recipients bytea[], assets text[], amounts text[], data bytea[], expiries bigint[]);
+
+create function tidewater_private.result(last tidewater_private.last_step) returns tidewater_private.step_result
+language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    return (
+        select (last.step, last.refused, last.reasons, array_agg(id), array_agg(destination), array_agg(sender),
+                array_agg(tidewater_private.to_bytes(recipient)), array_agg(coalesce(asset, '')),
+                -- `send` rounds an amount to its asset's decimals, so its digits are the minor units.
+                array_agg(coalesce(ltrim(replace(amount::text, '.', ''), '0'), '')),
+                array_agg(tidewater_private.to_bytes(reference)),
+                array_agg(coalesce(floor(extract(epoch from expires_at) * 1000)::bigint, 0)))::tidewater_private.step_result
+        from (select s.* from unnest(last.taken) with ordinality t (id, place),
+                   lateral (select * from tidewater_private.sends where id = t.id limit 1) s
+              order by place) sends);
+end $$;
+
+-- `Open`. It always writes, so its commit waits until the synchronous standbys have everything before it.
+-- That matters because a step whose wait was cut short is visible here, though a standby may lack it.
+create function tidewater_private.open(new_lease bigint, name text) returns tidewater_private.step_result
+language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+    known_name text;
+begin
+    perform tidewater_private.require_durability();
+    if to_regprocedure('tidewater_private.apply(tidewater_private.effect[])') is null then
+        raise sqlstate 'TW002' using message = 'the database has no function tidewater_private.apply to credit '
+            'accounts: create it as docs/postgres.md describes, or install with --example-ledger';
+    end if;
+    update tidewater_private.lease set lease = new_lease, ledger = coalesce(ledger, name) returning ledger into known_name;
+    if known_name <> name then
+        raise sqlstate 'TW002' using message = format('this database is the ledger %s, not %s', known_name, name);
+    end if;
+    -- A dump that was restored into another server has transaction ids that this one has not reached.
+    update tidewater_private.queue set xid = 0
+    where xid >= pg_snapshot_xmax(pg_current_snapshot())::text::bigint;
+    return (select tidewater_private.result(s) from tidewater_private.last_step s);
+end $$;
+
+-- Records a step's sequence numbers and outcomes, and returns the new value of `last_step.settled`.
+create function tidewater_private.record_outcomes(this_step bigint, request jsonb, settled jsonb) returns jsonb
+language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
+declare
+    lane record;
+begin
+    for lane in
+        with inserted as (
+            insert into tidewater_private.messages
+            select * from jsonb_to_recordset(request -> 'numbered') n (send bigint, sequence bigint, destination text)
+            returning destination, sequence)
+        select destination, min(sequence) as first from inserted group by destination
+    loop
+        -- Sequence numbers go back only after a governance recovery.
+        settled := settled || jsonb_build_object(lane.destination, least(lane.first, (settled ->> lane.destination)::bigint));
+    end loop;
+
+    insert into tidewater_private.outcomes (send, step, status, reason, detail)
+    select r.send, this_step, 'returned', r.reason, r.detail
+    from jsonb_to_recordset(request -> 'returned') r (send bigint, reason text, detail text)
+    union all
+    select m.send, this_step, 'refused', r.reason, r.detail
+    from jsonb_to_recordset(request -> 'refused') r (destination text, sequence bigint, reason text, detail text),
+         lateral (select send from tidewater_private.messages
+                  where destination = r.destination and sequence = r.sequence offset 0) m
+    on conflict do nothing;
+
+    for lane in select * from jsonb_to_recordset(request -> 'settled') s (destination text, before bigint) loop
+        insert into tidewater_private.outcomes (send, step, status)
+        select send, this_step, 'delivered' from tidewater_private.messages
+        where destination = lane.destination and sequence >= (settled ->> lane.destination)::bigint and sequence < lane.before
+        on conflict do nothing;
+        settled := settled || jsonb_build_object(lane.destination, greatest(lane.before, (settled ->> lane.destination)::bigint));
+    end loop;
+    return settled;
+end $$;
+
+-- Checks the lease and the step's number, and stores the register and the records.
+create function tidewater_private.begin_step(held_lease bigint, this_step bigint, request jsonb,
+                                             logs integer[], positions bigint[], blobs bytea[])
+returns tidewater_private.last_step
+language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+declare
+    last tidewater_private.last_step;
+    prefix record;
+begin
+    -- The row lock excludes `open` and every other step until this transaction ends.
+    perform from tidewater_private.lease where lease = held_lease and lease <> 0 for update;
+    if not found then
+        raise sqlstate 'TW001' using message = 'another agent has taken the lease';
+    end if;
+    delete from tidewater_private.last_step where step = this_step - 1 returning * into last;
+    if not found then
+        raise sqlstate 'TW001' using message = format('step %s is not the next step', this_step);
+    end if;
+
+    if request -> 'ledgers' <> '[]' or request -> 'assets' <> '[]' then
+        insert into tidewater_private.ledgers
+        select * from jsonb_to_recordset(request -> 'ledgers') l (name text, max_data bigint)
+        on conflict (name) do update set max_data = excluded.max_data;
+        insert into tidewater_private.assets
+        select * from jsonb_to_recordset(request -> 'assets') a (name text, decimals integer, home text)
+        on conflict do nothing;
+    end if;
+    insert into tidewater_private.records (log, position, data)
+    select distinct on (log, position) log, position, data
+    from unnest(logs, positions, blobs) with ordinality r (log, position, data, place)
+    order by log, position, place desc
+    on conflict (log, position) do update set data = excluded.data, stored_at = excluded.stored_at;
+    for prefix in select * from jsonb_to_recordset(request -> 'deletions') d (log integer, before bigint) loop
+        delete from tidewater_private.records where log = prefix.log and position < prefix.before;
+    end loop;
+    last.released := last.released || (request -> 'releases');
+    return last;
+end $$;
+
+-- Takes the sends that a step asks for, and returns their ids.
+create function tidewater_private.take_all(takes jsonb) returns bigint[]
+language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    return array(
+        select unnest(t.taken)
+        from jsonb_to_recordset(takes) r (destination text, max_sends bigint, max_bytes bigint),
+             tidewater_private.take(r.destination, greatest(r.max_sends, 1), greatest(r.max_bytes, 1)) t);
+end $$;
+
+-- `Commit`. `request` is the `CommitRequest` as JSON, without its records.
+create function tidewater_private.commit(held_lease bigint, this_step bigint, request jsonb,
+                                         logs integer[], positions bigint[], blobs bytea[])
+returns tidewater_private.step_result
+language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off as $$
+declare
+    last tidewater_private.last_step;
+begin
+    perform tidewater_private.require_durability();
+    last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
+    last.step := this_step;
+    last.settled := tidewater_private.record_outcomes(this_step, request, last.settled);
+    last.refused := '{}';
+    last.reasons := '{}';
+    if request -> 'effects' <> '[]' or request -> 'returned' <> '[]' then
+        select coalesce(r.refused, '{}'), coalesce(r.reasons, '{}') into last.refused, last.reasons
+        from tidewater_private.receive(this_step, request) r;
+    end if;
+    last.taken := tidewater_private.take_all(request -> 'takes');
+    insert into tidewater_private.last_step select (last).*;
+    return tidewater_private.result(last);
+end $$;
+
+-- `Poll`.
+create function tidewater_private.poll(held_lease bigint) returns text[]
+language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off
+set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    if not exists (select from tidewater_private.lease where lease = held_lease and lease <> 0) then
+        raise sqlstate 'TW001' using message = 'another agent has taken the lease';
+    end if;
+    return array(select l.name from tidewater_private.ledgers l, tidewater_private.take(l.name, 0, 0) t
+                 where t.has_more limit 1024);
+end $$;
+
+-- `Load`.
+create function tidewater_private.load(wanted_log integer, start bigint, max_records bigint, max_bytes bigint)
+returns table (place bigint, blob bytea)
+language plpgsql stable security definer set search_path = pg_catalog, pg_temp set jit = off
+set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    for place, blob in
+        select r.position, r.data from tidewater_private.records r
+        where r.log = wanted_log and r.position >= start order by r.position limit max_records
+    loop
+        return next;
+        max_bytes := max_bytes - length(blob);
+        exit when max_bytes <= 0;
+    end loop;
+end $$;

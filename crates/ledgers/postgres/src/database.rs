@@ -1,0 +1,131 @@
+//! Connections to a database, over TLS where the server offers it.
+
+use std::{fmt, future::poll_fn, path::Path, sync::Arc, time::Duration};
+
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use tokio::{task::AbortHandle, time::timeout};
+use tokio_postgres::{
+    AsyncMessage, Client, Config,
+    config::{Host, SslMode, TargetSessionAttrs},
+};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use crate::error::Error;
+
+/// The default limit on reaching one host, after which the next host is tried.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit on a whole attempt to connect, which also covers a server that accepts and then hangs.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The address and credentials of a database. It displays without the password.
+#[derive(Clone)]
+pub struct Database {
+    config: Config,
+    /// The trusted certificate authorities, or `None` for those of the operating system.
+    authorities: Option<RootCertStore>,
+}
+
+impl Database {
+    /// Parses a connection string in either of libpq's forms. Of several hosts, a connection uses
+    /// the first that accepts writes. The password may also come from `PGPASSWORD`.
+    pub fn new(url: &str) -> Result<Self, Error> {
+        // TLS always verifies the certificate and the host name, so these modes are the same here.
+        let url = url.trim().replace("sslmode=verify-full", "sslmode=require");
+        let mut config: Config = url.parse().map_err(|error: tokio_postgres::Error| {
+            Error::Misconfigured(Error::from(error).to_string())
+        })?;
+        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        if config.get_connect_timeout().is_none() {
+            config.connect_timeout(CONNECT_TIMEOUT);
+        }
+        if config.get_application_name().is_none() {
+            config.application_name("tidewater");
+        }
+        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        Ok(Self { config, authorities: None })
+    }
+
+    /// Requires TLS, and trusts only the certificate authorities in a PEM file.
+    pub fn with_ca_file(mut self, file: &Path) -> Result<Self, Error> {
+        let invalid = |cause: &dyn fmt::Display| {
+            Error::Misconfigured(format!(
+                "cannot read certificates from {}: {cause}",
+                file.display()
+            ))
+        };
+        let mut authorities = RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(file).map_err(|it| invalid(&it))? {
+            authorities.add(certificate.map_err(|it| invalid(&it))?).map_err(|it| invalid(&it))?;
+        }
+        self.config.ssl_mode(SslMode::Require);
+        Ok(Self { authorities: Some(authorities), ..self })
+    }
+
+    /// Opens a connection, which a background task drives until the client is dropped.
+    pub async fn connect(&self) -> Result<Client, Error> {
+        Ok(self.connect_abortable().await?.0)
+    }
+
+    /// Also returns a handle that closes the connection even while a statement is running.
+    pub(crate) async fn connect_abortable(&self) -> Result<(Client, AbortHandle), Error> {
+        let (client, mut connection) = timeout(LOGIN_TIMEOUT, self.config.connect(self.tls()?))
+            .await
+            .map_err(|_| Error::Unavailable("the server does not answer".into()))
+            .and_then(|connected| Ok(connected?))
+            .map_err(|error| error.context(format_args!("cannot connect to {self}")))?;
+        let task = tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
+            {
+                // If its wait for a synchronous standby is cancelled, a commit reports success with
+                // only this warning. Closing the connection makes the call fail instead.
+                if let AsyncMessage::Notice(notice) = message
+                    && notice.routine() == Some("SyncRepWaitForLSN")
+                {
+                    tracing::warn!("a commit may not have reached the standby: {notice}");
+                    break;
+                }
+            }
+        });
+        Ok((client, task.abort_handle()))
+    }
+
+    fn tls(&self) -> Result<MakeRustlsConnect, Error> {
+        let authorities = self.authorities.clone().unwrap_or_else(|| {
+            let mut authorities = RootCertStore::empty();
+            if self.config.get_ssl_mode() != SslMode::Disable {
+                let system = rustls_native_certs::load_native_certs();
+                authorities.add_parsable_certificates(system.certs);
+            }
+            authorities
+        });
+        #[allow(deprecated, reason = "the rest of Tidewater uses ring too")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .map_err(|error| Error::Misconfigured(error.to_string()))?;
+        Ok(MakeRustlsConnect::new(
+            builder.with_root_certificates(authorities).with_no_client_auth(),
+        ))
+    }
+}
+
+impl fmt::Display for Database {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (config, ports) = (&self.config, self.config.get_ports());
+        write!(f, "the database {} at", config.get_dbname().or(config.get_user()).unwrap_or("?"))?;
+        for (index, host) in config.get_hosts().iter().enumerate() {
+            let separator = if index == 0 { " " } else { " or " };
+            let port = ports.get(index).or(ports.first()).unwrap_or(&5432);
+            match host {
+                Host::Tcp(name) => write!(f, "{separator}{name}:{port}")?,
+                Host::Unix(path) => write!(f, "{separator}{}:{port}", path.display())?,
+            }
+        }
+        Ok(())
+    }
+}

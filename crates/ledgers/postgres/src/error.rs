@@ -1,0 +1,64 @@
+//! The crate's error, and the classification of PostgreSQL's errors.
+
+use std::error::Error as _;
+
+use tidewater_connector::api::ConnectorError;
+
+/// A failure, with a message for the operator. No message contains a password.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The operator must act, as for a wrong password or schema version.
+    #[error("{0}")]
+    Misconfigured(String),
+    /// A passing failure, such as a lost connection.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A deadlock or a lock timeout. The transaction was rolled back, and may be repeated.
+    #[error("{0}")]
+    Contended(String),
+    /// Another agent has the lease, or the step is not the next one.
+    #[error("{0}")]
+    Fenced(String),
+}
+
+impl Error {
+    /// Puts `context` before the message.
+    pub(crate) fn context(mut self, context: impl std::fmt::Display) -> Self {
+        let (Self::Misconfigured(message)
+        | Self::Unavailable(message)
+        | Self::Contended(message)
+        | Self::Fenced(message)) = &mut self;
+        *message = format!("{context}: {message}");
+        self
+    }
+}
+
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let Some(reported) = error.as_db_error() else {
+            let cause = error.source().map(|cause| format!(": {cause}")).unwrap_or_default();
+            return Self::Unavailable(format!("{error}{cause}"));
+        };
+        let (code, message) = (reported.code().code(), reported.message().to_owned());
+        match (code, code.get(..2)) {
+            ("TW001", _) => Self::Fenced(message),
+            ("40001" | "40P01" | "55P03", _) => Self::Contended(message),
+            // These classes are a refused login, an unknown database, an unknown schema, a missing
+            // object or privilege, and an error that the owner's function raises on an empty batch.
+            ("TW002", _) | (_, Some("28" | "3D" | "3F" | "42" | "P0")) => {
+                Self::Misconfigured(message)
+            }
+            _ => Self::Unavailable(format!("{message} (SQLSTATE {code})")),
+        }
+    }
+}
+
+impl From<Error> for ConnectorError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Misconfigured(message) => Self::Misconfigured(message),
+            Error::Unavailable(message) | Error::Contended(message) => Self::Unavailable(message),
+            Error::Fenced(message) => Self::Fenced(message),
+        }
+    }
+}

@@ -1,0 +1,21 @@
+//! PostgreSQL as a ledger, with plain SQL and no extension. `docs/postgres.md` is the guide.
+//!
+//! The rules are in `sql/`. This crate installs them ([`install`]), calls them for the agent
+//! ([`PostgresConnector`]), and runs a server for local networks and tests ([`LocalServer`]).
+
+mod connector;
+mod database;
+mod encoding;
+mod error;
+mod local_server;
+mod schema;
+mod server_programs;
+mod session;
+
+pub use connector::PostgresConnector;
+pub use database::Database;
+pub use error::Error;
+pub use local_server::{LocalServer, Login, RunningServer};
+pub use schema::{DEFAULT_ROLE_PREFIX, InstallOptions, SCHEMA_VERSION, install, prune};
+pub use server_programs::ServerPrograms;
+pub use tokio_postgres;

@@ -1,0 +1,209 @@
+//! A PostgreSQL server in a directory of its own, for local networks and tests.
+//!
+//! The directory holds `data/`, `server.log`, and `server.json` with the address and the passwords.
+//! The server accepts only TCP connections with a password, and syncs as a real one does.
+
+use std::{
+    fs::{self, OpenOptions},
+    io::{self, Write},
+    net::SocketAddr,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
+use tokio_postgres::Client;
+
+use crate::{
+    database::Database,
+    error::Error,
+    schema::{DEFAULT_ROLE_PREFIX, InstallOptions, install},
+    server_programs::ServerPrograms,
+};
+
+/// How long a server may take to start, including recovery from a crash.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A role that can log in to a local server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Login {
+    /// `postgres`, the superuser.
+    Superuser,
+    /// `ledger_owner`, which owns the database and is no superuser, as in a managed database.
+    Owner,
+    /// `tidewater_agent`.
+    Agent,
+    /// `tidewater_app`, an application with the least privileges.
+    App,
+}
+
+impl Login {
+    fn role(self) -> &'static str {
+        ["postgres", "ledger_owner", "tidewater_agent", "tidewater_app"][self as usize]
+    }
+}
+
+/// The contents of `server.json`.
+#[derive(Clone, Serialize, Deserialize)]
+struct Settings {
+    address: SocketAddr,
+    /// One password for each [`Login`].
+    passwords: [String; 4],
+}
+
+/// A server's directory. The server need not be running.
+#[derive(Clone)]
+pub struct LocalServer {
+    directory: PathBuf,
+    settings: Settings,
+    programs: ServerPrograms,
+}
+
+impl LocalServer {
+    /// Runs `initdb` in a new directory, for a server that will listen on `address`.
+    pub fn create(directory: &Path, address: SocketAddr) -> Result<Self, Error> {
+        let passwords = [(); 4].map(|()| hex::encode(rand::random::<[u8; 16]>()));
+        let (settings, programs) = (Settings { address, passwords }, ServerPrograms::find()?);
+        let server = Self { directory: directory.into(), settings, programs };
+        server.initialize().map_err(|error| failure("create a server in", directory, error))?;
+        Ok(server)
+    }
+
+    /// Opens a directory that [`create`](Self::create) made.
+    pub fn open(directory: &Path) -> Result<Self, Error> {
+        let read = || Ok(serde_json::from_slice(&fs::read(directory.join("server.json"))?)?);
+        let settings = read().map_err(|error| failure("open the server in", directory, error))?;
+        Ok(Self { directory: directory.into(), settings, programs: ServerPrograms::find()? })
+    }
+
+    fn initialize(&self) -> io::Result<()> {
+        let data = self.data_directory();
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
+        self.programs.give(&data)?;
+        let mut initdb = self.programs.command("initdb", &data);
+        initdb.args(["--username=postgres", "--auth=scram-sha-256", "-E", "UTF8", "--locale=C"]);
+        // The password goes through a pipe, which the server's user must own to open it by name.
+        let (reader, mut writer) = io::pipe()?;
+        let owner = std::os::unix::fs::MetadataExt::uid(&fs::metadata(&data)?);
+        std::os::unix::fs::fchown(&reader, Some(owner), None)?;
+        writeln!(writer, "{}", self.settings.passwords[Login::Superuser as usize])?;
+        let output = initdb.arg("--pwfile=/dev/stdin").stdin(reader).output()?;
+        if !output.status.success() {
+            return Err(io::Error::other(String::from_utf8_lossy(&output.stderr)));
+        }
+        let append = |name, text: &str| {
+            let mut file = OpenOptions::new().append(true).open(data.join(name))?;
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
+        };
+        append("postgresql.conf", include_str!("../sql/local_server.conf"))?;
+        append("pg_hba.conf", "host all all all scram-sha-256\n")?;
+        let mut options = OpenOptions::new();
+        options.write(true).create_new(true).mode(0o600);
+        let mut file = options.open(self.directory.join("server.json"))?;
+        file.write_all(&serde_json::to_vec(&self.settings)?).and_then(|()| file.sync_all())
+    }
+
+    /// Returns PostgreSQL's data directory.
+    pub fn data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    /// Returns the connection string for a role, with its password. `psql` accepts it too.
+    pub fn url(&self, login: Login) -> String {
+        let Settings { address, passwords } = &self.settings;
+        let name = if login == Login::Superuser { "postgres" } else { "ledger" };
+        let (role, password) = (login.role(), &passwords[login as usize]);
+        format!("postgresql://{role}:{password}@{address}/{name}?sslmode=disable")
+    }
+
+    /// Returns the database as a role reaches it.
+    pub fn database(&self, login: Login) -> Result<Database, Error> {
+        Database::new(&self.url(login))
+    }
+
+    /// Returns the command that runs the server in the foreground, with its log on standard error.
+    /// `SIGINT` stops it cleanly, and `SIGQUIT` at once. `SIGTERM` waits for every client to leave.
+    pub fn command(&self) -> Command {
+        let mut command = self.programs.command("postgres", &self.data_directory());
+        let address = self.settings.address;
+        command.args(["-h", &address.ip().to_string(), "-p", &address.port().to_string()]);
+        command
+    }
+
+    /// Starts the server, and does not wait until it accepts connections.
+    pub fn start(&self) -> Result<RunningServer, Error> {
+        let spawn = || {
+            let log = self.directory.join("server.log");
+            let log = OpenOptions::new().create(true).append(true).open(log)?;
+            self.command().stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()
+        };
+        spawn().map(RunningServer).map_err(|it| failure("start the server in", &self.directory, it))
+    }
+
+    /// Connects, and waits for a server that is still starting.
+    pub async fn connect(&self, login: Login) -> Result<Client, Error> {
+        let (database, deadline) = (self.database(login)?, Instant::now() + START_TIMEOUT);
+        loop {
+            match database.connect().await {
+                Err(Error::Unavailable(_)) if Instant::now() < deadline => {
+                    tokio::time::sleep(START_POLL_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits for the started server, and creates the database `ledger`, with Tidewater's schema, the
+    /// example ledger and every [`Login`]. It is safe to repeat.
+    pub async fn set_up(&self) -> Result<(), Error> {
+        let superuser = self.connect(Login::Superuser).await?;
+        // The connection limit keeps an application from using up the slots that the agent needs.
+        let logins =
+            [(Login::Owner, "createrole"), (Login::Agent, ""), (Login::App, "connection limit 80")];
+        for (login, options) in logins {
+            let (role, password) = (login.role(), &self.settings.passwords[login as usize]);
+            let create = format!(
+                "do $$ begin create role {role} login {options} password '{password}';
+                 exception when duplicate_object then end $$"
+            );
+            superuser.batch_execute(&create).await?;
+        }
+        let exists = "select from pg_database where datname = 'ledger'";
+        if superuser.query_opt(exists, &[]).await?.is_none() {
+            superuser.batch_execute("create database ledger owner ledger_owner").await?;
+        }
+        let options = InstallOptions { role_prefix: DEFAULT_ROLE_PREFIX, example_ledger: true };
+        install(&self.database(Login::Owner)?, options).await.map(drop)
+    }
+}
+
+fn failure(action: &str, directory: &Path, error: io::Error) -> Error {
+    Error::Misconfigured(format!("cannot {action} {}: {error}", directory.display()))
+}
+
+/// A server's process. Dropping it stops the server at once, without a checkpoint, as a crash would.
+pub struct RunningServer(Child);
+
+impl RunningServer {
+    /// Stops the server cleanly, so that its next start needs no recovery.
+    pub fn stop(mut self) {
+        self.signal_and_wait(Signal::INT);
+    }
+
+    fn signal_and_wait(&mut self, signal: Signal) {
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill_process(Pid::from_child(&self.0), signal);
+            let _ = self.0.wait();
+        }
+    }
+}
+
+impl Drop for RunningServer {
+    fn drop(&mut self) {
+        self.signal_and_wait(Signal::QUIT);
+    }
+}

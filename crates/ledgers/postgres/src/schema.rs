@@ -1,0 +1,113 @@
+//! The installer, with its versioned migrations, and the pruning of history.
+
+use std::time::{Duration, SystemTime};
+
+use tokio_postgres::{GenericClient, error::SqlState};
+
+use crate::{database::Database, error::Error};
+
+/// The migrations, in order. A released migration never changes.
+const MIGRATIONS: [&str; 6] = [
+    include_str!("../sql/migrations/001_tables.sql"),
+    include_str!("../sql/migrations/002_send.sql"),
+    include_str!("../sql/migrations/003_sequencer.sql"),
+    include_str!("../sql/migrations/004_effects.sql"),
+    include_str!("../sql/migrations/005_connector.sql"),
+    include_str!("../sql/migrations/006_prune.sql"),
+];
+
+/// The version of the schema that this program installs and needs.
+pub const SCHEMA_VERSION: i32 = MIGRATIONS.len() as i32;
+/// The default for [`InstallOptions::role_prefix`].
+pub const DEFAULT_ROLE_PREFIX: &str = "tidewater";
+
+/// The choices for [`install`].
+#[derive(Clone, Copy, Debug)]
+pub struct InstallOptions<'a> {
+    /// The start of the roles' names. All databases of a server share its roles, so two ledgers on
+    /// one server need different prefixes.
+    pub role_prefix: &'a str,
+    /// Whether to create the example double-entry ledger too.
+    pub example_ledger: bool,
+}
+
+/// Installs or upgrades the schema in one transaction, and returns the version that it found, which
+/// is 0 in a new database. It is safe to repeat, and to run beside a working agent.
+pub async fn install(database: &Database, options: InstallOptions<'_>) -> Result<i32, Error> {
+    let mut client = database.connect().await?;
+    let transaction = client.transaction().await?;
+    // The advisory lock excludes other installers. Its key is "tidewatr" in ASCII.
+    let prepare = "set local search_path = pg_catalog, pg_temp; set local lock_timeout = '30s';
+                   select pg_advisory_xact_lock(x'7469646577617472'::bigint)";
+    transaction.batch_execute(prepare).await?;
+    let inspect = "select current_setting('server_version_num')::int >= 140000
+                          and current_setting('server_encoding') = 'UTF8',
+                          to_regnamespace('tidewater_private') is not null,
+                          to_regnamespace('ledger_private') is not null,
+                          set_config('tidewater.role_prefix', $1, true)";
+    let facts = transaction.query_one(inspect, &[&options.role_prefix]).await?;
+    let (is_supported, has_schema, has_example): (bool, bool, bool) =
+        (facts.try_get(0)?, facts.try_get(1)?, facts.try_get(2)?);
+    if !is_supported {
+        let needs = "Tidewater needs PostgreSQL 14 or later, and a database whose encoding is UTF8";
+        return Err(Error::Misconfigured(needs.into()));
+    }
+    if !has_schema {
+        transaction.batch_execute(include_str!("../sql/bootstrap.sql")).await?;
+    }
+    let found = installed_version(&transaction).await?;
+    for (version, migration) in (1..).zip(MIGRATIONS).filter(|(version, _)| *version > found) {
+        transaction.batch_execute(migration).await?;
+        let record = "insert into tidewater_private.migrations (version) values ($1)";
+        transaction.execute(record, &[&version]).await?;
+    }
+    check_version(&transaction).await?;
+    if options.example_ledger && !has_example {
+        transaction.batch_execute(include_str!("../sql/example_ledger.sql")).await?;
+    }
+    transaction.batch_execute(include_str!("../sql/roles.sql")).await?;
+    transaction.commit().await?;
+    Ok(found)
+}
+
+/// Deletes the history that is older than `keep`, in small transactions, and returns how many sends,
+/// effects and records it deleted. The idempotency keys of deleted sends can be used again.
+pub async fn prune(database: &Database, keep: Duration) -> Result<u64, Error> {
+    let client = database.connect().await?;
+    check_version(&client).await?;
+    let now: SystemTime = client.query_one("select now()", &[]).await?.try_get(0)?;
+    let cutoff =
+        now.checked_sub(keep).unwrap_or(SystemTime::UNIX_EPOCH).max(SystemTime::UNIX_EPOCH);
+    let mut total = 0;
+    loop {
+        let row = client.query_one("select tidewater_private.prune($1)", &[&cutoff]).await?;
+        match row.try_get::<_, i64>(0)? {
+            0 => return Ok(total),
+            deleted => total += deleted.unsigned_abs(),
+        }
+    }
+}
+
+/// Fails unless the database has exactly the schema that this program needs.
+pub(crate) async fn check_version(client: &impl GenericClient) -> Result<(), Error> {
+    let found = installed_version(client).await?;
+    let remedy = match found {
+        SCHEMA_VERSION => return Ok(()),
+        ..SCHEMA_VERSION => "run `tidewater postgres install`",
+        _ => "use a newer release of Tidewater",
+    };
+    Err(Error::Misconfigured(match found {
+        0 => format!("Tidewater's schema is not installed in this database: {remedy}"),
+        _ => format!(
+            "the database has schema version {found}, and this program needs {SCHEMA_VERSION}: {remedy}"
+        ),
+    }))
+}
+
+async fn installed_version(client: &impl GenericClient) -> Result<i32, Error> {
+    match client.query_one("select tidewater_private.schema_version()", &[]).await {
+        Ok(row) => Ok(row.try_get(0)?),
+        Err(error) if error.code() == Some(&SqlState::INVALID_SCHEMA_NAME) => Ok(0),
+        Err(error) => Err(Error::from(error).context("cannot read the schema's version")),
+    }
+}

@@ -1,0 +1,87 @@
+//! The connector's three connections to one server, which are opened and closed together.
+
+use std::time::SystemTime;
+
+use tokio::{sync::watch, task::AbortHandle};
+use tokio_postgres::{Client, Statement};
+
+use crate::{database::Database, error::Error, schema::check_version};
+
+/// Settings that the connector relies on, whatever the database's defaults are. The lock timeout
+/// makes a blocked step release its own locks. The agent puts a time limit on each call.
+const SETTINGS: &str = "
+    set search_path = pg_catalog, pg_temp; set default_transaction_isolation = 'read committed';
+    set client_min_messages = warning; set lock_timeout = '1s'; set statement_timeout = 0;
+    set idle_session_timeout = 0";
+
+/// Aborts its tasks when it is dropped.
+#[derive(Default)]
+struct Tasks(Vec<AbortHandle>);
+
+impl Drop for Tasks {
+    fn drop(&mut self) {
+        self.0.iter().for_each(AbortHandle::abort);
+    }
+}
+
+/// The connections and their prepared statements.
+pub(crate) struct Session {
+    /// The connection for `Open`, `Commit` and `Poll`, which holds the sequencer's cursors.
+    pub writer: Client,
+    /// The connection for `Load`, so that reads do not delay a step.
+    pub reader: Client,
+    pub commit: Statement,
+    pub poll: Statement,
+    pub load: Statement,
+    /// The newest durable step that applications should hear of.
+    pub announced: watch::Sender<u64>,
+    _tasks: Tasks,
+}
+
+impl Session {
+    pub async fn connect(database: &Database) -> Result<Self, Error> {
+        let mut tasks = Tasks::default();
+        let mut connect = async || {
+            let (client, task) = database.connect_abortable().await?;
+            tasks.0.push(task);
+            client.batch_execute(SETTINGS).await?;
+            let started = client.query_one("select pg_postmaster_start_time()", &[]).await?;
+            Ok::<(_, SystemTime), Error>((client, started.try_get(0)?))
+        };
+        let ((writer, server), (reader, readers_server)) = (connect().await?, connect().await?);
+        let (notifier, _) = connect().await?;
+        if server != readers_server {
+            return Err(Error::Unavailable("the primary changed while connecting".into()));
+        }
+        check_version(&writer).await?;
+        let commit = "select * from tidewater_private.commit($1, $2, $3::text::jsonb, $4, $5, $6)";
+        let (announced, steps) = watch::channel(0);
+        tasks.0.push(tokio::spawn(notify(notifier, steps)).abort_handle());
+        Ok(Self {
+            commit: writer.prepare(commit).await?,
+            poll: writer.prepare("select tidewater_private.poll($1)").await?,
+            load: reader.prepare("select * from tidewater_private.load($1, $2, $3, $4)").await?,
+            writer,
+            reader,
+            announced,
+            _tasks: tasks,
+        })
+    }
+}
+
+/// Notifies the channel `tidewater` of new steps, skipping those that it is too slow for.
+///
+/// This is not part of the step, because `NOTIFY` takes a server-wide lock at commit, and fails once
+/// a listener that never reads has let the queue fill.
+async fn notify(client: Client, mut steps: watch::Receiver<u64>) {
+    let mut was_failing = false;
+    while steps.changed().await.is_ok() {
+        let step = *steps.borrow_and_update();
+        let result = client.batch_execute(&format!("notify tidewater, '{step}'")).await;
+        let is_failing = result.is_err();
+        if let (Err(error), false) = (result, was_failing) {
+            tracing::warn!("cannot notify applications: {}", Error::from(error));
+        }
+        was_failing = is_failing;
+    }
+}
