@@ -84,6 +84,17 @@ class Reader:
     def u64(self):
         return self.number(8)
 
+    def value(self):
+        """An asset and an amount."""
+        return self.number(4), self.number(16)
+
+    def address(self):
+        """The account's number if the address spells one, and otherwise its bytes."""
+        data = bytes(self.take(self.u8()))
+        if len(data) > 64:
+            raise ValueError("an address is too long")
+        return int(data) if data.isdigit() and b"%d" % int(data) == data else data
+
     def hash(self):
         return self.take(32)
 
@@ -147,14 +158,14 @@ class Reader:
 
     def outcome_proof(self):
         """A settled message's proof, its receipt and its refund."""
-        if self.take(2) != b"\2\1":
-            raise ValueError("not a settled message's proof of version 2")
+        if self.take(2) != b"\3\1":
+            raise ValueError("not a settled message's proof of version 3")
         refund = lambda: (self.excerpt(), self.receipt())
         return self.message_proof(), self.receipt(), self.maybe(refund)
 
     def certified_proof(self):
-        if self.take(2) != b"\2\2":
-            raise ValueError("not a certified message's proof of version 2")
+        if self.take(2) != b"\3\2":
+            raise ValueError("not a certified message's proof of version 3")
         return self.message_proof()
 
     def committee(self):
@@ -234,7 +245,7 @@ class Reader:
 
     def limit_change(self):
         """Its kind, and its details: an asset and its cap; an asset, account and amount; two rates; or shares."""
-        cap, pay_out = lambda: (self.u16(), self.number(16)), lambda: (self.u16(), self.u64(), self.u64())
+        cap, pay_out = self.value, lambda: (self.number(4), self.address(), self.number(16))
         budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
         start, detail = self.at, self.choice(cap, tuple, tuple, pay_out, budget, lambda: self.many(share))
         return self.data[start], detail
@@ -243,17 +254,19 @@ class Reader:
         return self.u64(), self.u64()
 
     def order(self):
-        start = self.u16(), self.u64(), self.maybe(self.u64)
+        start = self.u16(), self.address(), self.maybe(self.u64)
         kind = self.u8()
-        asset = self.u16() if kind == TRANSFER else None
-        amount = self.number({TRANSFER: 8, NOTICE: 0, CALL: 4}[kind])  # a call's amount is its fuel
+        asset = self.number(4) if kind == TRANSFER else None
+        amount = self.number({TRANSFER: 16, NOTICE: 0, CALL: 4}[kind])  # a call's amount is its fuel
         return Order(*start, kind, asset, amount, self.blob())
 
     def body(self):
         """Any but a reply's. A call's amount is its fuel, and its hops are skipped."""
-        *start, kind = self.u64(), self.u64(), self.maybe(self.u64), self.u8()
+        if self.u8() != 1:
+            raise ValueError("not a body of version 1")
+        *start, kind = self.address(), self.address(), self.maybe(self.u64), self.u8()
         of = self.u64() if kind == REFUND else None
-        value = (self.u16(), self.u64()) if kind in (TRANSFER, REFUND) else (None, None)
+        value = self.value() if kind in (TRANSFER, REFUND) else (None, None)
         if kind == CALL:
             value, _ = (None, self.number(4)), self.u8()
         return Body(*start, kind, of, *value, self.take(len(self.data) - self.at))
@@ -306,7 +319,7 @@ class Reader:
     def rejection(self):
         """Its bytes, with its tag."""
         start = self.at
-        sizes = 2 + 8, 2, 0, 2 + 2 + 8, 8 + 8, 0, 0
+        sizes = 4 + 16, 2, 0, 2 + 4 + 16, 8 + 8, 0, 0
         self.choice(*(lambda size=size: self.take(size) for size in sizes))
         return bytes(self.data[start : self.at])
 
@@ -400,14 +413,33 @@ def same_height_submission(first, second, committee):
     return b"\3" + certificates + b"\0" + optional(committee_bytes(committee))
 
 
+def address_bytes(address):
+    data = b"%d" % address if isinstance(address, int) else address
+    return bytes([len(data)]) + data
+
+
+def value_bytes(asset, amount):
+    return pack(">I", asset) + amount.to_bytes(16)
+
+
+def refund_bytes(sender, sequence, transfer):
+    """The body that returns `transfer`, which is an order or a body, to its sender."""
+    start = b"\1" + address_bytes(transfer.to) + address_bytes(sender) + pack(">BBQ", 0, REFUND, sequence)
+    return start + value_bytes(transfer.asset, transfer.amount)
+
+
+def balances_of(reply):
+    return [int.from_bytes(reply.balances[at : at + 16]) for at in range(0, len(reply.balances), 16)]
+
+
 def addressed(order):
     expiry = optional(None if order.expires_ms is None else pack(">Q", order.expires_ms))
-    return pack(">Q", order.to) + expiry + bytes([order.kind])
+    return address_bytes(order.to) + expiry + bytes([order.kind])
 
 
 def numbers(order):
     if order.kind == TRANSFER:
-        return pack(">HQ", order.asset, order.amount)
+        return value_bytes(order.asset, order.amount)
     return pack(">I", order.amount) if order.kind == CALL else b""
 
 
@@ -417,4 +449,4 @@ def order_bytes(order):
 
 def body_bytes(sender, order):
     hops = b"\4" if order.kind == CALL else b""
-    return pack(">Q", sender) + addressed(order) + numbers(order) + hops + order.data
+    return b"\1" + address_bytes(sender) + addressed(order) + numbers(order) + hops + order.data

@@ -164,7 +164,7 @@ impl Sender {
             let message = sent.await.with_context(unknown)?.only_message()?;
             let timeless = |body| Body { expires_ms: None, ..body };
             if Body::parse(&message.body).map(timeless)
-                == Some(timeless(order.body(ours.account())))
+                == Some(timeless(order.body(&ours.account().address())))
             {
                 let accepted = Accepted { height: header.height, messages: vec![message], verdict };
                 return Ok(Sent { id, nonce, accepted });

@@ -17,7 +17,7 @@ TRANSACTION, BODY, SENT, APPLIED = (
 
 
 def test_we_sign_the_very_bytes_of_the_example() -> None:
-    rent = Send((Order(1, 9, None, Transfer(0, 250, b"rent")),))
+    rent = Send((Order(1, b"9", None, Transfer(0, 250, b"rent")),))
     transaction = Account(0, 1, Key(b"\1" * 32)).sign(NETWORK, 7, rent)
     assert encode(transaction) == TRANSACTION
     accepted = Accepted((LaneSpan(1, Span(0, 1)),))
@@ -25,7 +25,8 @@ def test_we_sign_the_very_bytes_of_the_example() -> None:
 
 
 def test_the_example_is_refused_and_refunded() -> None:
-    assert decode(body.Body, BODY) == body.Body(1, 9, None, body.Transfer(0, 250, b"rent"))
+    rent = body.Transfer(0, 250, b"rent")
+    assert decode(body.Body, BODY) == body.Body(1, b"1", b"9", None, rent)
     applied = Reader(APPLIED).read(Entry)
     assert applied.head.root == Message(MessageId(0, 1, 0), BODY).leaf()
     assert [(REASONS[r.reason], r.refund) for r in applied.refusals] == [("UnknownRecipient", 0)]

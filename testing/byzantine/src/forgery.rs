@@ -5,7 +5,7 @@
 //! [`continuation`] makes a forgery that a destination accepts.
 
 use tidewater_connector::Source;
-use tidewater_ledger_state::{AccountId, Asset, Body, Content};
+use tidewater_ledger_state::{AssetId, Body, Content};
 use tidewater_protocol::{
     BatchWithProof, Certificate, Checkpoint, Committee, Digest, Encode, Lane, LedgerId, MemoryTree,
     MessageBatchBuilder, RangeProof, Sequence, TreeHead, ValidatorIndex, Vote, VoteKey,
@@ -13,10 +13,10 @@ use tidewater_protocol::{
 
 /// What every forged message says.
 pub const BODY: Body = Body {
-    from: AccountId(0),
-    to: AccountId(0),
+    from: b"0",
+    to: b"0",
     expires_ms: None,
-    content: Content::Transfer { asset: Asset(0), amount: 1_000_000, memo: b"forged" },
+    content: Content::Transfer { asset: AssetId(0), amount: 1_000_000, reference: b"forged" },
 };
 
 /// The forged checkpoint at the same height as `truth`.

@@ -58,7 +58,7 @@ class Customers:
     def sign(self, ledger, account, key, action, nonce, deadline_ms=None):
         deadline = optional(deadline_ms and pack(">Q", deadline_ms))
         unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + deadline + action
-        return unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned)).signature
+        return unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned, "/2")).signature
 
     async def receipt(self, ledger, subject, meanwhile):
         for wait in itertools.chain([0.3, 0.5, 1], itertools.repeat(2)):
@@ -237,7 +237,7 @@ class Customers:
                         return
 
         def balances(reply, asked):
-            return reply.balances and dict(first=asked["first"] + len(reply.balances) // self.network.genesis.assets)
+            return reply.balances and dict(first=asked["first"] + len(reply.balances) // 16 // self.network.genesis.assets)
 
         await pages("Balances", balances, first=0)
         await pages("Evidence", lambda r, asked: r.evidence and dict(skip=asked["skip"] + len(r.evidence)), skip=0)

@@ -10,14 +10,15 @@ from ..formats import (
     OPENED,
     OVER_CAP,
     PAY_OUT,
-    REFUND,
     REJECTED,
     SUSPENDED,
     TRANSFER,
     LimitsChanged,
     Outcome,
+    balances_of,
     body_bytes,
     read,
+    refund_bytes,
     tagged,
 )
 
@@ -38,7 +39,7 @@ def transactions_count_once_and_only_if_signed(history, tally):
             used.add(name)
             if name[:2] in history.accounts and tally.expect(outcome.id in sent, name, "was never sent"):
                 ours, data = sent[outcome.id], history.sent[outcome.id]
-                message = b"\0" + tagged("transaction", history.genesis.network + data[:-64])
+                message = b"\0" + tagged("transaction", history.genesis.network + data[:-64], version="/2")
                 signed = ours[:3] == name and trust.signed_by(keys[name[:2]], message, ours.signature)
                 tally.expect(signed, name, "counted, though its account did not sign it")
                 overdrawn = any(order.amount >= 1 << 60 for order in ours.orders)
@@ -82,8 +83,7 @@ def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
         tally.expect((refund is not None) == bool(due and order.kind == TRANSFER), name, "has the refund", refund)
         if refund is not None:
             _, back = history.arrival(order.destination, source, refund)
-            owed = pack(">QBBQHQ", sender, 0, REFUND, sequence, order.asset, order.amount)
-            refunds += tally.expect(back and back[8:] == owed, name, "was not refunded in full")
+            refunds += tally.expect(back == refund_bytes(sender, sequence, order), name, "was not refunded in full")
     tally.figures = f"{len(history.messages):,} messages, {refunds} refunds"
 
 
@@ -115,7 +115,7 @@ def accounts_and_contracts_hold_what_they_were_sent(history, tally):
                 balances[ledger, account, asset] += amount
     for _, node, ledger, request, reply in history.at_rest("Account"):
         due = [balances[ledger, request.account, asset] for asset in range(history.genesis.assets)]
-        tally.expect(list(reply.balances) == due, node, "gives account", request.account, reply.balances, "not", due)
+        tally.expect(balances_of(reply) == due, node, "gives account", request.account, balances_of(reply), "not", due)
     for _, node, ledger, request, reply in history.at_rest("Contract"):
         amounts = declared[ledger, request.key]
         due = pack(">QQ", len(amounts), sum(amounts)) if amounts else b""
@@ -133,7 +133,7 @@ def accounts_and_contracts_hold_what_they_were_sent(history, tally):
 
 def value_is_conserved(history, tally):
     """Every account of every ledger, with nothing in flight or in suspense. The checker's forgeries mint nothing."""
-    genesis, pages = history.genesis, [answer.reply.balances for answer in history.at_rest("Balances")]
+    genesis, pages = history.genesis, [balances_of(answer.reply) for answer in history.at_rest("Balances")]
     minted = genesis.opening_balance * sum(ledger.accounts for ledger in genesis.ledgers)
     for asset in range(genesis.assets) if "done" in history.scenes else ():
         held = sum(sum(page[asset :: genesis.assets]) for page in pages)

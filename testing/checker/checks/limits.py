@@ -6,7 +6,7 @@ No play comes near the default cap, so only a cap that governors set may stop a 
 from collections import Counter, defaultdict
 from itertools import islice
 from math import inf
-from struct import pack, unpack
+from struct import unpack
 
 from ..formats import (
     ACCEPTED,
@@ -24,6 +24,7 @@ from ..formats import (
     Outcome,
     bodies,
     read,
+    refund_bytes,
 )  # fmt: skip
 from .books import BEYOND_ROOM
 from .gateway import answers
@@ -70,7 +71,7 @@ class Stake:
                     self.positions[body.asset] -= body.amount
                     self.unreturned[body.asset] += body.amount
         elif outcome.verdict == REJECTED and outcome.detail[:1] == BEYOND_ROOM:
-            destination, asset, room = unpack(">HHQ", outcome.detail[1:])
+            destination, asset, room = *unpack(">HI", outcome.detail[1:7]), int.from_bytes(outcome.detail[7:])
             if destination == self.other:
                 self.expect(room == self.room(asset), "it gave a room of", room, "and not", self.room(asset))
                 self.seen["rejected"] += 1
@@ -85,7 +86,7 @@ class Stake:
         for sequence in range(entry.start, entry.end):
             body, (reason, refund) = read("body", self.inbound[sequence]), reasons.get(sequence, (None, None))
             if body.kind == ANNOUNCEMENT and body.data[0] == 0:
-                self.announced[int.from_bytes(body.data[1:3], "big")] = int.from_bytes(body.data[3:], "big")
+                self.announced[int.from_bytes(body.data[1:5], "big")] = int.from_bytes(body.data[5:], "big")
             if body.kind != REFUND and (body.kind != TRANSFER or reason not in (None, OVER_CAP)):
                 continue
             fits = self.positions[body.asset] + body.amount <= self.caps[body.asset]
@@ -93,8 +94,8 @@ class Stake:
             self.expect(reason == due, "it gave", sequence, "the reason", reason, "and not", due)
             self.seen[reason] += 1
             if reason == OVER_CAP:
-                owed = pack(">QBBQHQ", body.sender, 0, REFUND, sequence, body.asset, body.amount)
-                self.expect(self.outbound.get(refund, b"")[8:] == owed, "it did not refund", sequence, "in full")
+                owed = refund_bytes(body.sender, sequence, body)
+                self.expect(self.outbound.get(refund) == owed, "it did not refund", sequence, "in full")
             else:
                 (self.suspense if reason else self.positions)[body.asset] += body.amount
                 self.unreturned[body.asset] -= body.amount

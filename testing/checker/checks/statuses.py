@@ -97,7 +97,7 @@ def acknowledgement(history, source, destination, sequence, applied):
 
 def body_as_told(source, destination, data):
     body = read("body", data)
-    told = {"kind": KINDS[body.kind], "from": body.sender, "to": body.to, "expires_ms": body.expires_ms}
+    told = {"kind": KINDS[body.kind], "from": str(body.sender), "to": str(body.to), "expires_ms": body.expires_ms}
     of = None if body.of is None else f"{destination}/{source}/{body.of}"
     amount = None if body.kind == CALL else body.amount
     return told | dict(asset=body.asset, amount=amount, of=of, data=body.data.hex())

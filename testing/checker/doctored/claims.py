@@ -87,7 +87,8 @@ def refusals_go_unreported(history):
 
 @caught_by(books.accounts_and_contracts_hold_what_they_were_sent)
 def an_account_gains_a_unit(history):
-    history.at_rest("Account")[0].reply.balances[0] += 1
+    reply = history.at_rest("Account")[0].reply
+    reply.balances = flip(reply.balances, 15)
 
 
 @caught_by(books.accounts_and_contracts_hold_what_they_were_sent)
@@ -97,7 +98,8 @@ def a_notice_is_lost(history):
 
 @caught_by(books.value_is_conserved)
 def a_unit_is_minted(history):
-    history.at_rest("Balances")[0].reply.balances[0] += 1
+    reply = history.at_rest("Balances")[0].reply
+    reply.balances = flip(reply.balances, 15)
 
 
 @caught_by(accountability.a_void_proposal_gets_no_vote, "outage")

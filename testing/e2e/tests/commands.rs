@@ -15,7 +15,7 @@ use tidewater_protocol::{Decode, Encode};
 fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
-    let pay = "transfer --from 0/1 --to 1/2 --amount 250 --memo rent --nonce 7";
+    let pay = "transfer --from 0/1 --to 1/2 --amount 250 --reference rent --nonce 7";
     let paid = workspace.send(pay);
     assert_eq!((&paid["message"], &paid["stage"]), (&json!("0/1/0"), &json!("applied")));
     assert_eq!(workspace.send(pay), paid);

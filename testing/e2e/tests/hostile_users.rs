@@ -95,8 +95,12 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     let mut wallet =
         Wallet { network: dir.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
-    let call =
-        SendRequest { destination: LedgerId(1), to: AccountId(101), expires_ms: None, payload };
+    let call = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(101).into(),
+        expires_ms: None,
+        payload,
+    };
 
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (_inside, start) = (runtime.enter(), Instant::now());
@@ -123,8 +127,12 @@ fn bad_signatures_from_one_address_hold_up_no_batch_from_another() {
     let mut wallet =
         Wallet { network: dir.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Notice { text: Default::default() };
-    let notice =
-        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let notice = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(1).into(),
+        expires_ms: None,
+        payload,
+    };
     // Only the first `good` are well signed.
     let mut batch = |count: usize, good: usize| {
         let transactions = (0..count).map(|number| {

@@ -17,7 +17,7 @@ use tidewater_ledger_client::{Client, Event};
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, Payload, SendRequest, Transaction, assemble,
+    AccountId, Action, AssetId, Payload, SendRequest, Transaction, assemble,
 };
 use tidewater_net::{Contact, Dialer, Limits};
 use tidewater_protocol::LedgerId;
@@ -34,11 +34,11 @@ fn sign(dir: &NetworkDir, account: u64, nonce: u64, action: Action) -> Transacti
 }
 
 fn order(payload: Payload) -> SendRequest {
-    SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload }
+    SendRequest { destination: LedgerId(1), to: AccountId(1).into(), expires_ms: None, payload }
 }
 
 fn payments(count: usize) -> Action {
-    let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo: Default::default() };
+    let payload = Payload::Transfer { asset: AssetId(0), amount: 1, reference: Default::default() };
     Action::Send(vec![order(payload); count])
 }
 

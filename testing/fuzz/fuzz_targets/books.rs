@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, Block, Item, LedgerConfig, LedgerState, Payload, SendRequest,
+    AccountId, Action, AssetId, Block, Item, LedgerConfig, LedgerState, Payload, SendRequest,
     Transaction, TransactionVerifier, Verifier, netting,
 };
 use tidewater_protocol::testing::{Testnet, replica_key};
@@ -30,7 +30,7 @@ static BLOCK: LazyLock<Block> = LazyLock::new(|| {
         let (network, key) = (NETWORK.genesis.network, replica_key(HERE, 0));
         Transaction::sign(network, HERE, AccountId(0), nonce, action, &key).unwrap().into()
     };
-    let inbound = delivery(orders().iter().map(|order| order.body(AccountId(0)).to_bytes()));
+    let inbound = delivery(orders().iter().map(|order| order.body(&AccountId(0).address()).to_bytes()));
     block((0..).zip(actions).map(sign).chain([inbound]).collect())
 });
 
@@ -39,7 +39,7 @@ static SNAPSHOT: LazyLock<Bytes> = LazyLock::new(|| execute(&BLOCK).snapshot());
 
 fn orders() -> Vec<SendRequest> {
     let payloads = [
-        (0, Payload::Transfer { asset: Asset(0), amount: 5, memo: "memo".into() }),
+        (0, Payload::Transfer { asset: AssetId(0), amount: 5, reference: "reference".into() }),
         (0, Payload::Notice { text: "text".into() }),
         (1, Payload::Call { fuel: netting::FUEL, input: netting::report() }),
     ];
@@ -110,7 +110,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         }
         1 => drop(canonical(input(&BLOCK.to_bytes())).map(|block| execute(&block))),
         2 => {
-            let body = input(&orders()[order % 3].body(AccountId(0)).to_bytes());
+            let body = input(&orders()[order % 3].body(&AccountId(0).address()).to_bytes());
             execute(&block(vec![delivery([body].into_iter())]));
         }
         _ => drop(

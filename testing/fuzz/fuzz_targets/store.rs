@@ -101,8 +101,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         }
         1 => {
             let (store, peers) = (open(&MemoryDisk::new()).unwrap(), OneLiar(*which, rest));
-            block_on(state_sync::restore(&store, &peers, &GENESIS, 0)).unwrap();
-            block_on(state_sync::backfill(&store, &peers, &GENESIS, 0, 0)).unwrap();
+            block_on(state_sync::restore(&store, &peers, &GENESIS, &Default::default(), 0)).unwrap();
+            block_on(state_sync::backfill(&store, &peers, &GENESIS, &Default::default(), 0, 0)).unwrap();
             assert_eq!(answers(&store).unwrap(), answers(&HONEST).unwrap());
         }
         _ => {

@@ -94,7 +94,7 @@ fn main_job_under_abuse() -> Scenario {
 fn to_ledgers(destinations: impl Iterator<Item = u16>, payload: Payload) -> Action {
     let order = |destination| SendRequest {
         destination: LedgerId(destination),
-        to: AccountId(0),
+        to: AccountId(0).into(),
         expires_ms: None,
         payload: payload.clone(),
     };

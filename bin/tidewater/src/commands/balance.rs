@@ -26,7 +26,7 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
         let found = client.account(account.ledger, account.account).await?;
         let mut table = Table::new(["asset".into(), format!("held by {account}")]);
         for (asset, &balance) in found.balances.iter().enumerate() {
-            table.row([asset.to_string(), HumanCount(balance).to_string()]);
+            table.row([asset.to_string(), HumanCount(balance as u64).to_string()]);
         }
         let text = match found.key {
             Some(_) => table.to_string(),

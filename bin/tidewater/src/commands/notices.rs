@@ -56,7 +56,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
 
 fn show(notice: &Notice) -> (Value, String) {
     let Notice { id, height, text: data, .. } = notice;
-    let from = Address { ledger: id.lane.source, account: notice.from };
+    let from = format!("{}/{}", id.lane.source, notice.from);
     let value = json!({ "message": id, "height": height, "from": from, "text": text(data), "data": hex::encode(data) });
     (value, format!("{id} from {from}, at height {height}: {}", quoted(data)))
 }

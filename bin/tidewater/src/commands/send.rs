@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_gateway::{MessageReceipt, Stage};
-use tidewater_ledger_state::{Action, Asset, MAX_DATA, Payload, SendRequest};
+use tidewater_ledger_state::{Action, AssetId, MAX_DATA, Payload, SendRequest};
 use tidewater_protocol::Bytes;
 
 use crate::address::Address;
@@ -36,13 +36,13 @@ enum Kind {
     Transfer {
         /// The amount, in the asset's smallest unit
         #[arg(long, display_order = 2)]
-        amount: u64,
+        amount: u128,
         /// The asset's number
         #[arg(long, default_value = "0", display_order = 3)]
-        asset: Asset,
-        /// A memo to send with the transfer
+        asset: AssetId,
+        /// A reference to send with the transfer
         #[arg(long, default_value = "", hide_default_value = true, display_order = 4)]
-        memo: String,
+        reference: String,
         #[command(flatten)]
         send: SendArgs,
     },
@@ -127,8 +127,8 @@ fn check_size(data: Vec<u8>) -> Result<Bytes> {
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let (payload, SendArgs { sender, to, wait, expires_in }) = match args.kind {
-        Kind::Transfer { amount, asset, memo, send } => {
-            (Payload::Transfer { asset, amount, memo: check_size(memo.into())? }, send)
+        Kind::Transfer { amount, asset, reference, send } => {
+            (Payload::Transfer { asset, amount, reference: check_size(reference.into())? }, send)
         }
         Kind::Notice { data, send } => (Payload::Notice { text: data.bytes()? }, send),
         Kind::Call { data, fuel, send } => (Payload::Call { fuel, input: data.bytes()? }, send),
@@ -137,7 +137,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let expires_ms =
         expires_in.map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
     let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
-    let order = SendRequest { destination: to.ledger, to: to.account, expires_ms, payload };
+    let order = SendRequest { destination: to.ledger, to: to.account.into(), expires_ms, payload };
     let source = sender.from.ledger;
     ensure!(
         to.ledger != source,

@@ -112,6 +112,9 @@ fn clear(folder: &Path) -> Result<File> {
     Ok(lock)
 }
 
+/// The name of the first faucet account of the ledger `frankfurt`, which the documents' examples pay.
+const EXAMPLE_IBAN: &str = "DE89370400440532013000";
+
 /// Writes a ledger's account and governor keys: its operator's if supplied, and otherwise the
 /// faucet's.
 fn create_ledger(
@@ -141,6 +144,10 @@ fn create_ledger(
         Some(governors) => governors,
         None => (0..Faucet::GOVERNORS).map(create_governor).collect::<Result<_>>()?,
     };
+    let mut addresses = plan.addresses;
+    if topology.ledger_name(id) == "frankfurt" && plan.account_keys.is_none() && share > 0 {
+        addresses.entry(EXAMPLE_IBAN.parse().expect("an IBAN is short")).or_insert(0);
+    }
     let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
     Ok(LedgerEntry {
         name: topology.ledger_name(id),
@@ -148,6 +155,7 @@ fn create_ledger(
         max_clock_skew_ms: plan.max_clock_skew_ms,
         accounts: accounts.len() as u64,
         keys_digest: Digest::of(&keys),
+        addresses,
         max_payload: plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
         governor_quorum: plan.governor_quorum.unwrap_or(majority),
         governors,

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_ledger_state::{Body, Content};
-use tidewater_protocol::{Lane, MessageId};
+use tidewater_protocol::{Lane, MessageId, display_address};
 use utoipa::ToSchema;
 
 /// The kind of a message.
@@ -24,19 +24,19 @@ pub struct MessageBody {
     /// The kind of message.
     pub kind: Kind,
     /// The sender, on the lane's source.
-    pub from: u64,
+    pub from: String,
     /// The recipient, on the lane's destination.
-    pub to: u64,
+    pub to: String,
     /// The last block time at which the message may take effect.
     pub expires_ms: Option<u64>,
     /// For a transfer or a refund.
-    pub asset: Option<u16>,
+    pub asset: Option<u32>,
     /// For a transfer or a refund.
-    pub amount: Option<u64>,
+    pub amount: Option<u128>,
     /// The message that a refund returns, or that a reply answers.
     #[schema(value_type = Option<String>)]
     pub of: Option<MessageId>,
-    /// The memo, text, input or reply, in hex.
+    /// The reference, text, input or reply, in hex.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub data: Vec<u8>,
@@ -77,8 +77,8 @@ impl MessageBody {
         };
         Some(Self {
             kind,
-            from: from.0,
-            to: to.0,
+            from: display_address(from).to_string(),
+            to: display_address(to).to_string(),
             expires_ms,
             asset: value.map(|(asset, _)| asset.0),
             amount: value.map(|(_, amount)| amount),

@@ -3,14 +3,16 @@
 //! A body is parsed in place, without allocating. The parser must accept or reject any bytes at
 //! all, because a compromised committee can certify anything.
 
-use tidewater_protocol::{Announcement, Budget, Encode, MAX_BODY, Sequence};
+use tidewater_protocol::{Announcement, AssetId, Budget, Encode, MAX_ADDRESS, MAX_BODY, Sequence};
 
 use crate::budget::{MessageCost, Response};
-use crate::{AccountId, Asset};
 
-/// The longest memo, notice or call input: 1 MiB. With its fixed fields, such a body fits in
+/// The first byte of a body.
+const VERSION: u8 = 1;
+
+/// The longest reference, notice or call input: 1 MiB. With its other fields, such a body fits in
 /// [`MAX_BODY`].
-pub const MAX_DATA: usize = MAX_BODY - 64;
+pub const MAX_DATA: usize = MAX_BODY - 256;
 
 /// The most fuel that one call may have. A unit is about one instruction.
 pub const MAX_FUEL: u32 = 1_000_000;
@@ -18,10 +20,11 @@ pub const MAX_FUEL: u32 = 1_000_000;
 /// A message between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Body<'a> {
-    /// The sender's account on the source, which has authenticated the sender.
-    pub from: AccountId,
-    /// The recipient, on the lane's destination.
-    pub to: AccountId,
+    /// The sender's address on the source, which has authenticated the sender. Like `to`, it has
+    /// at most [`MAX_ADDRESS`] bytes.
+    pub from: &'a [u8],
+    /// The recipient's address on the destination.
+    pub to: &'a [u8],
     /// The last block time at which the message may take effect.
     pub expires_ms: Option<u64>,
     /// The message's kind and contents.
@@ -32,14 +35,15 @@ pub struct Body<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's line explains its fields")]
 pub enum Content<'a> {
-    /// A transfer of `amount`, which the source has burned and the destination mints.
-    Transfer { asset: Asset, amount: u64, memo: &'a [u8] },
+    /// A transfer of `amount` minor units, with a payment reference for the recipient. The asset's
+    /// home locks and releases it, and the other ledgers burn and mint it.
+    Transfer { asset: AssetId, amount: u128, reference: &'a [u8] },
     /// A text that is stored for the recipient to read.
     Notice { text: &'a [u8] },
     /// A contract call. It may cause a chain of at most `hops` further messages.
     Call { fuel: u32, hops: u8, input: &'a [u8] },
     /// The refund of a failed transfer, which was message `of` on the reverse lane.
-    Refund { of: Sequence, asset: Asset, amount: u64 },
+    Refund { of: Sequence, asset: AssetId, amount: u128 },
     /// The reply to call `of` on the reverse lane. It is stored as a notice, and also runs a
     /// recipient that is a contract.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
@@ -50,12 +54,11 @@ pub enum Content<'a> {
 impl<'a> Body<'a> {
     /// The body of an announcement. It has no sender or recipient.
     pub fn announcing(announcement: Announcement) -> Self {
-        let (nobody, content) = (AccountId(u64::MAX), Content::Announcement(announcement));
-        Self { from: nobody, to: nobody, expires_ms: None, content }
+        Self { from: &[], to: &[], expires_ms: None, content: Content::Announcement(announcement) }
     }
 
     /// The refund of this message, which failed at `sequence`. Only a transfer has one.
-    pub fn refund(&self, sequence: Sequence) -> Option<Body<'static>> {
+    pub fn refund(&self, sequence: Sequence) -> Option<Self> {
         let Content::Transfer { asset, amount, .. } = self.content else { return None };
         let content = Content::Refund { of: sequence, asset, amount };
         Some(Body { from: self.to, to: self.from, expires_ms: None, content })
@@ -64,9 +67,8 @@ impl<'a> Body<'a> {
     /// Parses a body. `None` if the bytes are malformed.
     #[inline]
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let mut fields = Fields(bytes);
-        let from = AccountId(fields.u64()?);
-        let to = AccountId(fields.u64()?);
+        let mut fields = Fields(bytes.strip_prefix(&[VERSION])?);
+        let (from, to) = (fields.address()?, fields.address()?);
         let expires_ms = match fields.u8()? {
             0 => None,
             1 => Some(fields.u64()?),
@@ -79,7 +81,13 @@ impl<'a> Body<'a> {
 impl Encode for Body<'_> {
     #[inline]
     fn encode(&self, out: &mut Vec<u8>) {
-        (self.from, self.to, self.expires_ms).encode(out);
+        out.push(VERSION);
+        for address in [self.from, self.to] {
+            assert!(address.len() <= MAX_ADDRESS, "an address was checked or parsed");
+            out.push(address.len() as u8);
+            out.extend_from_slice(address);
+        }
+        self.expires_ms.encode(out);
         match self.content {
             Content::Transfer { asset, amount, .. } => (0u8, asset, amount).encode(out),
             Content::Notice { .. } => 1u8.encode(out),
@@ -118,10 +126,10 @@ impl<'a> Content<'a> {
         }
     }
 
-    /// The memo, text, input or reply: the rest of the body, after the fixed fields.
+    /// The reference, text, input or reply: the rest of the body, after the fixed fields.
     pub fn data(&self) -> &'a [u8] {
         match *self {
-            Self::Transfer { memo: data, .. }
+            Self::Transfer { reference: data, .. }
             | Self::Notice { text: data }
             | Self::Call { input: data, .. }
             | Self::Reply { data, .. } => data,
@@ -136,11 +144,13 @@ impl<'a> Fields<'a> {
     #[inline]
     fn content(mut self) -> Option<Content<'a>> {
         Some(match self.u8()? {
-            0 => Content::Transfer { asset: self.asset()?, amount: self.u64()?, memo: self.0 },
+            0 => {
+                Content::Transfer { asset: self.asset()?, amount: self.u128()?, reference: self.0 }
+            }
             1 => Content::Notice { text: self.0 },
             2 => Content::Call { fuel: self.u32()?, hops: self.u8()?, input: self.0 },
             3 => {
-                let (of, asset, amount) = (Sequence(self.u64()?), self.asset()?, self.u64()?);
+                let (of, asset, amount) = (Sequence(self.u64()?), self.asset()?, self.u128()?);
                 self.0.is_empty().then_some(Content::Refund { of, asset, amount })?
             }
             4 => {
@@ -157,9 +167,7 @@ impl<'a> Fields<'a> {
 
     fn announcement(&mut self) -> Option<Announcement> {
         Some(match self.u8()? {
-            0 => {
-                Announcement::Cap { asset: self.asset()?.0, cap: u128::from_be_bytes(self.take()?) }
-            }
+            0 => Announcement::Cap { asset: self.asset()?, cap: self.u128()? },
             1 => Announcement::Budget(Budget { bytes_per_s: self.u64()?, fuel_per_s: self.u64()? }),
             _ => return None,
         })
@@ -171,12 +179,22 @@ impl<'a> Fields<'a> {
         Some(*field)
     }
 
+    #[inline]
+    fn address(&mut self) -> Option<&'a [u8]> {
+        let len = usize::from(self.u8()?);
+        self.0.split_off(..len).filter(|_| len <= MAX_ADDRESS)
+    }
+
+    fn u128(&mut self) -> Option<u128> {
+        self.take().map(u128::from_be_bytes)
+    }
+
     fn u8(&mut self) -> Option<u8> {
         self.take().map(u8::from_be_bytes)
     }
 
-    fn asset(&mut self) -> Option<Asset> {
-        self.take().map(u16::from_be_bytes).map(Asset)
+    fn asset(&mut self) -> Option<AssetId> {
+        self.u32().map(AssetId)
     }
 
     fn u32(&mut self) -> Option<u32> {

@@ -1,6 +1,6 @@
 //! The configuration of a [`Host`](crate::Host). Every replica of a ledger must use the same one.
 
-use tidewater_protocol::{Digest, Encode, Genesis, LedgerId};
+use tidewater_protocol::{Digest, Encode, Genesis, LedgerId, MAX_AMOUNT};
 
 use crate::{InvalidSend, MAX_FUEL, Payload, SendRequest, budget::Cost, limits::LimitsConfig};
 
@@ -13,6 +13,9 @@ pub struct HostConfig {
     pub ledger: LedgerId,
     /// A digest of the ledger's own genesis state and rules. Its header at height 0 commits to it.
     pub genesis_state: Digest,
+    /// The amount that the other ledgers hold at genesis of each genesis asset whose home this
+    /// ledger is. It counts as locked here.
+    pub opening_locked: u128,
     /// The most unacknowledged messages on an outbound lane. Refunds and announcements are exempt.
     pub lane_limit: u64,
     /// The initial cap and budget of every lane. All ledgers of a network start with the same.
@@ -25,7 +28,7 @@ impl HostConfig {
     /// The block digest in the ledger's header at height 0. It covers this whole configuration, so
     /// replicas that disagree on any of it share no block.
     pub fn genesis_digest(&self) -> Digest {
-        let ledger = (self.genesis.network, self.ledger, self.genesis_state);
+        let ledger = (self.genesis.network, self.ledger, self.genesis_state, self.opening_locked);
         let rules = (self.lane_limit, self.limits.cap, self.limits.budget, self.max_local_cost);
         Digest::tagged("tidewater/genesis/2", &(ledger, rules).to_bytes())
     }
@@ -42,6 +45,10 @@ impl HostConfig {
             Payload::Transfer { asset, .. } if asset.index() >= register.asset_count() => {
                 Err(InvalidSend::UnknownAsset { asset })
             }
+            Payload::Transfer { amount, .. } if amount > MAX_AMOUNT => {
+                Err(InvalidSend::AmountTooLarge)
+            }
+            _ if request.to.is_empty() => Err(InvalidSend::NoRecipient),
             Payload::Call { fuel, .. } if fuel > MAX_FUEL => {
                 Err(InvalidSend::TooMuchFuel { found: fuel, limit: MAX_FUEL })
             }

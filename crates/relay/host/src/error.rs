@@ -2,7 +2,7 @@
 
 use tidewater_protocol::{LedgerId, canonical};
 
-use crate::Asset;
+use crate::AssetId;
 
 /// Why a message can never be sent, whatever the ledger's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -11,7 +11,11 @@ pub enum InvalidSend {
     #[error("there is no lane from here to ledger {destination}")]
     NoLane { destination: LedgerId },
     #[error("there is no asset {asset}")]
-    UnknownAsset { asset: Asset },
+    UnknownAsset { asset: AssetId },
+    #[error("an amount must be below 2^96 minor units")]
+    AmountTooLarge,
+    #[error("the recipient's address is empty")]
+    NoRecipient,
     #[error("{found} bytes are too many for a message: the limit is {limit}")]
     TooLarge { found: usize, limit: usize },
     #[error("a call may have {limit} fuel, not {found}")]
@@ -25,7 +29,7 @@ pub enum SendError {
     #[error("the lane to ledger {destination} is full")]
     LaneFull { destination: LedgerId },
     #[error("the cap of ledger {destination} leaves room for only {room} of asset {asset}")]
-    OverCap { destination: LedgerId, asset: Asset, room: u64 },
+    OverCap { destination: LedgerId, asset: AssetId, room: u128 },
 }
 
 /// Why a destination refused a message.
@@ -54,9 +58,11 @@ pub enum MessageError {
         "the refund is over a cap, so it went to the suspense account, which governors pay out"
     )]
     Suspended,
+    #[error("the transfer exceeds what the destination, which is the asset's home, has locked")]
+    OverLocked,
 }
 
 canonical!(enum MessageError {
     0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
-    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended,
+    5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended, 10 => OverLocked,
 });

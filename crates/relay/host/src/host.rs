@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Digest, Epoch, Era, Frontier, Header, Height, LedgerId, LimitOrder, Pause, Register, TreeHead,
-    VerifyError,
+    AssetId, Digest, Epoch, Era, Frontier, Header, Height, LedgerId, LimitChange, LimitOrder,
+    Pause, Register, TreeHead, VerifyError,
 };
 
 use crate::budget::{Budget, Cost, Limit, Limiter, OverLimit};
@@ -90,6 +90,19 @@ impl Host {
         &self.limits
     }
 
+    /// The amount of `asset` that is locked here, or `None` unless this ledger is its home.
+    ///
+    /// A send locks value and lowers a position, and a credit releases value and raises one. So the
+    /// locked amount follows from the positions, and is not stored.
+    #[inline]
+    pub fn locked(&self, asset: AssetId) -> Option<u128> {
+        let register = self.register();
+        register.asset(asset).filter(|info| info.home == self.config.ledger)?;
+        let is_from_genesis = asset.index() < register.genesis_entries().assets.len();
+        let opening = if is_from_genesis { self.config.opening_locked } else { 0 };
+        Some(opening.saturating_sub_signed(self.limits.net_position(asset)))
+    }
+
     /// The budgets under which this ledger sends, and their use.
     pub fn limiter(&self) -> &Limiter {
         &self.limiter
@@ -112,6 +125,12 @@ impl Host {
     ) -> Result<bool, VerifyError> {
         let is_new = self.limits.check_order(order, &self.config.genesis)?;
         if is_new {
+            // limits.md, "Orders": a pay-out at an asset's home releases what is locked.
+            if let LimitChange::PayOut { asset, amount, .. } = order.change
+                && let Some(locked) = self.locked(asset).filter(|locked| amount > *locked)
+            {
+                return Err(VerifyError::LockedTooLow { amount, locked });
+            }
             ledger.check_limit_change(&order.change)?;
         }
         Ok(is_new)

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use tidewater_protocol::{Bodies, LedgerId, LimitChange, MessageId, VerifyError};
 
-use crate::{AccountId, Asset, Body, MessageError};
+use crate::{AccountAddress, AccountId, AssetId, Body, MessageError};
 
 /// The number of inbound messages between two calls of [`Ledger::prefetch`].
 pub const PREFETCH_MESSAGES: usize = 64;
@@ -19,16 +19,17 @@ pub trait Ledger {
     /// The uncommitted writes of a contract call.
     type Writes;
 
-    /// The kind of recipient that `account` is. `None` if it does not exist.
-    fn recipient(&self, account: AccountId) -> Option<Recipient>;
+    /// The kind of recipient that has this `address`. `None` if there is none.
+    fn recipient(&self, address: &[u8]) -> Option<Recipient>;
 
-    /// The sponsor whose share of a budget `account` uses.
-    fn sponsor(&self, account: AccountId) -> AccountId;
+    /// The sponsor whose share of a budget a contract uses.
+    fn sponsor(&self, contract: &[u8]) -> AccountId;
 
-    /// Adds `amount` to a balance. The account and the asset exist, and the cap allows it.
+    /// Adds `amount` to a balance, by releasing it if this ledger is the asset's home, and otherwise
+    /// by minting it. The account and the asset exist, and the limits allow it.
     ///
     /// On an error, the host refunds a transfer, and puts a refund in the suspense account.
-    fn credit(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), MessageError>;
+    fn credit(&mut self, to: &[u8], asset: AssetId, amount: u128) -> Result<(), MessageError>;
 
     /// Stores a notice or a reply for its recipient.
     fn store_notice(&mut self, id: MessageId, body: &Body);
@@ -38,7 +39,7 @@ pub trait Ledger {
     fn call(&self, call: Call) -> (u32, Result<CallOutput<Self::Writes>, MessageError>);
 
     /// Commits a call's writes, once the host has sent the call's outgoing message.
-    fn commit_call(&mut self, contract: AccountId, writes: Self::Writes);
+    fn commit_call(&mut self, contract: &[u8], writes: Self::Writes);
 
     /// Checks the part of a governors' order that concerns the ledger's own state. If this accepts
     /// a pay-out, then [`credit`](Self::credit) must accept it too.
@@ -62,11 +63,11 @@ pub enum Recipient {
 
 /// An inbound call or reply for a contract.
 #[derive(Clone, Debug)]
-pub struct Call {
-    /// The sender's ledger and account.
-    pub caller: (LedgerId, AccountId),
-    /// The contract to run.
-    pub contract: AccountId,
+pub struct Call<'a> {
+    /// The sender's ledger and address.
+    pub caller: (LedgerId, &'a [u8]),
+    /// The address of the contract to run.
+    pub contract: &'a [u8],
     /// The call's input.
     pub input: Bytes,
     /// The most fuel that the call may burn.
@@ -89,5 +90,5 @@ pub enum Outgoing {
     /// A reply to the caller.
     Reply(Vec<u8>),
     /// A call of `contract` on another `ledger`.
-    Call { ledger: LedgerId, contract: AccountId, input: Vec<u8> },
+    Call { ledger: LedgerId, contract: AccountAddress, input: Vec<u8> },
 }

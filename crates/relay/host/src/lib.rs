@@ -39,9 +39,10 @@ pub use event::{
 };
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::Host;
-pub use ids::{AccountId, Asset};
+pub use ids::AccountId;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use relay_state::{EpochChange, EraStart, History, RelayState, ScheduledRecovery};
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;
+pub use tidewater_protocol::{AccountAddress, AssetId};
 pub use verifier::{UncachedVerifier, Verifier};

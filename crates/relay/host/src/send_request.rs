@@ -5,7 +5,7 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use tidewater_protocol::{LedgerId, canonical};
 
-use crate::{AccountId, Asset, Body, Content, budget::Cost};
+use crate::{AccountAddress, AssetId, Body, Content, budget::Cost};
 
 /// The longest chain of messages that one call can cause, as contracts reply to and call each
 /// other.
@@ -16,8 +16,8 @@ pub const MAX_HOPS: u8 = 4;
 pub struct SendRequest {
     /// The destination, which is any ledger but the sender's own.
     pub destination: LedgerId,
-    /// The recipient on the destination.
-    pub to: AccountId,
+    /// The recipient's address on the destination.
+    pub to: AccountAddress,
     /// The last block time on the destination at which the message may take effect.
     pub expires_ms: Option<u64>,
     /// The message's kind and contents.
@@ -30,8 +30,8 @@ canonical!(struct SendRequest { destination, to, expires_ms, payload });
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's line explains its fields")]
 pub enum Payload {
-    /// Moves `amount` of `asset` to the recipient.
-    Transfer { asset: Asset, amount: u64, memo: Bytes },
+    /// Moves `amount` minor units of `asset` to the recipient, with a payment reference.
+    Transfer { asset: AssetId, amount: u128, reference: Bytes },
     /// Leaves `text` for the recipient.
     Notice { text: Bytes },
     /// Runs the recipient, a contract, on `input` until it returns or has burned `fuel`.
@@ -39,14 +39,14 @@ pub enum Payload {
 }
 
 canonical!(enum Payload {
-    0 => Transfer { asset, amount, memo }, 1 => Notice { text }, 2 => Call { fuel, input }
+    0 => Transfer { asset, amount, reference }, 1 => Notice { text }, 2 => Call { fuel, input }
 });
 
 impl Payload {
-    /// The memo, text or input.
+    /// The reference, text or input.
     pub fn data(&self) -> &Bytes {
         match self {
-            Self::Transfer { memo: data, .. }
+            Self::Transfer { reference: data, .. }
             | Self::Notice { text: data }
             | Self::Call { input: data, .. } => data,
         }
@@ -55,15 +55,18 @@ impl Payload {
 
 impl SendRequest {
     /// The body of the message when `from` sends this request.
-    pub fn body(&self, from: AccountId) -> Body<'_> {
-        let content = match self.payload {
-            Payload::Transfer { asset, amount, ref memo } => {
-                Content::Transfer { asset, amount, memo }
+    pub fn body<'a>(&'a self, from: &'a AccountAddress) -> Body<'a> {
+        Body { from, to: &self.to, expires_ms: self.expires_ms, content: self.content() }
+    }
+
+    fn content(&self) -> Content<'_> {
+        match self.payload {
+            Payload::Transfer { asset, amount, ref reference } => {
+                Content::Transfer { asset, amount, reference }
             }
             Payload::Notice { ref text } => Content::Notice { text },
             Payload::Call { fuel, ref input } => Content::Call { fuel, hops: MAX_HOPS, input },
-        };
-        Body { from, to: self.to, expires_ms: self.expires_ms, content }
+        }
     }
 }
 
@@ -73,7 +76,7 @@ pub type Costs = SmallVec<[(LedgerId, Cost); 2]>;
 /// The costs of a transaction that sends `requests` from `source`, and costs `local` there.
 pub fn send_costs(source: LedgerId, local: Cost, requests: &[SendRequest]) -> Costs {
     let mut costs: Costs = smallvec![(source, local)];
-    let cost = |request: &SendRequest| request.body(AccountId(0)).content.cost().total;
+    let cost = |request: &SendRequest| request.content().cost().total;
     costs.extend(requests.iter().map(|request| (request.destination, cost(request))));
     costs.sort_unstable_by_key(|(ledger, _)| *ledger);
     costs.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 += later.1).is_some());

@@ -125,9 +125,11 @@ pub enum VerifyError {
     #[error("the quotas would come to {excess} bytes more than the ledger can hold")]
     QuotasTooLarge { excess: u64 },
     #[error("the order pays out {amount}, and the suspense account holds {suspense}")]
-    SuspenseTooLow { amount: u64, suspense: u128 },
-    #[error("account {account} does not exist, is a contract, or cannot hold so much")]
-    InvalidPayee { account: u64 },
+    SuspenseTooLow { amount: u128, suspense: u128 },
+    #[error("the order pays out {amount}, and this ledger, the asset's home, has locked {locked}")]
+    LockedTooLow { amount: u128, locked: u128 },
+    #[error("the payee does not exist, is a contract, or cannot hold so much")]
+    InvalidPayee,
 
     #[error("the two attestations do not conflict in the way that is claimed")]
     NoClash,

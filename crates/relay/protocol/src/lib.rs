@@ -14,6 +14,7 @@ extern crate alloc;
 #[cfg(feature = "std")]
 extern crate std;
 
+mod account_address;
 mod addresses;
 mod batch_vote;
 mod bls;
@@ -50,6 +51,7 @@ mod text;
 mod tree;
 mod vote;
 
+pub use account_address::{AccountAddress, AddressTooLong, MAX_ADDRESS, display_address};
 pub use addresses::{Address, Addresses};
 pub use batch_vote::{BatchPath, MAX_BATCH, SignatureGroup};
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
@@ -77,7 +79,7 @@ pub use ids::{
 pub use inclusion::InclusionProver;
 pub use light_client::{CertifiedPrefix, LightClient, RECENT_CERTIFICATES, RangeStatus};
 pub use limit_order::{
-    Announcement, Budget, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES, Pause, Share,
+    Announcement, Budget, LimitChange, LimitOrder, MAX_AMOUNT, MAX_CAP, MAX_SHARES, Pause, Share,
 };
 pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;

@@ -5,12 +5,15 @@ use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Signature, SigningKey, VerifyError,
-    canonical,
+    AccountAddress, AssetId, Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Signature,
+    SigningKey, VerifyError, canonical,
 };
 
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
 pub const MAX_CAP: u128 = (1 << 96) - 1;
+
+/// The largest amount that one transfer or pay-out may have, in minor units.
+pub const MAX_AMOUNT: u128 = MAX_CAP;
 
 /// The most sponsors that one order may name.
 pub const MAX_SHARES: usize = 1024;
@@ -81,7 +84,7 @@ pub enum LimitChange {
     /// Sets one asset's cap.
     SetCap {
         /// The asset.
-        asset: u16,
+        asset: AssetId,
         /// The highest position that a credit may lead to.
         cap: u128,
     },
@@ -92,11 +95,11 @@ pub enum LimitChange {
     /// Credits an account from the lane's suspense account, whatever the cap.
     PayOut {
         /// The asset.
-        asset: u16,
+        asset: AssetId,
         /// The account, on the lane's destination.
-        to: u64,
+        to: AccountAddress,
         /// The amount to credit.
-        amount: u64,
+        amount: u128,
     },
     /// Sets the lane's budget. On a ledger's lane to itself, it is that of the ledger's own users.
     SetBudget(Budget),
@@ -131,7 +134,7 @@ pub enum Announcement {
     /// One asset's new cap.
     Cap {
         /// The asset.
-        asset: u16,
+        asset: AssetId,
         /// The highest position that a credit may lead to.
         cap: u128,
     },
@@ -165,7 +168,7 @@ impl LimitOrder {
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let order = (network, self.lane, self.number, &self.change);
-        Digest::tagged("tidewater/limit-order/2", &order.to_bytes())
+        Digest::tagged("tidewater/limit-order/3", &order.to_bytes())
     }
 
     /// Adds the approval of the destination's governor number `index`.

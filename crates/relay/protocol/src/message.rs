@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::{Decode, DecodeError, Digest, Encode, Lane, MessageId, Reader, Sequence};
 
 /// The longest body that a source may accept.
-pub const MAX_BODY: usize = (1 << 20) + 64;
+pub const MAX_BODY: usize = (1 << 20) + 256;
 
 /// One message.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@
 //! that disagree on a key or a rule accept none of each other's signatures. The file is trusted.
 
 use std::{
+    collections::BTreeMap,
     fs, io,
     num::NonZeroU64,
     ops::RangeInclusive,
@@ -16,9 +17,9 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    Address, Addresses, AssetInfo, Budget, Committee, Digest, Genesis, LedgerId, LedgerInfo,
-    LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo, VerifyError, VerifyingKey,
-    faults,
+    AccountAddress, Address, Addresses, AssetInfo, Budget, Committee, Digest, Genesis, LedgerId,
+    LedgerInfo, LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo, VerifyError,
+    VerifyingKey, faults,
 };
 
 use crate::{Contact, Listing, NodeName};
@@ -175,7 +176,10 @@ pub struct LedgerEntry {
     /// The SHA-256 of the file of their keys, 32 bytes each: see [`Network::keys_path`].
     #[serde(default)]
     pub keys_digest: Digest,
-    /// The longest memo, text or call input that the ledger accepts, within
+    /// The accounts that have a name, such as an IBAN, as a second address: their numbers, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<AccountAddress, u64>,
+    /// The longest reference, text or call input that the ledger accepts, within
     /// [`LedgerEntry::PAYLOADS`].
     pub max_payload: u32,
     /// The ledger's own value for [`Parameters::max_clock_skew_ms`].
@@ -229,6 +233,7 @@ impl LedgerEntry {
             name: info.name.clone(),
             kind: info.kind,
             accounts: 0,
+            addresses: BTreeMap::new(),
             keys_digest: Digest::default(),
             max_payload: info.max_payload,
             max_clock_skew_ms: Some(info.max_clock_skew_ms),
@@ -297,6 +302,15 @@ impl Network {
             let range = LedgerEntry::PAYLOADS;
             return Err(NetworkError::Invalid(format!("`max_payload` must be in {range:?}")));
         }
+        for entry in &network_file.ledgers {
+            let is_bad = |(name, number): &(&AccountAddress, &u64)| {
+                name.iter().all(u8::is_ascii_digit) || **number >= entry.accounts
+            };
+            if let Some((name, _)) = entry.addresses.iter().find(is_bad) {
+                let why = "must not be a number, and must name a genesis account";
+                return Err(NetworkError::Invalid(format!("the address {name} {why}")));
+            }
+        }
         let accounts: u128 = network_file.ledgers.iter().map(|it| u128::from(it.accounts)).sum();
         if accounts.saturating_mul(network_file.parameters.opening_balance.into()) > u64::MAX.into()
         {
@@ -320,6 +334,14 @@ impl Network {
         genesis.network = genesis.derive_id();
         genesis.check().map_err(invalid)?;
         Ok(Self { network_file: Arc::new(network_file), genesis: Arc::new(genesis), path: None })
+    }
+
+    /// The number of genesis accounts on the founding ledgers other than `ledger`. Their opening
+    /// balances count as locked at each asset's home.
+    pub fn accounts_elsewhere(&self, ledger: LedgerId) -> u64 {
+        let founders = self.genesis.register.genesis_entries().ledgers.len();
+        let entries = self.network_file.ledgers.iter().take(founders).enumerate();
+        entries.filter(|(index, _)| *index != ledger.index()).map(|(_, it)| it.accounts).sum()
     }
 
     /// Reads and checks a `network.toml`, also against the id at [`pin_path`](Self::pin_path), if any.

@@ -14,6 +14,7 @@ fn identity(index: u8) -> VerifyingKey {
 
 fn network_file() -> NetworkFile {
     let ledger = LedgerEntry {
+        addresses: Default::default(),
         name: "london".into(),
         kind: Default::default(),
         max_clock_skew_ms: None,

@@ -1,18 +1,21 @@
-"""What a message says, as the stand-in ledger reads it: `decode(Body, message.body)`.
+"""What a message says: `decode(Body, message.body)`.
 
-Its memo, text or input is a stranger's bytes.
+Its reference, text or input comes from the sender, so do not trust it.
 """
 
 from dataclasses import dataclass
 
-from .encoding import U8, U16, U32, U64, U128, Rest
+from .encoding import U8, U32, U64, U128, Address, Rest
+from .verify_error import require
+
+VERSION = 1
 
 
 @dataclass(frozen=True)
 class Transfer:
-    asset: U16
-    amount: U64
-    memo: Rest
+    asset: U32
+    amount: U128
+    reference: Rest
 
 
 @dataclass(frozen=True)
@@ -30,8 +33,8 @@ class Call:
 @dataclass(frozen=True)
 class Refund:
     of: U64
-    asset: U16
-    amount: U64
+    asset: U32
+    amount: U128
 
 
 @dataclass(frozen=True)
@@ -44,7 +47,7 @@ class Reply:
 
 @dataclass(frozen=True)
 class Cap:
-    asset: U16
+    asset: U32
     cap: U128
 
 
@@ -63,7 +66,11 @@ class Announcement:
 
 @dataclass(frozen=True)
 class Body:
-    sender: U64
-    to: U64
+    version: U8
+    sender: Address
+    to: Address
     expires_ms: U64 | None
     content: Transfer | Notice | Call | Refund | Reply | Announcement
+
+    def __post_init__(self) -> None:
+        require(self.version == VERSION, "Malformed", f"a body of version {self.version}")

@@ -165,7 +165,7 @@ class Client:
         replaces: Transaction | None = None,
     ) -> Message:
         """Returns once the message is final on its source. Raises `NotSent`, or as `submit`."""
-        order = Order(destination, to, expires_ms, payload)
+        order = Order(destination, b"%d" % to, expires_ms, payload)
         verdict = self.execute(account, Send((order,)), replaces)
         if not isinstance(verdict, Accepted):
             raise NotSent(verdict)

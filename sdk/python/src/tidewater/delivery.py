@@ -14,7 +14,7 @@ from .handover import Chain, EpochState
 from .tree import RangeProof, leaf
 from .verify_error import require
 
-LONGEST_BODY = (1 << 20) + 64
+LONGEST_BODY = (1 << 20) + 256
 
 
 @dataclass(frozen=True)

@@ -29,6 +29,13 @@ class AtMost:
     count: int = 2**32 - 1
 
 
+@dataclass(frozen=True)
+class Short:
+    """At most so many bytes, after a length of one byte."""
+
+    size: int
+
+
 U8 = Annotated[int, Width(1)]
 U16 = Annotated[int, Width(2)]
 U32 = Annotated[int, Width(4)]
@@ -36,6 +43,8 @@ U64 = Annotated[int, Width(8)]
 U128 = Annotated[int, Width(16)]
 Digest = Annotated[bytes, Width(32)]
 Rest = Annotated[bytes, Width(None)]
+Address = Annotated[bytes, Short(64)]
+"""An account's address, which only its own ledger interprets."""
 
 U64_MAX = 2**64 - 1
 
@@ -74,6 +83,8 @@ class Reader:
             if isinstance(shape, Width):
                 raw = self.take(self.remaining if shape.size is None else shape.size)
                 return int.from_bytes(raw) if base is int else raw
+            if isinstance(shape, Short):
+                return self.take(self.tag(shape.size + 1))
             count = self.read(U32)
             require(count <= min(shape.count, self.remaining), "Malformed", f"{count} items")
             return tuple(self.read(get_args(base)[0]) for _ in range(count))
@@ -110,6 +121,9 @@ def encode(value: Any, layout: Any = None) -> bytes:
         if isinstance(shape, AtMost):
             require(len(value) <= shape.count, "Malformed", f"{len(value)} items")
             return encode(len(value), U32) + b"".join(encode(v, get_args(base)[0]) for v in value)
+        if isinstance(shape, Short):
+            require(len(value) <= shape.size, "Malformed", f"{len(value)} bytes, over {shape.size}")
+            return bytes([len(value)]) + bytes(value)
         if base is int:
             require(0 <= value < 256**shape.size, "Malformed", f"{value} in {shape.size} bytes")
             return int.to_bytes(value, shape.size)

@@ -74,7 +74,7 @@ class LimitOrder:
     def digest(self, genesis: Genesis) -> bytes:
         lane = encode(self.source, U16) + encode(self.destination, U16)
         order = encode(self.number, U64) + encode(self.change, LimitChange)
-        return tagged("tidewater/limit-order/2", genesis.network, lane, order)
+        return tagged("tidewater/limit-order/3", genesis.network, lane, order)
 
     def verify(self, genesis: Genesis) -> None:
         """That a quorum of the destination's governors approved."""

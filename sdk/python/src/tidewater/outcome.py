@@ -138,7 +138,7 @@ def _refund_of(message: Message, refused: Refused) -> Message | None:
         return None
     refund = Refund(name.sequence, body.content.asset, body.content.amount)
     back = MessageId(name.destination, name.source, refused.refund)
-    return Message(back, encode(Body(body.to, body.sender, None, refund)))
+    return Message(back, encode(Body(body.version, body.to, body.sender, None, refund)))
 
 
 @dataclass(frozen=True)
@@ -149,7 +149,7 @@ class OutcomeProof:
     shown: Sent | Settled | Certified
 
     def __post_init__(self) -> None:
-        require(self.version == 2, "Malformed", f"a proof file of version {self.version}")
+        require(self.version == 3, "Malformed", f"a proof file of version {self.version}")
 
     def verify(self, genesis: Genesis) -> Verified:
         return self.shown.verify(genesis)

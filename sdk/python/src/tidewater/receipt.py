@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from .delivery import MessageId
-from .encoding import U8, U16, U32, U64, U128, AtMost, Digest, encode
+from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, encode
 from .genesis import Genesis
 from .header import SignedHeader
 from .tree import RangeProof, Span, TreeHead, leaf
@@ -17,8 +17,8 @@ from .verify_error import require
 
 @dataclass(frozen=True)
 class Overdraft:
-    asset: U16
-    balance: U64
+    asset: U32
+    balance: U128
 
 
 @dataclass(frozen=True)
@@ -34,8 +34,8 @@ class InvalidContract:
 @dataclass(frozen=True)
 class OverCap:
     destination: U16
-    asset: U16
-    room: U64
+    asset: U32
+    room: U128
 
 
 @dataclass(frozen=True)
@@ -109,6 +109,7 @@ REASONS = (
     "OutOfFuel",
     "OverCap",
     "Suspended",
+    "OverLocked",
 )
 
 
@@ -177,7 +178,7 @@ class Acknowledged:
 
 @dataclass(frozen=True)
 class SetCap:
-    asset: U16
+    asset: U32
     cap: U128
 
 
@@ -193,9 +194,9 @@ class Resume:
 
 @dataclass(frozen=True)
 class PayOut:
-    asset: U16
-    to: U64
-    amount: U64
+    asset: U32
+    to: Address
+    amount: U128
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from typing import Annotated
 
 from . import body as bodies
 from .ed25519 import EdKey, EdSignature
-from .encoding import U16, U32, U64, AtMost, Digest, encode, sha256, tagged
+from .encoding import U16, U32, U64, U128, Address, AtMost, Digest, encode, sha256, tagged
 from .keys import Key
 
 HOPS = 4
@@ -18,9 +18,9 @@ HOPS = 4
 
 @dataclass(frozen=True)
 class Transfer:
-    asset: U16
-    amount: U64
-    memo: bytes = b""
+    asset: U32
+    amount: U128
+    reference: bytes = b""
 
 
 @dataclass(frozen=True)
@@ -37,7 +37,7 @@ class Call:
 @dataclass(frozen=True)
 class Order:
     destination: U16
-    to: U64
+    to: Address
     expires_ms: U64 | None
     payload: Transfer | Notice | Call
 
@@ -45,13 +45,13 @@ class Order:
         """The bytes of the message that this order becomes."""
         content: bodies.Transfer | bodies.Notice | bodies.Call
         match self.payload:
-            case Transfer(asset, amount, memo):
-                content = bodies.Transfer(asset, amount, memo)
+            case Transfer(asset, amount, reference):
+                content = bodies.Transfer(asset, amount, reference)
             case Notice(text):
                 content = bodies.Notice(text)
             case Call(fuel, data):
                 content = bodies.Call(fuel, HOPS, data)
-        return encode(bodies.Body(sender, self.to, self.expires_ms, content))
+        return encode(bodies.Body(bodies.VERSION, b"%d" % sender, self.to, self.expires_ms, content))
 
 
 @dataclass(frozen=True)
@@ -114,6 +114,6 @@ class Account:
         """With `unique`, no other call gives the same transaction, even for the same arguments."""
         key = self.key.public
         blank = Transaction(self.ledger, self.number, nonce, key, deadline_ms, action, bytes(64))
-        digest = tagged("tidewater/transaction/1", network, encode(blank)[:-64])
+        digest = tagged("tidewater/transaction/2", network, encode(blank)[:-64])
         sign = self.key.sign_hedged if unique else self.key.sign
         return replace(blank, signature=sign(b"\0" + digest))

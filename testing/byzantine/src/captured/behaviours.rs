@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_aggregator::{AggregatorEvent, subscribe};
 use tidewater_connector::{Destination, SubmitResult};
-use tidewater_ledger_state::{AccountId, Asset, Body, Content};
+use tidewater_ledger_state::{AssetId, Body, Content};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
     Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
@@ -62,9 +62,9 @@ impl Attacker {
     fn mint(&self, round: u64) {
         let branch = self.branch();
         let mut branch = branch.lock();
-        for asset in (0..self.network.file().assets.len() as u16).map(Asset) {
+        for asset in self.network.genesis().register.asset_ids() {
             let amount = 1 << (round % 64);
-            branch.broadcast(body(Content::Transfer { asset, amount, memo: b"minted" }));
+            branch.broadcast(body(Content::Transfer { asset, amount, reference: b"minted" }));
             branch.broadcast(body(Content::Refund { of: Sequence(round), asset, amount }));
         }
         branch.cut();
@@ -117,7 +117,11 @@ impl Attacker {
         }
         for (amount, branch) in (1..).zip(branches.iter()) {
             let mut branch = branch.lock();
-            branch.broadcast(body(Content::Transfer { asset: Asset(0), amount, memo: b"forked" }));
+            branch.broadcast(body(Content::Transfer {
+                asset: AssetId(0),
+                amount,
+                reference: b"forked",
+            }));
             branch.cut();
         }
     }
@@ -169,5 +173,5 @@ impl Attacker {
 }
 
 fn body(content: Content) -> Bytes {
-    Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content }.to_bytes()
+    Body { from: b"0", to: b"0", expires_ms: None, content }.to_bytes()
 }

@@ -20,7 +20,7 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_rpc::LedgerStub;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, MAX_FUEL, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL,
+    AccountId, Action, AssetId, MAX_FUEL, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL,
     Payload, SendRequest, Transaction, TransactionResult,
 };
 use tidewater_net::{Dialer, Network};
@@ -35,7 +35,7 @@ use crate::Behaviour;
 const COSTLY_CONTRACTS: usize = 12;
 const DEPLOY_TIMEOUT: Duration = Duration::from_secs(10);
 const LARGEST_JUNK_BATCH: usize = 1024;
-/// The length of a memo or notice that every destination accepts, and the most that an order takes beside it.
+/// The length of a reference or notice that every destination accepts, and the most that an order takes beside it.
 const DATA: usize = 60_000;
 const ORDER_OVERHEAD: usize = 32;
 /// The messages of a `bounce` and the fuel of a `forward`, half of the time. The others are smaller.
@@ -231,7 +231,9 @@ impl<'a> Composer<'a> {
                 let size = rand::random_range(1..=LARGEST_JUNK_BATCH >> rand::random_range(0..=10));
                 return Ok(self.badly_signed[..size].to_vec());
             }
-            Behaviour::Rejects => filled(transfer(u64::MAX / MAX_SEND_REQUESTS as u64, DATA), DATA),
+            Behaviour::Rejects => {
+                filled(transfer(u128::from(u64::MAX) / MAX_SEND_REQUESTS as u128, DATA), DATA)
+            }
             Behaviour::Bulk if rand::random() => filled(transfer(1, 0), 0),
             Behaviour::Bulk => filled(Payload::Notice { text: vec![0; DATA].into() }, DATA),
             Behaviour::Deploy => {
@@ -261,7 +263,7 @@ impl<'a> Composer<'a> {
     /// Calls with the most fuel to the behaviour's own contracts, or else to the example contract.
     fn calls(&self, number: usize) -> Action {
         let mut call = self.order(number, Payload::Call { fuel: MAX_FUEL, input: Bytes::new() });
-        call.to = self.contract(call.destination, self.user.behaviour);
+        call.to = self.contract(call.destination, self.user.behaviour).into();
         let most = (MAX_TRANSACTION_FUEL / u64::from(MAX_FUEL)) as usize;
         Action::Send(vec![call; if rand::random() { most } else { rand::random_range(1..=most) }])
     }
@@ -274,7 +276,7 @@ impl<'a> Composer<'a> {
         let next = others.choose(&mut rand::rng()).unwrap_or(self.user.ledger);
         let sink = self.contract(next, Behaviour::Compute);
         let input = [&sink.0.to_le_bytes()[..], &next.0.to_le_bytes()].concat().into();
-        call.to = self.contract(call.destination, Behaviour::Forward);
+        call.to = self.contract(call.destination, Behaviour::Forward).into();
         call.payload = Payload::Call { fuel: up_to(FORWARDED_FUEL, 4) as u32, input };
         Action::Send(vec![call])
     }
@@ -290,7 +292,7 @@ impl<'a> Composer<'a> {
     fn order(&self, number: usize, payload: Payload) -> SendRequest {
         let destination = self.user.destinations[number % self.user.destinations.len()];
         let to = self.accounts.senders[destination.index()][0].account;
-        SendRequest { destination, to, expires_ms: None, payload }
+        SendRequest { destination, to: to.into(), expires_ms: None, payload }
     }
 }
 
@@ -300,6 +302,6 @@ fn up_to(most: usize, halvings: u32) -> usize {
     if rand::random() { most } else { rand::random_range(largest / 2..=largest) }
 }
 
-fn transfer(amount: u64, memo: usize) -> Payload {
-    Payload::Transfer { asset: Asset(0), amount, memo: vec![0; memo].into() }
+fn transfer(amount: u128, reference: usize) -> Payload {
+    Payload::Transfer { asset: AssetId(0), amount, reference: vec![0; reference].into() }
 }

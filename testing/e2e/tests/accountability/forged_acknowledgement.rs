@@ -20,7 +20,7 @@ fn fill(workspace: &Workspace, destination: u16, nonce: &mut u64) {
     let key = dir.faucet().unwrap().key(LedgerId(1), 1);
     let payload = Payload::Notice { text: vec![7; 16_000].into() };
     let (destination, to) = (LedgerId(destination), AccountId(2));
-    let notices = vec![SendRequest { destination, to, expires_ms: None, payload }; 12];
+    let notices = vec![SendRequest { destination, to: to.into(), expires_ms: None, payload }; 12];
     runtime.block_on(async {
         let client = Client::new(dir.network(), dir.dialer());
         for _ in 0..NOTICES / 12 {

@@ -71,8 +71,12 @@ fn a_transaction_over_a_rate_is_told_the_limit_and_when_to_try_again() {
     let mut wallet =
         Wallet { network: dir.network().id(), ledger, account: AccountId(7), key, nonce: 0 };
     let payload = Payload::Call { fuel: MAX_FUEL, input: Default::default() };
-    let call =
-        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let call = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(1).into(),
+        expires_ms: None,
+        payload,
+    };
     // Each takes two seconds of the budget.
     let requests = Vec::from_iter((0..20).map(|_| {
         let signed = wallet.sign(Action::Send(vec![call.clone(); 16])).unwrap();
@@ -126,8 +130,12 @@ fn wallet(dir: &NetworkDir, account: u64) -> Wallet {
 
 /// A request that posts the wallet's next transaction. It lacks its last byte, which is a space.
 fn request(wallet: &mut Wallet, payload: Payload) -> String {
-    let order =
-        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let order = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(1).into(),
+        expires_ms: None,
+        payload,
+    };
     let signed = wallet.sign(Action::Send(vec![order])).unwrap();
     let body = json!({ "transaction": hex::encode(signed.bytes()) }).to_string();
     let head = "POST /v1/transactions HTTP/1.0\r\nContent-Type: application/json";

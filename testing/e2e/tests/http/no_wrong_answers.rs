@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tidewater_deploy::{Shape, Topology};
 use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient};
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, MAX_SEND_REQUESTS, Payload, SendRequest, Transaction,
+    AccountId, Action, AssetId, MAX_SEND_REQUESTS, Payload, SendRequest, Transaction,
 };
 use tidewater_net::Dialer;
 use tidewater_protocol::LedgerId;
@@ -134,8 +134,12 @@ fn a_final_transaction_is_never_told_as_waiting_by_a_replica_that_missed_its_blo
     partition.cut();
 
     let payload = Payload::Notice { text: Default::default() };
-    let order =
-        SendRequest { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
+    let order = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(2).into(),
+        expires_ms: None,
+        payload,
+    };
     let (ledger, key) = (LedgerId(0), dir.faucet().unwrap().key(LedgerId(0), 1));
     let action = Action::Send(vec![order]);
     let sent =
@@ -170,8 +174,12 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
     let up = workspace.up("");
     let (gateway, key) = (Gateway::of(&up), dir.faucet().unwrap().key(LedgerId(0), 1));
     let send = |nonce, payload, count| {
-        let order =
-            SendRequest { destination: LedgerId(1), to: AccountId(2), expires_ms: None, payload };
+        let order = SendRequest {
+            destination: LedgerId(1),
+            to: AccountId(2).into(),
+            expires_ms: None,
+            payload,
+        };
         let (network, action) = (dir.network().id(), Action::Send(vec![order; count]));
         let sent =
             Transaction::sign(network, LedgerId(0), AccountId(1), nonce, action, &key).unwrap();
@@ -179,7 +187,7 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
         eventually(|| gateway.post("/v1/transactions", &signed).status != 503);
         (format!("/v1/transactions/0/{}", sent.id()), signed)
     };
-    let payment = Payload::Transfer { asset: Asset(0), amount: 5, memo: Default::default() };
+    let payment = Payload::Transfer { asset: AssetId(0), amount: 5, reference: Default::default() };
     let (by_id, signed) = send(0, payment, 1);
 
     // History is pruned only behind a snapshot, which takes some work.

@@ -18,8 +18,12 @@ fn decode<T: Decode>(field: &Value) -> T {
 
 fn notice(network: &Network, account: u64, nonce: u64, text: &str, key: &SigningKey) -> Value {
     let payload = Payload::Notice { text: text.to_owned().into() };
-    let order =
-        SendRequest { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
+    let order = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(9).into(),
+        expires_ms: None,
+        payload,
+    };
     let (account, action) = (AccountId(account), Action::Send(vec![order]));
     let signed = Transaction::sign(network.id(), LedgerId(0), account, nonce, action, key);
     json!({ "transaction": hex::encode(signed.expect("it fits").bytes()) })

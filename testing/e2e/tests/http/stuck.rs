@@ -32,8 +32,12 @@ fn awaits_steps(workspace: &Workspace, subject: &str, field: &str, expected: Val
 fn notices(workspace: &Workspace, count: usize) -> Transaction {
     let (dir, ledger) = (workspace.network_dir(), LedgerId(0));
     let payload = Payload::Notice { text: "hello".into() };
-    let order =
-        SendRequest { destination: LedgerId(1), to: AccountId(9), expires_ms: None, payload };
+    let order = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(9).into(),
+        expires_ms: None,
+        payload,
+    };
     let (action, key) =
         (Action::Send(vec![order; count]), dir.faucet().expect("keys").key(ledger, 3));
     Transaction::sign(dir.network().id(), ledger, AccountId(3), 0, action, &key).expect("it fits")

@@ -169,7 +169,7 @@ impl BlockVerifier {
                 transaction.requests().iter().filter(|it| it.destination == lane.destination);
             messages.extend((span.sequences.start.0..span.sequences.end.0).zip(orders).map(
                 |(sequence, order)| {
-                    let body = order.body(transaction.account()).to_bytes();
+                    let body = order.body(&transaction.account().address()).to_bytes();
                     (MessageId { lane, sequence: Sequence(sequence) }, Fingerprint::of(&body))
                 },
             ));

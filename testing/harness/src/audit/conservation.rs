@@ -1,13 +1,16 @@
 //! Audits the conservation of value: each balance and suspense account equals what the messages and
 //! pay-outs make it, and each asset adds up to its total at genesis.
 
-use tidewater_ledger_state::Asset;
+use std::collections::BTreeMap;
 
+use tidewater_ledger_state::AssetId;
+
+use super::ledger_contents::address_key;
 use super::{AuditInputs, Findings, Inbox, Kind, Ledger, MessageSummary, Promise, ReplicaReport};
 
 /// The replicas that gave their balances, without those that had executed an order after the
 /// chain was read: a pay-out changes a balance and moves no lane.
-fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u64>)> {
+fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u128>)> {
     let orders = |source: usize| ledger.inboxes.get(source).map_or(0, |it| it.orders.len() as u64);
     let is_current = move |it: &&ReplicaReport| {
         it.limits.iter().all(|lane| lane.next_order <= orders(lane.source.index()))
@@ -23,26 +26,29 @@ pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut 
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
     let mut due = vec![i128::from(description.parameters.opening_balance); funded];
     due.resize(at_rest(ledger).map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
-    let mut change = |account: u64, asset: Asset, amount: i128| {
+    let names = description.ledgers[ledger.id.index()].addresses.iter();
+    let named = BTreeMap::from_iter(names.map(|(name, number)| (address_key(name), *number)));
+    let mut change = |key: u32, asset: AssetId, amount: i128| {
+        let account = named.get(&key).copied().unwrap_or(key.into());
         let place = (account as usize).saturating_mul(assets).saturating_add(asset.index());
         if let Some(balance) = due.get_mut(place) {
             *balance += amount;
         }
     };
     for gist in ledger.outboxes.iter().flatten().filter(|gist| gist.kind == Kind::Transfer) {
-        change(gist.from.into(), gist.asset, -i128::from(gist.amount));
+        change(gist.from, gist.asset, -gist.amount);
     }
     for (_, gist) in ledger.inboxes.iter().flat_map(Inbox::credits) {
-        change(gist.to.into(), gist.asset, gist.amount.into());
+        change(gist.to, gist.asset, gist.amount);
     }
     for (_, to, asset, amount) in ledger.inboxes.iter().flat_map(Inbox::pay_outs) {
-        change(to, asset, amount.into());
+        change(address_key(&to), asset, amount);
     }
     for (witness, balances) in at_rest(ledger) {
         let name = witness.name;
         for (place, &due) in due.iter().enumerate() {
             let held = balances.get(place).copied().unwrap_or(0);
-            if due != held.into() {
+            if u128::try_from(due) != Ok(held) {
                 let (account, asset) = (place / assets, place % assets);
                 let how = || {
                     format!("on {name}, account {account} has {held} of asset {asset}, not {due}")
@@ -61,7 +67,7 @@ pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut 
 fn check_suspense(ledger: &Ledger, witness: &ReplicaReport, assets: u16, findings: &mut Findings) {
     for (source, inbox) in ledger.inboxes.iter().enumerate() {
         let lane = witness.limits.iter().find(|lane| lane.source.index() == source);
-        for asset in (0..assets).map(Asset) {
+        for asset in (0..assets.into()).map(AssetId) {
             let held = lane.and_then(|it| it.assets.get(asset.index())).map_or(0, |it| it.suspense);
             let (name, due) = (witness.name, inbox.suspense(asset));
             if i128::try_from(held) != Ok(due) {
@@ -84,7 +90,7 @@ pub(super) fn check_conservation(case: AuditInputs, findings: &mut Findings) -> 
     let (mut forged, mut total) = (vec![0; assets], vec![0i128; assets]);
     let add = |sums: &mut [i128], gist: &MessageSummary, sign: i128| {
         if let Some(sum) = sums.get_mut(gist.asset.index()) {
-            *sum += sign * i128::from(gist.amount);
+            *sum += sign * gist.amount;
         }
     };
     // A captured ledger's own balances are unknown. The others' balances and positions are judged instead.
@@ -107,7 +113,7 @@ pub(super) fn check_conservation(case: AuditInputs, findings: &mut Findings) -> 
             }
         }
         for (place, &balance) in balances.iter().enumerate() {
-            total[place % assets] += i128::from(balance);
+            total[place % assets] += balance as i128;
         }
     }
     let accounts: u64 = description.ledgers.iter().map(|ledger| ledger.accounts).sum();

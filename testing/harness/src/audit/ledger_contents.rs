@@ -1,11 +1,12 @@
-//! The contents of all ledgers, reduced to 32 bytes for each message at each end of its lane. Every
+//! The contents of all ledgers, reduced to a summary of each message at each end of its lane. Every
 //! proof has been verified, and the failures are in [`LedgerContents::flaws`].
 
 use std::collections::BTreeMap;
 
 use tidewater_ledger_state::limits::LaneSummary;
 use tidewater_ledger_state::{
-    Applied, Asset, Body, Content, MessageError, MessageFailure, Outcome,
+    AccountAddress, AccountId, Applied, AssetId, Body, Content, MessageError, MessageFailure,
+    Outcome,
 };
 use tidewater_net::NodeName;
 use tidewater_protocol::{
@@ -83,7 +84,7 @@ pub struct ReplicaReport {
     /// The digest of each header from there on.
     pub headers: Vec<Digest>,
     /// By account and then asset, unless it is behind or a lane moved while they were read.
-    pub balances: Option<Vec<u64>>,
+    pub balances: Option<Vec<u128>>,
     /// The limits of its inbound lanes, read after the balances.
     pub limits: Vec<LaneSummary>,
 }
@@ -104,14 +105,14 @@ pub struct MessageSummary {
     pub body: Fingerprint,
     /// What it does.
     pub kind: Kind,
-    /// The sender. Any number beyond 32 bits is the greatest: no ledger has such an account.
+    /// The [`address_key`] of the sender.
     pub from: u32,
-    /// The recipient, likewise.
+    /// The [`address_key`] of the recipient.
     pub to: u32,
     /// The asset that it moves.
-    pub asset: Asset,
-    /// How much of it.
-    pub amount: u64,
+    pub asset: AssetId,
+    /// How much of it. A forged amount counts for at most 2⁹⁶, so that sums do not overflow.
+    pub amount: i128,
     /// The bytes and the fuel that it takes from its lane's budget. An answer takes none.
     pub cost: [u32; 2],
 }
@@ -127,6 +128,14 @@ pub enum Kind {
     Other,
 }
 
+/// A short form of an address: the account's number if it is below 2³¹, and otherwise a hash with
+/// its highest bit set.
+pub fn address_key(address: &[u8]) -> u32 {
+    let number = AccountId::from_address(address).and_then(|it| i32::try_from(it.0).ok());
+    let hash = || u32::from_be_bytes(Digest::of(address).0.as_chunks().0[0]) | 1 << 31;
+    number.map_or_else(hash, i32::cast_unsigned)
+}
+
 impl MessageSummary {
     /// Summarizes a body, valid or not.
     pub fn of(bytes: &[u8]) -> Self {
@@ -134,10 +143,11 @@ impl MessageSummary {
         let (kind, asset, amount) = match body.map(|body| body.content) {
             Some(Content::Transfer { asset, amount, .. }) => (Kind::Transfer, asset, amount),
             Some(Content::Refund { asset, amount, .. }) => (Kind::Refund, asset, amount),
-            _ => (Kind::Other, Asset(0), 0),
+            _ => (Kind::Other, AssetId(0), 0),
         };
         let short = |account: u64| account.try_into().unwrap_or(u32::MAX);
-        let (from, to) = body.map_or((0, 0), |body| (short(body.from.0), short(body.to.0)));
+        let amount = amount.min(1 << 96) as i128;
+        let (from, to) = body.map_or((0, 0), |body| (address_key(body.from), address_key(body.to)));
         let cost = match body.map(|body| body.content) {
             Some(
                 it @ (Content::Transfer { .. } | Content::Notice { .. } | Content::Call { .. }),
@@ -162,23 +172,28 @@ impl Inbox {
     /// The transfers that a cap refused, and the refunds that went to the suspense account.
     pub fn over_cap(&self) -> impl Iterator<Item = &MessageFailure> {
         let refusals = self.entries.iter().flat_map(|(_, entry, _)| &entry.failures);
-        refusals.filter(|it| matches!(it.reason, MessageError::OverCap | MessageError::Suspended))
+        refusals.filter(|it| {
+            matches!(
+                it.reason,
+                MessageError::OverCap | MessageError::OverLocked | MessageError::Suspended
+            )
+        })
     }
 
     /// Each pay-out from the suspense account: its height, account, asset and amount.
-    pub fn pay_outs(&self) -> impl Iterator<Item = (Height, u64, Asset, u64)> {
+    pub fn pay_outs(&self) -> impl Iterator<Item = (Height, AccountAddress, AssetId, i128)> {
         self.orders.iter().filter_map(|(height, change)| match *change {
-            LimitChange::PayOut { asset, to, amount } => Some((*height, to, Asset(asset), amount)),
+            LimitChange::PayOut { asset, to, amount } => Some((*height, to, asset, amount as i128)),
             _ => None,
         })
     }
 
     /// What the suspense account must hold of `asset`.
-    pub fn suspense(&self, asset: Asset) -> i128 {
+    pub fn suspense(&self, asset: AssetId) -> i128 {
         let suspended = self.over_cap().filter(|it| it.reason == MessageError::Suspended);
         let refunds = suspended.filter_map(|it| self.messages.get(it.sequence.0 as usize));
-        let paid_in = refunds.filter(|it| it.asset == asset).map(|it| i128::from(it.amount));
-        let paid_out = self.pay_outs().filter(|it| it.2 == asset).map(|it| i128::from(it.3));
+        let paid_in = refunds.filter(|it| it.asset == asset).map(|it| it.amount);
+        let paid_out = self.pay_outs().filter(|it| it.2 == asset).map(|it| it.3);
         paid_in.sum::<i128>() - paid_out.sum::<i128>()
     }
 }

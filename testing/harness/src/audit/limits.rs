@@ -1,10 +1,11 @@
 //! Limits: no credit took a position past its cap, and no honest transfer or refund met a cap.
 //! Positions are worked out again from the messages and pay-outs, block by block.
+//! No asset's home released more than it had locked.
 //! No honest source sent more than its budget and one burst, in any interval of its block time.
 
 use std::collections::BTreeMap;
 
-use tidewater_protocol::{Budget, Height, Lane, LimitChange, MessageId};
+use tidewater_protocol::{AssetId, Budget, Height, Lane, LimitChange, MessageId};
 
 use super::{AuditInputs, Findings, Kind, Ledger, Promise};
 use tidewater_ledger_state::budget::Limiter;
@@ -31,7 +32,39 @@ pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings)
             highest = highest.max(check_asset(case, lane, asset, &flows, findings));
         }
     }
+    check_locked(case, ledger, findings);
     highest
+}
+
+/// Checks that `ledger` never released more than it had locked, of each asset whose home it is.
+/// What the other ledgers hold at genesis counts as locked.
+fn check_locked(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
+    let mut released = BTreeMap::<(AssetId, Height), i128>::new();
+    for lane in case.contents.lanes().filter(|lane| lane.destination == ledger.id) {
+        for (asset, flows) in flows(case, ledger, lane) {
+            for (height, Flow { credited, debited, paid_out }) in flows {
+                *released.entry((asset, height)).or_default() += credited + paid_out - debited;
+            }
+        }
+    }
+    let register = &case.network.genesis().register;
+    let opening = i128::from(case.network.accounts_elsewhere(ledger.id))
+        * i128::from(case.network.file().parameters.opening_balance);
+    for (asset, info) in register.asset_ids().zip(register.assets()) {
+        let is_from_genesis = asset.index() < register.genesis_entries().assets.len();
+        let mut locked = if is_from_genesis { opening } else { 0 };
+        for ((_, height), amount) in released.range((asset, Height(0))..=(asset, Height(u64::MAX)))
+        {
+            locked -= amount;
+            if locked < 0 && info.home == ledger.id {
+                let (name, excess) = (&info.name, -locked);
+                findings.add(Promise::Limited, || {
+                    format!("the home of {name} had released {excess} more than it locked at height {height}")
+                });
+                break;
+            }
+        }
+    }
 }
 
 /// Checks a lane out of `ledger`. The highest budget that the lane ever had counts throughout.
@@ -79,22 +112,26 @@ fn check_refusals(case: AuditInputs, lane: Lane, findings: &mut Findings) {
 }
 
 /// By asset and height, what was credited from the lane and debited for its reverse.
-fn flows(case: AuditInputs, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeMap<Height, Flow>> {
-    let mut flows = BTreeMap::<u16, BTreeMap<Height, Flow>>::new();
+fn flows(
+    case: AuditInputs,
+    ledger: &Ledger,
+    lane: Lane,
+) -> BTreeMap<AssetId, BTreeMap<Height, Flow>> {
+    let mut flows = BTreeMap::<AssetId, BTreeMap<Height, Flow>>::new();
     for (height, gist) in case.contents.inbox(lane).credits() {
-        let flow = flows.entry(gist.asset.0).or_default().entry(height).or_default();
-        flow.credited += i128::from(gist.amount);
+        let flow = flows.entry(gist.asset).or_default().entry(height).or_default();
+        flow.credited += gist.amount;
     }
     for (height, _, asset, amount) in case.contents.inbox(lane).pay_outs() {
-        flows.entry(asset.0).or_default().entry(height).or_default().paid_out += i128::from(amount);
+        flows.entry(asset).or_default().entry(height).or_default().paid_out += amount;
     }
     let (sent, mut counted) = (case.contents.outbox(lane.reverse()), 0);
     for header in &ledger.headers {
         let size = header.outbound.get(lane.source.index()).map_or(0, |head| head.size as usize);
         let new = sent.get(std::mem::replace(&mut counted, size)..size).unwrap_or_default();
         for gist in new.iter().filter(|gist| gist.kind == Kind::Transfer) {
-            let flow = flows.entry(gist.asset.0).or_default().entry(header.height).or_default();
-            flow.debited += i128::from(gist.amount);
+            let flow = flows.entry(gist.asset).or_default().entry(header.height).or_default();
+            flow.debited += gist.amount;
         }
     }
     flows
@@ -103,7 +140,7 @@ fn flows(case: AuditInputs, ledger: &Ledger, lane: Lane) -> BTreeMap<u16, BTreeM
 fn check_asset(
     case: AuditInputs,
     lane: Lane,
-    asset: u16,
+    asset: AssetId,
     flows: &BTreeMap<Height, Flow>,
     findings: &mut Findings,
 ) -> i128 {

@@ -154,7 +154,7 @@ impl Replica {
     }
 
     /// Every balance, by account and then asset.
-    pub(super) async fn balances(&self, assets: u16) -> Result<Vec<u64>> {
+    pub(super) async fn balances(&self, assets: u16) -> Result<Vec<u128>> {
         let mut balances = Vec::new();
         loop {
             let request = pb::BalancesRequest { first: balances.len() as u64 / u64::from(assets) };
@@ -163,7 +163,7 @@ impl Replica {
             if page.balances.is_empty() {
                 return Ok(balances);
             }
-            balances.extend(page.balances);
+            balances.extend(pb::unpack_balances(&page.balances));
         }
     }
 

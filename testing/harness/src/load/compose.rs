@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, FastSigningKey, MAX_SEND_REQUESTS, MAX_TRANSACTION,
+    AccountId, Action, AssetId, FastSigningKey, MAX_SEND_REQUESTS, MAX_TRANSACTION,
     MAX_TRANSACTION_FUEL, MessageError, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_net::Network;
@@ -105,7 +105,7 @@ impl Composer {
         for _ in 0..count {
             let (order, intended) = self.order(&draft, &mut room, &mut draws);
             body.clear();
-            order.body(AccountId(draft.account)).encode(&mut body);
+            order.body(&AccountId(draft.account).address()).encode(&mut body);
             messages.extend(valid.then(|| MessageRecord {
                 body: Fingerprint::of(&body),
                 sequence: Sequence(0),
@@ -133,17 +133,17 @@ impl Composer {
         let data = data(traffic.payload, room, draws);
         let refused = draws.random_bool(traffic.refused);
         let kind = draws.random::<f64>();
-        let asset = Asset(draws.random_range(0..self.assets));
-        let amount = draws.random_range(1..=1000);
+        let asset = AssetId(draws.random_range(0..self.assets).into());
+        let amount: u64 = draws.random_range(1..=1000);
         let person = if refused {
             (NOBODY, Some(MessageError::UnknownRecipient))
         } else {
             (AccountId(matrix.recipient(draws)), None)
         };
         let ((to, intended), payload) = if draft.intent == Intent::Overdraft {
-            (person, Payload::Transfer { asset, amount: u64::MAX / 2, memo: data })
+            (person, Payload::Transfer { asset, amount: (u64::MAX / 2).into(), reference: data })
         } else if kind < traffic.mix.transfer {
-            (person, Payload::Transfer { asset, amount, memo: data })
+            (person, Payload::Transfer { asset, amount: amount.into(), reference: data })
         } else if kind < traffic.mix.transfer + traffic.mix.notice {
             (person, Payload::Notice { text: data })
         } else {
@@ -152,7 +152,7 @@ impl Composer {
             let intended = refused.then_some(failure);
             ((self.contracts[destination.index()], intended), call(amount, &data, intended))
         };
-        (SendRequest { destination, to, expires_ms: None, payload }, intended)
+        (SendRequest { destination, to: to.into(), expires_ms: None, payload }, intended)
     }
 
     fn sign(&self, draft: &PlannedTransaction, orders: Vec<SendRequest>) -> Transaction {

@@ -41,7 +41,7 @@ pub struct Traffic {
     pub lane_skew: f64,
     /// The shares of the three kinds of message.
     pub mix: Mix,
-    /// The size of a memo, a notice's body or a call's input.
+    /// The size of a reference, a notice's body or a call's input.
     pub payload: Payload,
     /// Messages in one signed transaction.
     pub batch: u32,

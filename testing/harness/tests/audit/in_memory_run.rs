@@ -70,7 +70,7 @@ pub fn books(network: &Network, ledger: LedgerId) -> LedgerState {
     let keys = (0..ACCOUNTS).flat_map(|account| key(ledger, account).verifying_key().0);
     let Parameters { opening_balance, .. } = network.file().parameters;
     let charter = LedgerConfig::new((**network.genesis()).clone(), ledger, keys.collect());
-    LedgerState::new(LedgerConfig { opening_balance, ..charter })
+    LedgerState::new(LedgerConfig { opening_balance: opening_balance.into(), ..charter })
 }
 
 impl InMemoryRun {

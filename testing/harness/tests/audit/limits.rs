@@ -69,9 +69,10 @@ fn restate(
 ) {
     for witness in &mut contents.ledgers[1].witnesses {
         let (balances, asset) = (witness.balances.as_mut().unwrap(), refund.asset.index());
-        balances[refund.to as usize * 4 + asset] -= refund.amount * u64::from(!is_credited);
+        balances[refund.to as usize * 4 + asset] -=
+            refund.amount as u128 * u128::from(!is_credited);
         witness.limits[0].assets[asset].suspense +=
-            u128::from(refund.amount * u64::from(is_in_suspense));
+            refund.amount as u128 * u128::from(is_in_suspense);
     }
 }
 
@@ -94,7 +95,11 @@ fn a_suspended_refund_is_in_suspense_alone_until_a_pay_out_moves_it_to_a_balance
         let broken = run.broken(|_, contents| {
             let refund @ MessageSummary { to, asset, amount, .. } = suspend_a_refund(contents);
             restate(contents, refund, is_credited, is_in_suspense);
-            let pay_out = LimitChange::PayOut { asset: asset.0, to: to.into(), amount };
+            let pay_out = LimitChange::PayOut {
+                asset,
+                to: to.to_string().parse().unwrap(),
+                amount: amount as u128,
+            };
             contents.ledgers[1].inboxes[0]
                 .orders
                 .extend(is_paid_out.then_some((Height(3), pay_out)));
@@ -102,4 +107,16 @@ fn a_suspended_refund_is_in_suspense_alone_until_a_pay_out_moves_it_to_a_balance
         let adds_up = is_credited == is_paid_out && is_in_suspense != is_paid_out;
         assert_eq!(broken, if adds_up { &[][..] } else { &[Conserved] }, "case {case}");
     }
+}
+
+/// The run is judged as if no other ledger had held anything at genesis, so nothing was locked.
+#[test]
+fn a_home_that_releases_more_than_it_has_locked_fails_the_run() {
+    let mut run = InMemoryRun::played();
+    let contents = run.contents().unwrap();
+    let mut description = run.network.file().clone();
+    description.parameters.opening_balance = 0;
+    run.network = Network::new(description).unwrap();
+    let violations = format!("{:?}", run.audit(&contents).violations);
+    assert!(violations.contains("more than it locked"), "{violations}");
 }

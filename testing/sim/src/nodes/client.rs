@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_aggregator::{Offer, Request};
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, LedgerState, Payload, SendRequest, Transaction,
+    AccountId, Action, AssetId, LedgerState, Payload, SendRequest, Transaction,
 };
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::{approve, proposal};
@@ -27,12 +27,12 @@ pub fn pay(
     let nonce = world.invariants.lock().chains[ledger.index()].next_nonce();
     let nobody = world.rng.within(0..5 * transfers);
     let transfer = |number| {
-        let (amount, memo) = (world.rng.within(1..1000), (nonce, number).to_bytes());
+        let (amount, reference) = (world.rng.within(1..1000), (nonce, number).to_bytes());
         let (to, payload) = (
             AccountId((number == nobody).into()),
-            Payload::Transfer { asset: Asset(0), amount, memo },
+            Payload::Transfer { asset: AssetId(0), amount: amount.into(), reference },
         );
-        SendRequest { destination: other(ledger), to, expires_ms: None, payload }
+        SendRequest { destination: other(ledger), to: to.into(), expires_ms: None, payload }
     };
     let action = Action::Send((0..transfers).map(transfer).collect());
     let signed = Transaction::sign(world.genesis.network, ledger, ACCOUNT, nonce, action, &payer());

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
-use tidewater_ledger_state::{AccountId, Asset, Body, Content, LedgerState};
+use tidewater_ledger_state::{AccountId, AssetId, Body, Content, LedgerState};
 use tidewater_protocol::testing::{committee, finalize};
 use tidewater_protocol::{
     BatchWithProof, ConflictKind, Digest, Encode, Epoch, Era, Header, Height, Lane, LedgerId,
@@ -103,12 +103,9 @@ fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
     let mut run =
         MessageBatchBuilder::new(Lane { source: CAPTURED, destination: HONEST }, Sequence(0));
     for amount in (0..64).map(|bit| 1 << bit) {
-        let transfer = Content::Transfer { asset: Asset(0), amount, memo: b"" };
-        for content in [transfer, Content::Refund { of: Sequence(0), asset: Asset(0), amount }] {
-            run.push(
-                &Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content }
-                    .to_bytes(),
-            );
+        let transfer = Content::Transfer { asset: AssetId(0), amount, reference: b"" };
+        for content in [transfer, Content::Refund { of: Sequence(0), asset: AssetId(0), amount }] {
+            run.push(&Body { from: b"0", to: b"0", expires_ms: None, content }.to_bytes());
         }
     }
     let run = run.finish();
@@ -185,10 +182,7 @@ fn check_loss(books: &LedgerState) -> Result<()> {
     let balance = books.account(AccountId(0)).context("no account")?.balances[0];
     let (lost, cap) =
         (balance - books.config().opening_balance, books.limit_summaries()[0].assets[0].cap);
-    ensure!(
-        (1..=cap).contains(&lost.into()),
-        "the honest ledger credited {lost}, with a cap of {cap}"
-    );
+    ensure!((1..=cap).contains(&lost), "the honest ledger credited {lost}, with a cap of {cap}");
     Ok(())
 }
 

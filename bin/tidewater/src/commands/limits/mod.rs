@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use tidewater_cli::Output;
-use tidewater_protocol::{Budget, Lane, LedgerId, LimitChange, Share};
+use tidewater_protocol::{AccountAddress, AssetId, Budget, Lane, LedgerId, LimitChange, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -40,8 +40,8 @@ enum Subcommand {
         #[command(flatten)]
         target: Target,
         /// The asset's number
-        #[arg(long, default_value_t = 0)]
-        asset: u16,
+        #[arg(long, default_value = "0")]
+        asset: AssetId,
         /// The cap on the position, which is the value credited from the source minus the value
         /// sent to it
         #[arg(long, value_name = "AMOUNT")]
@@ -87,14 +87,14 @@ enum Subcommand {
         #[command(flatten)]
         target: Target,
         /// The asset's number
-        #[arg(long, default_value_t = 0)]
-        asset: u16,
+        #[arg(long, default_value = "0")]
+        asset: AssetId,
         /// The account's number, on the lane's destination
         #[arg(long, value_name = "NUMBER")]
-        to: u64,
+        to: AccountAddress,
         /// The amount, in the asset's smallest unit
         #[arg(long)]
-        amount: u64,
+        amount: u128,
     },
     /// As a governor, add your signature to another governor's order
     Approve {

@@ -20,7 +20,7 @@ pub struct Report {
     compared: u64,
     differences: Vec<Row>,
     /// The total value of those messages, by asset.
-    worth: BTreeMap<u16, Totals>,
+    worth: BTreeMap<u32, Totals>,
 }
 
 #[derive(Serialize)]
@@ -56,10 +56,12 @@ impl Report {
         for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
             let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());
             if let Some((asset, amount)) = value(forged).filter(|_| made_value) {
-                worth.entry(asset).or_default().forged += amount;
+                let sum = &mut worth.entry(asset).or_default().forged;
+                *sum = sum.saturating_add(amount);
             }
             if let Some((asset, amount)) = displaced.as_ref().and_then(value) {
-                worth.entry(asset).or_default().displaced += amount;
+                let sum = &mut worth.entry(asset).or_default().displaced;
+                *sum = sum.saturating_add(amount);
             }
             let id = MessageId { lane, sequence };
             let contents = |body: &Bytes| Contents::of(id, body);
@@ -76,10 +78,10 @@ impl Report {
     }
 }
 
-fn value(body: &Bytes) -> Option<(u16, u128)> {
+fn value(body: &Bytes) -> Option<(u32, u128)> {
     match Body::parse(body)?.content {
         Content::Transfer { asset, amount, .. } | Content::Refund { asset, amount, .. } => {
-            Some((asset.0, amount.into()))
+            Some((asset.0, amount))
         }
         _ => None,
     }

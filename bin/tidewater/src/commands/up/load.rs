@@ -12,12 +12,12 @@ use rand::Rng;
 use tidewater_deploy::{Faucet, NetworkDir};
 use tidewater_ledger_client::{Client, Session, SessionOptions};
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, FastSigningKey, Payload, SendRequest, Transaction, netting,
+    AccountId, Action, AssetId, FastSigningKey, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_net::Network;
 use tidewater_protocol::LedgerId;
 
-/// The size of a memo or a notice, in bytes.
+/// The size of a reference or a notice, in bytes.
 const DATA_BYTES: usize = 64;
 /// The pause before a transaction is offered again to a session that is full.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -70,18 +70,23 @@ impl Generator {
         let destination = LedgerId((self.source.0 + rng.random_range(1..ledgers)) % ledgers);
         let accounts = funded(&self.network, destination);
         let (recipient, amount) = (skewed_account(accounts, rng), rng.random_range(1..=1000));
-        let asset = Asset(rng.random_range(0..self.network.file().assets.len() as u16));
+        let asset = AssetId(rng.random_range(0..self.network.file().assets.len() as u16).into());
         let data = rng.random::<[u8; DATA_BYTES]>().to_vec();
         let (to, payload) = match rng.random_range(0..100) {
-            0..80 => (recipient, Payload::Transfer { asset, amount, memo: data.into() }),
+            0..80 => (recipient, Payload::Transfer { asset, amount, reference: data.into() }),
             80..95 => (recipient, Payload::Notice { text: data.into() }),
             // The example contract's account follows the funded ones.
             _ => {
-                let input = netting::declare(amount, &data);
+                let input = netting::declare(amount as u64, &data);
                 (AccountId(accounts), Payload::Call { fuel: netting::FUEL, input })
             }
         };
-        let action = Action::Send(vec![SendRequest { destination, to, expires_ms: None, payload }]);
+        let action = Action::Send(vec![SendRequest {
+            destination,
+            to: to.into(),
+            expires_ms: None,
+            payload,
+        }]);
         let sender = skewed_account(funded(&self.network, self.source), rng);
         let key = FastSigningKey::from_seed(self.faucet.seed(self.source, sender.0));
         let nonce = self.nonces[sender.index()];

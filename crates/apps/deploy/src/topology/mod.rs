@@ -9,7 +9,9 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::{NodeName, Parameters};
-use tidewater_protocol::{AssetInfo, LedgerId, LedgerInfo, LedgerKind, VerifyingKey};
+use tidewater_protocol::{
+    AccountAddress, AssetInfo, LedgerId, LedgerInfo, LedgerKind, VerifyingKey,
+};
 
 pub use self::names::Names;
 use crate::error::{Error, Result};
@@ -114,7 +116,10 @@ pub struct LedgerPlan {
     pub governor_quorum: Option<u16>,
     /// A file of the genesis accounts' public keys, 32 bytes each.
     pub account_keys: Option<PathBuf>,
-    /// The longest memo, notice or call input that the ledger accepts. The default is 1 MiB.
+    /// Names for genesis accounts, such as IBANs: each account's number, by name.
+    #[serde(default)]
+    pub addresses: BTreeMap<AccountAddress, u64>,
+    /// The longest reference, notice or call input that the ledger accepts. The default is 1 MiB.
     pub max_payload: Option<u32>,
 }
 

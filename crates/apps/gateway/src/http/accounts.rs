@@ -21,7 +21,7 @@ pub struct Account {
     /// The account's Ed25519 key. A contract has none.
     key: Option<String>,
     /// The balances, indexed by asset.
-    balances: Vec<u64>,
+    balances: Vec<u128>,
     /// A nonce above all that the account has used.
     next_nonce: u64,
 }
@@ -56,7 +56,7 @@ pub struct Notice {
     /// The height of the block that applied the message.
     height: u64,
     /// The sending account, on the message's source.
-    from: u64,
+    from: String,
     /// The notice's text, in hex.
     data: String,
 }
@@ -77,13 +77,18 @@ pub async fn notices(
     let after = paging.after(|cursor| {
         let (height, id) = cursor.split_once('-')?;
         let (height, id) = (height.parse().ok()?, id.replace('-', "/").parse::<MessageId>().ok()?);
-        Some(tidewater_ledger_client::Notice { height, id, from: account, text: Bytes::new() })
+        Some(tidewater_ledger_client::Notice {
+            height,
+            id,
+            from: account.into(),
+            text: Bytes::new(),
+        })
     })?;
     let found = gateway.observer.client.notices(ledger, account, after.as_ref()).await?;
     let items = found.into_iter().map(|it| {
         let (message, height, data) = (it.id.to_string(), it.height.0, hex::encode(it.text));
         let cursor = format!("{height}-{}", message.replace('/', "-"));
-        (cursor, Notice { message, height, from: it.from.0, data })
+        (cursor, Notice { message, height, from: it.from.to_string(), data })
     });
     paging.page(items).map(Json)
 }

@@ -13,7 +13,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_client::{Error, Wallet};
-use tidewater_ledger_state::{AccountId, Action, Asset, Payload, SendRequest};
+use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest};
 use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence, VerifyingKey};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
@@ -106,10 +106,14 @@ fn is_addressed_to_loopback(headers: &HeaderMap) -> bool {
     })
 }
 
-fn payment(lane: Lane, to: u64, asset: u16, amount: u64, memo: String) -> Action {
-    let payload = Payload::Transfer { asset: Asset(asset), amount, memo: memo.into() };
+fn payment(lane: Lane, to: u64, asset: u16, amount: u64, reference: String) -> Action {
+    let payload = Payload::Transfer {
+        asset: AssetId(asset.into()),
+        amount: amount.into(),
+        reference: reference.into(),
+    };
     let (destination, to) = (lane.destination, AccountId(to));
-    Action::Send(vec![SendRequest { destination, to, expires_ms: None, payload }])
+    Action::Send(vec![SendRequest { destination, to: to.into(), expires_ms: None, payload }])
 }
 
 /// A transfer from a genesis account.
@@ -125,9 +129,9 @@ pub struct Transfer {
     #[schema(maximum = 65535)]
     asset: u16,
     amount: u64,
-    /// The transfer's memo.
+    /// The transfer's reference.
     #[serde(default)]
-    memo: String,
+    reference: String,
 }
 
 /// Signs a transfer for a genesis account of a local network, and sends it. Each call pays anew.
@@ -140,10 +144,10 @@ pub struct Transfer {
 pub async fn transfer(
     Extension(gateway): Shared,
     headers: HeaderMap,
-    Body(Transfer { source, from, destination, to, asset, amount, memo }): Body<Transfer>,
+    Body(Transfer { source, from, destination, to, asset, amount, reference }): Body<Transfer>,
 ) -> HttpResult<Json<TransactionReceipt>> {
     let lane = LanePath { source, destination }.on(&gateway.observer.network)?;
-    let action = payment(lane, to, asset, amount, memo);
+    let action = payment(lane, to, asset, amount, reference);
     gateway.spend(&headers, (lane.source, from), action).await.map(Json)
 }
 

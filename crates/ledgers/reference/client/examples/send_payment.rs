@@ -8,7 +8,7 @@
 use std::{env, error::Error, time::Duration};
 
 use tidewater_ledger_client::Client;
-use tidewater_ledger_state::{AccountId, Action, Asset, Outcome, Payload, SendRequest};
+use tidewater_ledger_state::{AccountId, Action, AssetId, Outcome, Payload, SendRequest};
 use tidewater_net::{Dialer, Network, keyfile};
 use tidewater_protocol::LedgerId;
 use tokio::time::timeout;
@@ -31,8 +31,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     // After a timeout, send this same transaction again. Signing a new one would pay twice.
     let payload =
-        Payload::Transfer { asset: Asset(0), amount: amount.parse()?, memo: "rent".into() };
-    let request = SendRequest { destination, to, expires_ms: None, payload };
+        Payload::Transfer { asset: AssetId(0), amount: amount.parse()?, reference: "rent".into() };
+    let request = SendRequest { destination, to: to.into(), expires_ms: None, payload };
     let transaction = wallet.sign(Action::Send(vec![request]))?;
     let accepted = timeout(TIMEOUT, client.send(transaction)).await??;
     let message = &accepted.messages[0];

@@ -109,7 +109,8 @@ impl Client {
         }
         match outcome {
             Some(Event::Accepted { height, messages, verdict, .. }) => {
-                let bodies = transaction.requests().iter().map(|it| it.body(transaction.account()));
+                let from = transaction.account().address();
+                let bodies = transaction.requests().iter().map(|it| it.body(&from));
                 let named = messages.into_iter().zip(bodies);
                 let messages = named.map(|(id, body)| Message { id, body: body.to_bytes() });
                 Ok(Accepted { height, messages: messages.collect(), verdict })

@@ -188,6 +188,10 @@ pub async fn read_account(
 ) -> Result<(Height, Option<Account>), ReplicaError> {
     let reply = stub.ledger().account(pb::AccountRequest { account: id.0 }).await?.into_inner();
     let key = VerifyingKey::from_bytes(reply.key).ok();
-    let found = Account { key, balances: reply.balances, next_nonce: reply.next_nonce };
+    let found = Account {
+        key,
+        balances: pb::unpack_balances(&reply.balances),
+        next_nonce: reply.next_nonce,
+    };
     Ok((Height(reply.height), reply.exists.then_some(found)))
 }

@@ -18,7 +18,7 @@ use tidewater_connector::{
     replicas::{DEADLINE, ReplicaError, Stub},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::{Account, AccountId, Body, ScheduledRecovery};
+use tidewater_ledger_state::{Account, AccountAddress, AccountId, Body, ScheduledRecovery};
 use tidewater_protocol::{
     Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader,
 };
@@ -36,8 +36,8 @@ pub struct Notice {
     pub height: Height,
     /// The message that carried the notice.
     pub id: MessageId,
-    /// The sender's account on the source.
-    pub from: AccountId,
+    /// The sender's address on the source.
+    pub from: AccountAddress,
     /// The notice's content.
     pub text: Bytes,
 }
@@ -49,7 +49,7 @@ impl Notice {
         Some(Self {
             height: Height(place.height),
             id: MessageId { lane, sequence: Sequence(place.sequence) },
-            from: body.from,
+            from: AccountAddress::new(body.from).ok()?,
             text: notice.body.slice_ref(body.content.data()),
         })
     }

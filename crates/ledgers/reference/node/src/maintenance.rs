@@ -62,7 +62,15 @@ impl Maintenance {
                 let client = StateSyncClient { clock: &context, peers: &self.peers };
                 let (store, genesis, me) =
                     (&self.ledger.store, self.ledger.genesis(), self.peers.me());
-                state_sync::backfill(store, &client, genesis, me, ledger_ms).await?;
+                state_sync::backfill(
+                    store,
+                    &client,
+                    genesis,
+                    &self.ledger.config.names,
+                    me,
+                    ledger_ms,
+                )
+                .await?;
                 state_sync::backfill_archive(store, &client, genesis, me, ledger_ms).await?;
                 if self.ledger.store.discard_replaced(ledger_ms)? {
                     tracing::info!("the store is repaired, and the damaged files are removed");

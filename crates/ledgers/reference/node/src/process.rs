@@ -71,7 +71,10 @@ impl Config {
         let keys = network.read_keys(&self.network, self.ledger)?;
         let rules = network.file().parameters;
         let mut ledger_config = LedgerConfig::new((**network.genesis()).clone(), self.ledger, keys);
-        ledger_config.opening_balance = rules.opening_balance;
+        ledger_config.opening_balance = rules.opening_balance.into();
+        ledger_config.accounts_elsewhere = network.accounts_elsewhere(self.ledger);
+        let names = network.ledger(self.ledger).map(|entry| entry.addresses.clone());
+        ledger_config.names = names.into_iter().flatten().collect();
         ledger_config.lane_limit = rules.lane_limit;
         ledger_config.limits.cap = rules.limits.cap.into();
         ledger_config.limits.budget = rules.limits.budget();

@@ -40,9 +40,13 @@ fn backlog(
 ) -> [(Block, Checked); 2] {
     let mut source = net.source(SOURCE);
     for (to, payload) in (0..2 * count).map(message) {
-        let order =
-            SendRequest { destination: DESTINATION, to: AccountId(to), expires_ms: None, payload };
-        source.send(DESTINATION, &order.body(AccountId(0)).to_bytes());
+        let order = SendRequest {
+            destination: DESTINATION,
+            to: AccountId(to).into(),
+            expires_ms: None,
+            payload,
+        };
+        source.send(DESTINATION, &order.body(&AccountId(0).address()).to_bytes());
     }
     let checkpoint = source.cut().checkpoint();
     [0..count, count..2 * count].map(|range| {
@@ -64,14 +68,18 @@ fn main() {
         DESTINATION,
         vec![0; 32 * ACCOUNTS as usize].into(),
     ));
-    let memo = Bytes::from(vec![0; 64]);
+    let reference = Bytes::from(vec![0; 64]);
     let transfer = |n| {
         (
             n * 7919 % ACCOUNTS,
-            Payload::Transfer { asset: Asset(n as u16 % 4), amount: 1, memo: memo.clone() },
+            Payload::Transfer {
+                asset: AssetId(n as u32 % 4),
+                amount: 1,
+                reference: reference.clone(),
+            },
         )
     };
-    let call = |fuel| (ACCOUNTS, Payload::Call { fuel, input: netting::declare(1, &memo) });
+    let call = |fuel| (ACCOUNTS, Payload::Call { fuel, input: netting::declare(1, &reference) });
 
     let mut group = criterion.benchmark_group("apply");
     let mut busy = state.clone();

@@ -96,9 +96,11 @@ impl Bench {
     /// The time of one call among `count`, and whether the first ran out of fuel.
     fn call(&self, state: &LedgerState, fuel: u32, count: u64, runs: u32) -> (f64, bool) {
         let payload = Payload::Call { fuel, input: netting::declare(1, b"") };
-        let order = SendRequest { destination: HERE, to: CONTRACT, expires_ms: None, payload };
+        let order =
+            SendRequest { destination: HERE, to: CONTRACT.into(), expires_ms: None, payload };
         let mut source = self.net.source(SOURCE);
-        (0..count).for_each(|_| _ = source.send(HERE, &order.body(AccountId(0)).to_bytes()));
+        (0..count)
+            .for_each(|_| _ = source.send(HERE, &order.body(&AccountId(0).address()).to_bytes()));
         let checkpoint = source.cut().checkpoint();
         let delivery = source.delivery(&checkpoint, HERE, 0..count);
         let certified =

@@ -8,9 +8,9 @@ use std::ops::Range;
 use tidewater_protocol::{DecodeError, Encode, Reader, VerifyingKey};
 
 use crate::quotas::ACCOUNT_BYTES;
-use crate::{AccountId, Asset, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
+use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
 
-/// The totals of one asset on one ledger.
+/// The totals of one asset on one ledger, modulo 2¹²⁸.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Totals {
     /// The sum of the balances at genesis.
@@ -35,7 +35,7 @@ pub(crate) struct Accounts {
 
 #[derive(Clone)]
 struct Holdings {
-    balances: Paged<u64>,
+    balances: Paged<u128>,
     burned: u128,
     minted: u128,
 }
@@ -99,32 +99,32 @@ impl Accounts {
         }
     }
 
-    pub fn balance(&self, account: AccountId, asset: Asset) -> Option<u64> {
+    pub fn balance(&self, account: AccountId, asset: AssetId) -> Option<u128> {
         self.assets.get(asset.index())?.balances.get(account.index()).copied()
     }
 
     /// Debits `amount`, which the account must hold.
-    pub fn burn(&mut self, account: AccountId, asset: Asset, amount: u64) {
+    pub fn burn(&mut self, account: AccountId, asset: AssetId, amount: u128) {
         let holdings = &mut self.assets[asset.index()];
         *holdings.balances.get_mut(account.index()).expect("the balance was checked") -= amount;
-        holdings.burned += u128::from(amount);
+        holdings.burned = holdings.burned.wrapping_add(amount);
     }
 
     /// Credits `amount`. Returns `None` and changes nothing if the balance does not exist or would
     /// overflow.
     #[inline]
-    pub fn mint(&mut self, account: AccountId, asset: Asset, amount: u64) -> Option<()> {
+    pub fn mint(&mut self, account: AccountId, asset: AssetId, amount: u128) -> Option<()> {
         let holdings = self.assets.get_mut(asset.index())?;
         let balance = holdings.balances.get_mut(account.index())?;
         *balance = balance.checked_add(amount)?;
-        holdings.minted += u128::from(amount);
+        holdings.minted = holdings.minted.wrapping_add(amount);
         Some(())
     }
 
     pub fn totals(&self, config: &LedgerConfig) -> Vec<Totals> {
-        let opening = u128::from(config.opening_balance) * self.genesis_accounts as u128;
+        let opening = config.opening_balance.wrapping_mul(self.genesis_accounts as u128);
         let totals = self.assets.iter().map(|Holdings { balances, burned, minted }| {
-            let held = balances.iter().copied().map(u128::from).sum();
+            let held = balances.iter().copied().fold(0, u128::wrapping_add);
             Totals { opening, held, burned: *burned, minted: *minted }
         });
         totals.collect()
@@ -165,7 +165,7 @@ impl Accounts {
         }
         for holdings in &mut accounts.assets {
             (holdings.burned, holdings.minted) = reader.read()?;
-            for (account, balance) in reader.read::<Vec<(AccountId, u64)>>()? {
+            for (account, balance) in reader.read::<Vec<(AccountId, u128)>>()? {
                 *holdings.balances.get_mut(account.index()).ok_or(INVALID)? = balance;
             }
         }

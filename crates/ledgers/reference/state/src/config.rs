@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_host::HostConfig;
 use tidewater_protocol::{Digest, Encode, Genesis, LedgerId, VerifyingKey};
 
-use crate::{AccountId, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
+use crate::{AccountId, AccountNames, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
 
 /// One ledger's genesis state and parameters.
 #[derive(Clone, Debug)]
@@ -16,10 +16,15 @@ pub struct LedgerConfig {
     pub ledger: LedgerId,
     /// The keys of the genesis accounts, 32 bytes each.
     pub keys: Bytes,
+    /// The genesis accounts that have a name, such as an IBAN, as a second address.
+    pub names: AccountNames,
     /// The code of the genesis contracts, which are numbered after the genesis accounts.
     pub contracts: Vec<Bytes>,
     /// Each genesis account's balance of each asset.
-    pub opening_balance: u64,
+    pub opening_balance: u128,
+    /// The number of the other ledgers' genesis accounts. Their balances count as locked at each
+    /// asset's home.
+    pub accounts_elsewhere: u64,
     /// The most unacknowledged messages on an outbound lane. Refunds and announcements are exempt.
     pub lane_limit: u64,
     /// The initial cap and budget of every lane. All ledgers of a network start with the same.
@@ -53,12 +58,16 @@ impl Default for SnapshotInterval {
 }
 
 impl LedgerConfig {
-    /// The default configuration, with [`netting`] as the only genesis contract.
+    /// The default configuration, with [`netting`] as the only genesis contract. It assumes that
+    /// every ledger has equally many accounts.
     pub fn new(genesis: Genesis, ledger: LedgerId, keys: Bytes) -> Self {
+        let others = genesis.register.ledger_count().saturating_sub(1);
         Self {
+            accounts_elsewhere: (others * keys.len() / size_of::<VerifyingKey>()) as u64,
             genesis,
             ledger,
             keys,
+            names: AccountNames::default(),
             contracts: vec![netting::code()],
             opening_balance: 1_000_000_000_000,
             lane_limit: 16_000_000,
@@ -74,7 +83,7 @@ impl LedgerConfig {
     fn digest(&self) -> Digest {
         let SnapshotInterval { ms, work, blocks } = self.snapshots;
         let rules = (self.opening_balance, self.state_bytes, self.state_quota, (ms, work, blocks));
-        let fields = (Digest::of(&self.keys), &self.contracts, rules);
+        let fields = (Digest::of(&self.keys), self.names.to_bytes(), &self.contracts, rules);
         Digest::tagged("tidewater/reference-genesis/1", &fields.to_bytes())
     }
 
@@ -89,6 +98,7 @@ impl LedgerConfig {
             genesis: self.genesis.clone(),
             ledger: self.ledger,
             genesis_state: self.digest(),
+            opening_locked: self.opening_balance.saturating_mul(self.accounts_elsewhere.into()),
             lane_limit: self.lane_limit,
             limits: self.limits,
             max_local_cost: MAX_LOCAL_COST,

@@ -3,7 +3,7 @@
 use tidewater_host::{InvalidSend, SendError};
 use tidewater_protocol::{LedgerId, canonical};
 
-use crate::{AccountId, Asset, budget::OverLimit};
+use crate::{AccountId, AssetId, budget::OverLimit};
 
 /// Why a transaction cannot be executed. Its nonce stays unused, and it causes no event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,7 +35,7 @@ pub enum InvalidTransaction {
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum ExecutionError {
     #[error("the account holds only {balance} of asset {asset}")]
-    Overdraft { asset: Asset, balance: u64 },
+    Overdraft { asset: AssetId, balance: u128 },
     #[error("the lane to ledger {destination} is full: send again later, under a new nonce")]
     LaneFull { destination: LedgerId },
     #[error("the code is not a valid contract")]
@@ -50,7 +50,7 @@ pub enum ExecutionError {
         "the cap of ledger {destination} leaves room for only {room} of asset {asset}: send less \
          under a new nonce, or wait until value comes back or that ledger's governors raise the cap"
     )]
-    OverCap { destination: LedgerId, asset: Asset, room: u64 },
+    OverCap { destination: LedgerId, asset: AssetId, room: u128 },
     #[error("its deadline had passed")]
     DeadlinePassed,
 }

@@ -5,6 +5,7 @@
 //! [`tidewater_host`], whose types are re-exported where this crate's interface uses them.
 //! `docs/ledger.md` specifies the ledger's bytes and rules, and `docs/contracts.md` its contracts.
 
+mod account_names;
 mod accounts;
 mod application;
 mod block;
@@ -27,6 +28,7 @@ mod state;
 mod transaction;
 mod verifier;
 
+pub use account_names::AccountNames;
 pub use accounts::Totals;
 pub use block::{Block, Item};
 pub use config::{LedgerConfig, SnapshotInterval};
@@ -44,10 +46,10 @@ pub use snapshot::SNAPSHOT_VERSION;
 pub use sponsors::Sponsors;
 pub use state::{Account, ExecutedBlock, LedgerState};
 pub use tidewater_host::{
-    AccountId, Applied, Asset, BlockFuel, Body, Content, EpochChange, EraStart, InvalidSend,
-    MAX_DATA, MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure, Outcome, Payload,
-    RelayState, ScheduledRecovery, SendRequest, SequenceRange, UncachedVerifier, Verifier, budget,
-    event_leaves, events_head, limits,
+    AccountAddress, AccountId, Applied, AssetId, BlockFuel, Body, Content, EpochChange, EraStart,
+    InvalidSend, MAX_DATA, MAX_FUEL, MAX_HOPS, MAX_SUBMISSIONS, MessageError, MessageFailure,
+    Outcome, Payload, RelayState, ScheduledRecovery, SendRequest, SequenceRange, UncachedVerifier,
+    Verifier, budget, event_leaves, events_head, limits,
 };
 pub use transaction::{
     AccountKey, Action, MAX_SEND_REQUESTS, MAX_TRANSACTION, MAX_TRANSACTION_FUEL, Transaction,

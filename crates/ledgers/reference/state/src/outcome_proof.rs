@@ -11,7 +11,7 @@ use tidewater_protocol::{
 
 use crate::{Body, LedgerEvent, MessageError, Outcome, Receipt};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 /// Why an outcome proof is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

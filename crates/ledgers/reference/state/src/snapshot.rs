@@ -13,7 +13,7 @@ use crate::{LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot.
-pub const SNAPSHOT_VERSION: u8 = 4;
+pub const SNAPSHOT_VERSION: u8 = 5;
 
 impl LedgerState {
     /// Encodes the whole state. This reads every account, so call it on a clone.

@@ -13,8 +13,8 @@ use tidewater_protocol::{
 
 use crate::limits::{LaneSummary, Limits};
 use crate::{
-    AccountId, Asset, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvent,
-    RateLimiter, RelayState, Totals, Transaction, TransactionVerifier,
+    AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvent, RateLimiter,
+    RelayState, Totals, Transaction, TransactionVerifier,
 };
 use crate::{application::Application, snapshot_schedule::SinceSnapshot};
 
@@ -51,7 +51,7 @@ pub struct Account {
     /// The account's public key. A contract has none.
     pub key: Option<VerifyingKey>,
     /// The balances, by asset.
-    pub balances: Vec<u64>,
+    pub balances: Vec<u128>,
     /// The nonce after the greatest used one.
     pub next_nonce: u64,
 }
@@ -184,8 +184,11 @@ impl LedgerState {
     /// The account or contract with this number.
     pub fn account(&self, account: AccountId) -> Option<Account> {
         let next_nonce = self.application.accounts.nonces(account)?.next();
-        let balances = (0..self.host.register().asset_count() as u16)
-            .map(|asset| self.application.accounts.balance(account, Asset(asset)));
+        let balances = self
+            .host
+            .register()
+            .asset_ids()
+            .map(|asset| self.application.accounts.balance(account, asset));
         let key = self.application.accounts.key(&self.application.config, account);
         Some(Account { key, balances: balances.collect::<Option<_>>()?, next_nonce })
     }

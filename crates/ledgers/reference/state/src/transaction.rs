@@ -27,7 +27,7 @@ const RECEIPT_BYTES: u64 = 64;
 pub(crate) const MAX_LOCAL_COST: Cost =
     Cost { bytes: MAX_TRANSACTION as u64 + RECEIPT_BYTES, fuel: MAX_TRANSACTION_FUEL };
 
-const TAG: &[u8] = b"tidewater/transaction/1";
+const TAG: &[u8] = b"tidewater/transaction/2";
 
 /// An account's secret key.
 pub trait AccountKey {

@@ -16,7 +16,7 @@ pub struct MemoryLedger {
 #[derive(Clone)]
 pub struct Accounts {
     /// By account, then by asset.
-    pub balances: Vec<Vec<u64>>,
+    pub balances: Vec<Vec<u128>>,
     pub notices: BTreeMap<MessageId, Vec<u8>>,
 }
 
@@ -59,7 +59,7 @@ pub enum SendFailure {
 
 impl MemoryLedger {
     /// A ledger with this many `accounts`, each with an `opening` balance of every asset.
-    pub fn new(config: HostConfig, accounts: usize, opening: u64) -> Self {
+    pub fn new(config: HostConfig, accounts: usize, opening: u128) -> Self {
         let balances = vec![vec![opening; config.genesis.register.asset_count()]; accounts];
         Self { host: Host::new(config), accounts: Accounts { balances, notices: BTreeMap::new() } }
     }
@@ -94,6 +94,13 @@ impl MemoryLedger {
 }
 
 impl Accounts {
+    /// The account with this address. On this ledger, an address is a number in decimal digits.
+    fn index(&self, address: &[u8]) -> Option<usize> {
+        AccountId::from_address(address)
+            .map(AccountId::index)
+            .filter(|it| *it < self.balances.len())
+    }
+
     fn send(
         &mut self,
         from: AccountId,
@@ -104,9 +111,9 @@ impl Accounts {
         let costs = send_costs(block.config().ledger, Cost::default(), requests);
         let permit = block.admit(from, &costs)?;
         let mut balances = self.balances[from.index()].clone();
-        let sequences = block.send(permit, from, requests, |asset, total| {
-            let left = u128::from(balances[asset.index()]).checked_sub(total);
-            balances[asset.index()] = left.ok_or(SendFailure::Overdraft)? as u64;
+        let sequences = block.send(permit, &from.address(), requests, |asset, total| {
+            let left = balances[asset.index()].checked_sub(total);
+            balances[asset.index()] = left.ok_or(SendFailure::Overdraft)?;
             Ok::<_, SendFailure>(())
         })?;
         self.balances[from.index()] = balances;
@@ -117,16 +124,18 @@ impl Accounts {
 impl Ledger for Accounts {
     type Writes = ();
 
-    fn recipient(&self, account: AccountId) -> Option<Recipient> {
-        self.balances.get(account.index()).map(|_| Recipient::Account)
+    fn recipient(&self, address: &[u8]) -> Option<Recipient> {
+        self.index(address).map(|_| Recipient::Account)
     }
 
-    fn sponsor(&self, account: AccountId) -> AccountId {
-        account
+    // Only a contract's sponsor is asked for, and this ledger has no contracts.
+    fn sponsor(&self, _: &[u8]) -> AccountId {
+        AccountId(0)
     }
 
-    fn credit(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), MessageError> {
-        let balance = &mut self.balances[to.index()][asset.index()];
+    fn credit(&mut self, to: &[u8], asset: AssetId, amount: u128) -> Result<(), MessageError> {
+        let account = self.index(to).ok_or(MessageError::UnknownRecipient)?;
+        let balance = &mut self.balances[account][asset.index()];
         *balance = balance.checked_add(amount).ok_or(MessageError::Overflow)?;
         Ok(())
     }
@@ -140,13 +149,13 @@ impl Ledger for Accounts {
         (0, Err(MessageError::WrongRecipient))
     }
 
-    fn commit_call(&mut self, _: AccountId, (): ()) {}
+    fn commit_call(&mut self, _: &[u8], (): ()) {}
 
     fn check_limit_change(&self, change: &LimitChange) -> Result<(), VerifyError> {
         let LimitChange::PayOut { asset, to, amount } = *change else { return Ok(()) };
-        let balance = self.balances.get(to as usize).map(|it| it[usize::from(asset)]);
+        let balance = self.index(&to).map(|account| self.balances[account][asset.index()]);
         let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
-        fits.then_some(()).ok_or(VerifyError::InvalidPayee { account: to })
+        fits.then_some(()).ok_or(VerifyError::InvalidPayee)
     }
 
     // Users cannot add state to this ledger, so it has no quotas.

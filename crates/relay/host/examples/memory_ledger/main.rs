@@ -17,6 +17,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         genesis: genesis.clone(),
         ledger: LedgerId(ledger),
         genesis_state: Default::default(),
+        // The other ledger has two accounts, each with 100 of every asset.
+        opening_locked: 200,
         lane_limit: 1_000_000,
         limits: LimitsConfig::default(),
         max_local_cost: Cost::LARGEST,
@@ -24,9 +26,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [mut source, mut destination] = [0, 1].map(|it| MemoryLedger::new(config(it), 2, 100));
 
     // Account 0 of ledger 0 pays account 1 of ledger 1, in a block that is a checkpoint.
-    let payload = Payload::Transfer { asset: Asset(0), amount: 25, memo: "rent".into() };
-    let request =
-        SendRequest { destination: LedgerId(1), to: AccountId(1), expires_ms: None, payload };
+    let payload = Payload::Transfer { asset: AssetId(0), amount: 25, reference: "rent".into() };
+    let request = SendRequest {
+        destination: LedgerId(1),
+        to: AccountId(1).into(),
+        expires_ms: None,
+        payload,
+    };
     let mut block = source.execute(1000, true, &[Input::Send(AccountId(0), vec![request])]);
 
     // The committee certifies the checkpoint, and a relayer adds the messages and a range proof.

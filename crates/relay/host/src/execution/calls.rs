@@ -45,7 +45,7 @@ impl<T> BlockExecution<'_, T> {
                     (source, body.from, Content::Reply { of: id.sequence, fuel, hops, data })
                 }
                 Outgoing::Call { ledger, contract, input } => {
-                    (*ledger, *contract, Content::Call { fuel, hops, input })
+                    (*ledger, &**contract, Content::Call { fuel, hops, input })
                 }
             };
             if !self.has_room(destination, 1)

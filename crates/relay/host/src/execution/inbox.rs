@@ -4,12 +4,12 @@
 //! either takes effect, or fails with a reason and has its value refunded. No field of a body is
 //! trusted, even under a valid certificate.
 
-use tidewater_protocol::{Delivery, LedgerId, MessageBatch, MessageId, VerifyError};
+use tidewater_protocol::{Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, VerifyError};
 
 use super::{BlockExecution, calls::Called};
 use crate::budget::{Cost, MessageCost, Response};
 use crate::{
-    AccountId, Applied, Asset, Body, Content, Event, Ledger, MessageError, MessageFailure,
+    Applied, AssetId, Body, Content, Event, Ledger, MessageError, MessageFailure,
     PREFETCH_MESSAGES, Recipient, Verifier,
 };
 
@@ -121,13 +121,15 @@ impl<T> BlockExecution<'_, T> {
         let (source, assets) = (id.lane.source, self.host.register().asset_count());
         match (body.content, ledger.recipient(body.to)) {
             // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
-            (Content::Refund { asset, amount, .. }, Some(_)) if asset.index() < assets => {
+            (Content::Refund { asset, amount, .. }, Some(_))
+                if asset.index() < assets && amount <= MAX_AMOUNT =>
+            {
                 self.credit(source, body.to, asset, amount, ledger).map_err(|_| {
-                    self.host.limits.asset_mut(source, asset.0).suspend(amount);
+                    self.host.limits.asset_mut(source, asset).suspend(amount);
                     MessageError::Suspended
                 })?;
             }
-            // Only a forged refund can name an unknown account or asset.
+            // Only a forged refund can name an unknown account or asset, or so large an amount.
             (Content::Refund { .. }, _) => return Err(MessageError::Malformed),
             (Content::Announcement(announcement), _) => {
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
@@ -159,15 +161,20 @@ impl<T> BlockExecution<'_, T> {
     fn credit(
         &mut self,
         source: LedgerId,
-        to: AccountId,
-        asset: Asset,
-        amount: u64,
+        to: &[u8],
+        asset: AssetId,
+        amount: u128,
         ledger: &mut impl Ledger,
     ) -> Result<(), MessageError> {
-        let limits = self.host.limits.asset_mut(source, asset.0);
+        let locked = self.host.locked(asset);
+        let limits = self.host.limits.asset_mut(source, asset);
         // limits.md, "The rules": no credit takes the position above the cap.
         if !limits.allows(amount) {
             return Err(MessageError::OverCap);
+        }
+        // limits.md, "The rules": an asset's home releases no more than it has locked.
+        if locked.is_some_and(|locked| amount > locked) {
+            return Err(MessageError::OverLocked);
         }
         ledger.credit(to, asset, amount)?;
         limits.record_credit(amount);

@@ -3,7 +3,7 @@
 use tidewater_protocol::{LimitChange, LimitOrder, VerifyError};
 
 use super::BlockExecution;
-use crate::{AccountId, Asset, Body, Event, Ledger};
+use crate::{AccountId, Body, Event, Ledger};
 
 impl<T> BlockExecution<'_, T> {
     pub(super) fn execute_limit_order(
@@ -18,7 +18,7 @@ impl<T> BlockExecution<'_, T> {
         let (source, number, change) = (order.lane.source, order.number, order.change.clone());
         match change {
             LimitChange::PayOut { asset, to, amount } => {
-                ledger.credit(AccountId(to), Asset(asset), amount).expect("the payee was checked");
+                ledger.credit(&to, asset, amount).expect("the payee was checked");
             }
             LimitChange::SetShares { ref shares } => {
                 for share in shares {

@@ -5,7 +5,7 @@ use tidewater_protocol::{LedgerId, Sequence};
 
 use super::BlockExecution;
 use crate::budget::{Cost, OverLimit};
-use crate::{AccountId, Asset, Payload, SendError, SendRequest, SequenceRange};
+use crate::{AccountAddress, AccountId, AssetId, Payload, SendError, SendRequest, SequenceRange};
 
 /// Proof that a transaction was charged to the budgets. Only [`BlockExecution::admit`] makes one.
 pub struct SendPermit(());
@@ -30,9 +30,9 @@ impl<T> BlockExecution<'_, T> {
     pub fn send<E: From<SendError>>(
         &mut self,
         _: SendPermit,
-        from: AccountId,
+        from: &AccountAddress,
         requests: &[SendRequest],
-        mut check_funds: impl FnMut(Asset, u128) -> Result<(), E>,
+        mut check_funds: impl FnMut(AssetId, u128) -> Result<(), E>,
     ) -> Result<Vec<SequenceRange>, E> {
         let (spans, totals) = (self.next_sequences(requests)?, transfer_totals(requests));
         for of_asset in totals.chunk_by(|a, b| a.0 == b.0) {
@@ -40,14 +40,13 @@ impl<T> BlockExecution<'_, T> {
         }
         // limits.md, "The rules": an honest source sends no more than the destination's cap allows.
         for &(asset, destination, total) in &totals {
-            let room = self.host.limits.asset_mut(destination, asset.0).room();
+            let room = self.host.limits.asset_mut(destination, asset).room();
             if total > room {
-                let room = u64::try_from(room).unwrap_or(u64::MAX);
                 return Err(SendError::OverCap { destination, asset, room }.into());
             }
         }
         for (asset, destination, total) in totals {
-            self.host.limits.asset_mut(destination, asset.0).record_debit(total);
+            self.host.limits.asset_mut(destination, asset).record_debit(total);
         }
         for request in requests {
             self.append(request.destination, &request.body(from));
@@ -77,10 +76,10 @@ impl<T> BlockExecution<'_, T> {
 }
 
 /// The total that `requests` transfer of each asset to each destination, in ascending order.
-fn transfer_totals(requests: &[SendRequest]) -> Vec<(Asset, LedgerId, u128)> {
+fn transfer_totals(requests: &[SendRequest]) -> Vec<(AssetId, LedgerId, u128)> {
     let mut totals = Vec::from_iter(requests.iter().filter_map(|request| {
         let Payload::Transfer { asset, amount, .. } = request.payload else { return None };
-        Some((asset, request.destination, u128::from(amount)))
+        Some((asset, request.destination, amount))
     }));
     totals.sort_unstable_by_key(|&(asset, destination, _)| (asset, destination));
     totals.dedup_by(|later, kept| {

@@ -29,8 +29,8 @@ impl AssetLimits {
 
     /// Whether crediting `amount` would keep the position within the cap.
     #[inline]
-    pub fn allows(&self, amount: u64) -> bool {
-        self.position.saturating_add(amount.into()) <= self.cap as i128
+    pub fn allows(&self, amount: u128) -> bool {
+        self.position.saturating_add_unsigned(amount) <= self.cap as i128
     }
 
     /// The amount that this ledger may still send within the other ledger's cap: that cap, less
@@ -44,8 +44,8 @@ impl AssetLimits {
 
     /// Records that an account here was credited with value from the other ledger.
     #[inline]
-    pub fn record_credit(&mut self, amount: u64) {
-        self.position = self.position.saturating_add(amount.into());
+    pub fn record_credit(&mut self, amount: u128) {
+        self.position = self.position.saturating_add_unsigned(amount);
     }
 
     /// Records that `amount` was debited from an account here and sent to the other ledger. Nothing
@@ -56,7 +56,7 @@ impl AssetLimits {
     }
 
     /// Adds a refund that could not be credited to the suspense account.
-    pub fn suspend(&mut self, amount: u64) {
-        self.suspense = self.suspense.saturating_add(amount.into());
+    pub fn suspend(&mut self, amount: u128) {
+        self.suspense = self.suspense.saturating_add(amount);
     }
 }

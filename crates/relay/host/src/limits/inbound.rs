@@ -54,7 +54,7 @@ impl InboundLimits {
     pub(super) fn execute(&mut self, change: &LimitChange, order: Digest) {
         (self.next_order, self.last_order) = (self.next_order + 1, order);
         match *change {
-            LimitChange::SetCap { asset, cap } => self.assets[usize::from(asset)].cap = cap,
+            LimitChange::SetCap { asset, cap } => self.assets[asset.index()].cap = cap,
             LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
             LimitChange::SetShares { .. } => {}
             LimitChange::Pause => self.is_paused = true,
@@ -62,8 +62,8 @@ impl InboundLimits {
             // limits.md, "Position": a pay-out is a credit. Otherwise the source could credit the
             // same value again.
             LimitChange::PayOut { asset, amount, .. } => {
-                let limits = &mut self.assets[usize::from(asset)];
-                limits.suspense -= u128::from(amount);
+                let limits = &mut self.assets[asset.index()];
+                limits.suspense -= amount;
                 limits.record_credit(amount);
             }
         }

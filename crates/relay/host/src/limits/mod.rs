@@ -8,8 +8,8 @@ mod inbound;
 mod summary;
 
 use tidewater_protocol::{
-    Announcement, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP, MAX_SHARES,
-    Pause, VerifyError, canonical,
+    Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_AMOUNT,
+    MAX_CAP, MAX_SHARES, Pause, VerifyError, canonical,
 };
 
 pub use asset::AssetLimits;
@@ -88,8 +88,16 @@ impl Limits {
     ///
     /// If there is no such ledger or asset.
     #[inline]
-    pub fn asset_mut(&mut self, other: LedgerId, asset: u16) -> &mut AssetLimits {
-        &mut self.inbound[other.index()].assets[usize::from(asset)]
+    pub fn asset_mut(&mut self, other: LedgerId, asset: AssetId) -> &mut AssetLimits {
+        &mut self.inbound[other.index()].assets[asset.index()]
+    }
+
+    /// The sum of the positions in `asset`: all that was credited from other ledgers, less all that
+    /// was sent to them.
+    #[inline]
+    pub fn net_position(&self, asset: AssetId) -> i128 {
+        let limits = self.inbound.iter().filter_map(|lane| lane.assets.get(asset.index()));
+        limits.fold(0, |sum, it| sum.saturating_add(it.position))
     }
 
     /// Records a limit that `destination` has announced. `None` if the announcement is invalid.
@@ -101,7 +109,7 @@ impl Limits {
     ) -> Option<()> {
         match announcement {
             Announcement::Cap { asset, cap } => {
-                let limits = self.inbound_mut(destination).assets.get_mut(usize::from(asset))?;
+                let limits = self.inbound_mut(destination).assets.get_mut(asset.index())?;
                 (cap <= MAX_CAP).then(|| limits.announced_cap = cap)
             }
             Announcement::Budget(budget) => limiter.set_budget(destination, budget),
@@ -138,7 +146,8 @@ impl Limits {
                 expected: lane.next_order(),
             });
         }
-        let limits = |asset| lane.assets().get(usize::from(asset)).ok_or(VerifyError::InvalidLimit);
+        let limits =
+            |asset: AssetId| lane.assets().get(asset.index()).ok_or(VerifyError::InvalidLimit);
         match order.change {
             LimitChange::SetCap { asset, cap } => {
                 if cap > MAX_CAP || limits(asset).is_err() {
@@ -148,7 +157,10 @@ impl Limits {
             // Governors can pay out only what refunds have put in.
             LimitChange::PayOut { asset, amount, .. } => {
                 let suspense = limits(asset)?.suspense;
-                if suspense < amount.into() {
+                if amount > MAX_AMOUNT {
+                    return Err(VerifyError::InvalidLimit);
+                }
+                if suspense < amount {
                     return Err(VerifyError::SuspenseTooLow { amount, suspense });
                 }
             }

@@ -63,7 +63,7 @@ fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing(
     }
     let bodies = [zero, Budget { fuel_per_s: u64::MAX, ..SMALL }].map(|budget| {
         let content = Content::Announcement(Announcement::Budget(budget));
-        Body { from: NOBODY, to: NOBODY, expires_ms: None, content }.to_bytes()
+        Body { from: b"0", to: b"0", expires_ms: None, content }.to_bytes()
     });
     let forged = Submission::Delivery(net.forge(&bodies));
     assert_eq!(reasons(&net.execute(B, forged)), [MessageError::Malformed; 2]);
@@ -72,7 +72,7 @@ fn an_order_that_does_not_suit_its_lane_or_an_impossible_budget_changes_nothing(
 #[test]
 fn a_captured_source_is_paused_beyond_its_budget_and_goes_on_at_that_rate() {
     let mut net = Network::with(|config| config.limits.budget.bytes_per_s = 1000);
-    let flood = net.forge(&vec![notice(MAX_DATA).body(ALICE).to_bytes(); 100]);
+    let flood = net.forge(&vec![notice(MAX_DATA).body(&ALICE.address()).to_bytes(); 100]);
     let head = flood.certificate.checkpoint.outbound[B.index()];
     let prover = InclusionProver::new(&flood.batch, head).unwrap();
     let mut offer_next = |ms| {

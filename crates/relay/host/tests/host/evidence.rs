@@ -15,7 +15,7 @@ pub fn accuse(first: impl Into<Attestation>, second: impl Into<Attestation>) -> 
 
 /// A forged transfer of 500 to Alice on B, as the first message from A.
 fn forged_payment(net: &Network) -> Delivery {
-    net.forge(&[transfer(B, ALICE, 500).body(ALICE).to_bytes()])
+    net.forge(&[transfer(B, ALICE, 500).body(&ALICE.address()).to_bytes()])
 }
 
 /// The ledger's governors install `next`, after the delay. Returns the proof for others to adopt.
@@ -78,8 +78,9 @@ fn a_recovery_applies_the_displaced_messages_and_no_true_one_twice() {
     let requests = [1, 10, 100, 1].map(|amount| transfer(B, BOB, amount));
     net.send(A, requests.clone());
     // The forger copies the first and third messages, and runs ahead of the source.
-    let mut bodies = Vec::from_iter(requests.iter().map(|order| order.body(ALICE).to_bytes()));
-    let lie = transfer(B, ALICE, 500).body(ALICE).to_bytes();
+    let mut bodies =
+        Vec::from_iter(requests.iter().map(|order| order.body(&ALICE.address()).to_bytes()));
+    let lie = transfer(B, ALICE, 500).body(&ALICE.address()).to_bytes();
     (bodies[1], bodies[3]) = (lie.clone(), lie.clone());
     bodies.push(lie);
     let forged = net.forge(&bodies);

@@ -20,7 +20,7 @@ fn a_byzantine_leader_gets_no_bad_delivery_applied() {
     net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, 1)]);
     let Submission::Delivery(honest) = net.delivery(A, B, 0..1) else { unreachable!() };
     let minority = certify_by(&honest.certificate.checkpoint, &net.keys.genesis.committee, 0..2);
-    let invented = net.forge(&[transfer(B, BOB, 500).body(ALICE).to_bytes()]).batch;
+    let invented = net.forge(&[transfer(B, BOB, 500).body(&ALICE.address()).to_bytes()]).batch;
     for bad in [
         Submission::Delivery(Delivery { certificate: minority, ..honest.clone() }),
         Submission::Delivery(Delivery { batch: invented, ..honest }),

@@ -15,19 +15,19 @@ fn network(cap: u128) -> Network {
 }
 
 fn body(to: AccountId, content: Content) -> Bytes {
-    Body { from: ALICE, to, expires_ms: None, content }.to_bytes()
+    Body { from: b"0", to: &to.address(), expires_ms: None, content }.to_bytes()
 }
 
-fn pay(to: AccountId, amount: u64) -> Bytes {
-    body(to, Content::Transfer { asset: Asset(0), amount, memo: b"forged" })
+fn pay(to: AccountId, amount: u128) -> Bytes {
+    body(to, Content::Transfer { asset: AssetId(0), amount, reference: b"forged" })
 }
 
-fn refund(amount: u64) -> Bytes {
-    body(BOB, Content::Refund { of: Sequence(0), asset: Asset(0), amount })
+fn refund(amount: u128) -> Bytes {
+    body(BOB, Content::Refund { of: Sequence(0), asset: AssetId(0), amount })
 }
 
 fn set_cap(cap: u128) -> LimitChange {
-    LimitChange::SetCap { asset: 0, cap }
+    LimitChange::SetCap { asset: AssetId(0), cap }
 }
 
 pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
@@ -112,7 +112,7 @@ fn a_source_learns_the_cap_refuses_beyond_its_room_and_regains_it_with_value_tha
     net.govern(set_cap(100));
     net.deliver_all(B, A);
     let over = |room| {
-        let error = SendError::OverCap { destination: B, asset: Asset(0), room };
+        let error = SendError::OverCap { destination: B, asset: AssetId(0), room };
         [Event::Transaction(Sent(Err(SendFailure::Failed(error))))]
     };
     assert_eq!(net.send(A, [transfer(B, BOB, 60), transfer(B, BOB, 41)]).events, over(100));
@@ -132,8 +132,9 @@ fn a_source_learns_the_cap_refuses_beyond_its_room_and_regains_it_with_value_tha
 #[test]
 fn an_announcement_changes_only_the_room_for_sending_to_the_announcer() {
     let mut net = network(100);
-    let announce =
-        |asset, cap| body(NOBODY, Content::Announcement(Announcement::Cap { asset, cap }));
+    let announce = |asset, cap| {
+        body(NOBODY, Content::Announcement(Announcement::Cap { asset: AssetId(asset), cap }))
+    };
     let bodies = [announce(99, 1), announce(0, u128::MAX), announce(0, MAX_CAP), pay(BOB, 101)];
     assert_eq!(
         reasons(&net.mint(&bodies)),
@@ -195,7 +196,12 @@ fn only_a_quorum_of_the_destinations_governors_gives_an_order_and_it_works_once(
         signed(&net, B, 2, pause(LANE, 1)),
         signed(&net, C, 2, pause(Lane { source: A, destination: C }, 0)),
         signed(&net, B, 2, LimitOrder::new(LANE, 0, set_cap(MAX_CAP + 1))),
-        signed(&net, B, 2, LimitOrder::new(LANE, 0, LimitChange::SetCap { asset: 99, cap: 1 })),
+        signed(
+            &net,
+            B,
+            2,
+            LimitOrder::new(LANE, 0, LimitChange::SetCap { asset: AssetId(99), cap: 1 }),
+        ),
     ] {
         assert_eq!(net.execute(B, invalid).events, []);
     }
@@ -231,7 +237,7 @@ fn three_accounts_that_fill_the_caps_pause_no_lane_and_stop_no_other_asset() {
     for (source, destination) in ring {
         assert_eq!(net.of(destination).pause(source), None);
         assert_eq!(net.cursor(source, destination), 10_006);
-        let other = Payload::Transfer { asset: Asset(1), amount: 5, memo: Bytes::new() };
+        let other = Payload::Transfer { asset: AssetId(1), amount: 5, reference: Bytes::new() };
         net.send(source, [request(destination, BOB, other)]);
         net.deliver_all(source, destination);
         assert_eq!(net.ledgers[destination.index()].accounts.balances[BOB.index()][1], OPENING + 5);
@@ -244,7 +250,7 @@ proptest! {
 
     #[test]
     fn whatever_users_send_and_however_late_it_arrives_honest_ledgers_never_meet_a_cap(
-        steps in prop::collection::vec((any::<bool>(), 0..4u8, 0..150u64), 1..60),
+        steps in prop::collection::vec((any::<bool>(), 0..4u8, 0..150u128), 1..60),
     ) {
         let mut net = network(200);
         let drain = [(true, 3, 0), (false, 3, 0), (true, 3, 0)];
@@ -266,7 +272,7 @@ proptest! {
 
     #[test]
     fn whatever_a_captured_ledger_sends_it_gains_at_most_the_cap(
-        messages in prop::collection::vec((0..3u8, 0..90u64), 1..40),
+        messages in prop::collection::vec((0..3u8, 0..90u128), 1..40),
         waits in prop::collection::vec(0..36_000_000u64, 1..8),
     ) {
         let mut net = network(300);
@@ -282,7 +288,7 @@ proptest! {
             net.mint(&sent);
             let gained = net.balance(B, BOB) - OPENING;
             prop_assert!(gained <= 300);
-            prop_assert_eq!(net.limits(B, A).position, gained.into());
+            prop_assert_eq!(net.limits(B, A).position, gained as i128);
             prop_assert_eq!(net.cursor(A, B), sent.len() as u64);
         }
     }
@@ -309,4 +315,43 @@ fn an_order_that_was_just_executed_is_redundant_and_the_greatest_cap_is_allowed(
     assert_eq!(net.of(B).limits().check_order(&order, &net.keys.genesis), Ok(false));
     order.change = set_cap(1);
     assert!(net.of(B).limits().check_order(&order, &net.keys.genesis).is_err());
+}
+
+/// B is the home of asset 0.
+#[test]
+fn a_home_releases_no_more_than_it_has_locked_whichever_lane_the_value_returns_by() {
+    let mut net = Network::with(|it| it.opening_locked = 10);
+    assert_eq!([A, B].map(|it| net.of(it).locked(AssetId(0))), [None, Some(10)]);
+    net.send(B, [transfer(C, BOB, 90)]);
+    let bodies = [pay(BOB, 101), pay(BOB, 60), refund(41), pay(BOB, 41), pay(BOB, 40)];
+    use MessageError::{OverLocked, Suspended};
+    assert_eq!(reasons(&net.mint(&bodies)), [OverLocked, Suspended, OverLocked]);
+    assert_eq!((net.balance(B, BOB), net.of(B).locked(AssetId(0))), (OPENING + 100, Some(0)));
+
+    // The governors cannot pay out what is not locked either.
+    let pay_out = LimitChange::PayOut { asset: AssetId(0), to: BOB.into(), amount: 41 };
+    assert_eq!(net.govern(pay_out.clone()).events, []);
+    net.send(B, [transfer(C, BOB, 41)]);
+    assert_eq!(net.govern(pay_out).events.len(), 1);
+    assert_eq!(net.of(B).locked(AssetId(0)), Some(0));
+}
+
+#[test]
+fn a_source_sends_no_amount_or_address_that_a_destination_could_not_take() {
+    let config = Network::new().of(A).config().clone();
+    assert_eq!(config.check_send(&transfer(B, BOB, MAX_AMOUNT)), Ok(()));
+    let too_much = transfer(B, BOB, MAX_AMOUNT + 1);
+    assert_eq!(config.check_send(&too_much), Err(InvalidSend::AmountTooLarge));
+    let nobody = SendRequest { to: "".parse().unwrap(), ..transfer(B, BOB, 1) };
+    assert_eq!(config.check_send(&nobody), Err(InvalidSend::NoRecipient));
+    assert_eq!(AccountAddress::new(&[7; 65]), Err(AddressTooLong { found: 65 }));
+
+    // The longest body fits, and a longer address is malformed.
+    let (longest, reference) = (AccountAddress::new(&[7; 64]).unwrap(), &vec![0; MAX_DATA][..]);
+    let content = Content::Transfer { asset: AssetId(0), amount: 1, reference };
+    let body = Body { from: &longest, to: &longest, expires_ms: Some(1), content };
+    let mut bytes = body.to_bytes().to_vec();
+    assert!(bytes.len() <= MAX_BODY && Body::parse(&bytes) == Some(body));
+    bytes.splice(1..2, [65, 7]);
+    assert_eq!(Body::parse(&bytes), None);
 }

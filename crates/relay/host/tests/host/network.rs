@@ -16,14 +16,18 @@ pub const C: LedgerId = LedgerId(2);
 pub const ALICE: AccountId = AccountId(0);
 pub const BOB: AccountId = AccountId(1);
 pub const NOBODY: AccountId = AccountId(u64::MAX);
-pub const OPENING: u64 = 1000;
+pub const OPENING: u128 = 1000;
 
 pub fn request(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
-    SendRequest { destination, to, expires_ms: None, payload }
+    SendRequest { destination, to: to.into(), expires_ms: None, payload }
 }
 
-pub fn transfer(destination: LedgerId, to: AccountId, amount: u64) -> SendRequest {
-    request(destination, to, Payload::Transfer { asset: Asset(0), amount, memo: "rent".into() })
+pub fn transfer(destination: LedgerId, to: AccountId, amount: u128) -> SendRequest {
+    request(
+        destination,
+        to,
+        Payload::Transfer { asset: AssetId(0), amount, reference: "rent".into() },
+    )
 }
 
 pub fn applied(executed: &Output) -> &Applied {
@@ -59,6 +63,8 @@ impl Network {
                 genesis: keys.genesis.clone(),
                 ledger,
                 genesis_state: Default::default(),
+                // So much that only the caps limit a credit, unless a test says otherwise.
+                opening_locked: u128::MAX,
                 lane_limit: 16_000_000,
                 limits: LimitsConfig::default(),
                 max_local_cost: Cost::LARGEST,
@@ -107,7 +113,7 @@ impl Network {
     /// The amount of asset 0 that has been debited and not credited.
     pub fn in_flight(&self) -> i128 {
         let accounts = self.ledgers.iter().flat_map(|ledger| &ledger.accounts.balances);
-        accounts.map(|balances| i128::from(OPENING) - i128::from(balances[0])).sum()
+        accounts.map(|balances| OPENING as i128 - balances[0] as i128).sum()
     }
 
     pub fn execute(&mut self, ledger: LedgerId, item: impl Into<Input>) -> Output {
@@ -173,7 +179,7 @@ impl Network {
         self.of(destination).header().applied[source.index()]
     }
 
-    pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u64 {
+    pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u128 {
         self.ledgers[ledger.index()].accounts.balances[account.index()][0]
     }
 }

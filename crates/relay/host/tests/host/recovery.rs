@@ -183,7 +183,7 @@ fn a_forgery_between_a_recovery_and_its_adoption_is_refused() {
     let mut forger = net.keys.source(A);
     (forger.header.height, forger.header.time_ms) =
         (proof.signed_header.header.height, net.time_ms);
-    forger.send(B, &transfer(B, ALICE, 500).body(ALICE).to_bytes());
+    forger.send(B, &transfer(B, ALICE, 500).body(&ALICE.address()).to_bytes());
     let checkpoint = forger.cut().checkpoint();
     let forged = forger.delivery(&checkpoint, B, 0..1);
     let mut unapproved = proof.clone();
@@ -213,7 +213,7 @@ fn a_message_sent_after_the_recovery_and_applied_before_its_adoption_is_not_appl
     let mut net = Network::new();
     let proof = recover(&mut net, A, &committee(4..8));
     let mut forger = net.keys.source(A);
-    forger.send(B, &transfer(B, BOB, 500).body(ALICE).to_bytes());
+    forger.send(B, &transfer(B, BOB, 500).body(&ALICE.address()).to_bytes());
     let checkpoint = forger.cut().checkpoint();
     let adoption = adoption(B, &proof, net.resumption(0, forger.tree(B)));
     net.send(A, [transfer(B, BOB, 500)]);

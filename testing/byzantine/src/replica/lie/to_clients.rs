@@ -44,17 +44,22 @@ impl Falsify for pb::LookupReply {
     }
 }
 
+fn inflate_balances(packed: &mut tidewater_protocol::Bytes) {
+    let balances = pb::unpack_balances(packed).into_iter();
+    *packed = pb::pack_balances(balances.map(|balance| inflated(balance as u64).into()));
+}
+
 impl Falsify for pb::AccountReply {
     fn falsify(&mut self, _: &Falsifier) {
         self.height = either(self.height, inflated(self.height));
-        self.balances.iter_mut().for_each(|balance| *balance = inflated(*balance));
+        inflate_balances(&mut self.balances);
         self.next_nonce = either(0, inflated(self.next_nonce));
     }
 }
 
 impl Falsify for pb::BalancesReply {
     fn falsify(&mut self, _: &Falsifier) {
-        self.balances.iter_mut().for_each(|balance| *balance = inflated(*balance));
+        inflate_balances(&mut self.balances);
     }
 }
 

@@ -40,7 +40,7 @@ async fn a_session_tells_its_own_messages_in_a_forged_tree_from_those_that_were_
     whatever_one_replica_does(async |network| {
         let options = SessionOptions::default();
         let (session, mut events) = Session::start(&network.file, &Dialer::anonymous(), options);
-        let ours = [0, 1].map(|nonce| network.transfer(0, nonce, 0, 10 + nonce));
+        let ours = [0, 1].map(|nonce| network.transfer(0, nonce, 0, (10 + nonce).into()));
         for (tag, transaction) in (0..).zip(&ours) {
             session.submit(transaction.clone(), tag).unwrap();
             assert_eq!(events.recv().await.unwrap().events[0].tag(), Some(tag));

@@ -90,7 +90,7 @@ async fn sending_again_gives_the_same_answer_and_pays_once() {
 async fn what_cannot_take_effect_ends_with_its_reason() {
     whatever_one_replica_does(async |network| {
         let client = Client::new(&network.file, &Dialer::anonymous());
-        let overdraft = client.send(network.transfer(0, 0, 0, u64::MAX)).await;
+        let overdraft = client.send(network.transfer(0, 0, 0, u64::MAX.into())).await;
         assert!(matches!(overdraft, Err(Error::Failed(_))), "{overdraft:?}");
         let rival = client.send(network.transfer(0, 0, 0, 1)).await;
         assert!(matches!(rival, Err(Error::Invalid(Declined::NonceUsed, _))), "{rival:?}");

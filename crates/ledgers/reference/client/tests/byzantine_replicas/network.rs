@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_ledger_rpc::pb::{ledger_server::LedgerServer, relay_server::RelayServer};
-use tidewater_ledger_state::{AccountId, Action, Asset, Item, Payload, SendRequest, Transaction};
+use tidewater_ledger_state::{AccountId, Action, AssetId, Item, Payload, SendRequest, Transaction};
 use tidewater_net::{
     LedgerEntry, Network, NetworkFile, Parameters, ReplicaEntry, listen, serve,
     tonic::service::Routes,
@@ -47,6 +47,7 @@ fn describe(ledger: LedgerId, listeners: &[TcpListener], behaviour: Behaviour) -
         accounts: ACCOUNTS,
         keys_digest: Digest::default(),
         max_payload: LedgerEntry::MAX_PAYLOAD,
+        addresses: Default::default(),
         governors: (0..2).map(|i| testing::governor_key(ledger, i).verifying_key()).collect(),
         governor_quorum: 2,
         replicas: (0..).zip(listeners).map(replica).collect(),
@@ -102,10 +103,14 @@ impl TestNetwork {
     }
 
     /// Signs a transfer from an account of ledger 0 to account `to` of ledger 1.
-    pub fn transfer(&self, from: u64, nonce: u64, to: u64, amount: u64) -> Transaction {
-        let payload = Payload::Transfer { asset: Asset(0), amount, memo: Bytes::new() };
-        let order =
-            SendRequest { destination: LedgerId(1), to: AccountId(to), expires_ms: None, payload };
+    pub fn transfer(&self, from: u64, nonce: u64, to: u64, amount: u128) -> Transaction {
+        let payload = Payload::Transfer { asset: AssetId(0), amount, reference: Bytes::new() };
+        let order = SendRequest {
+            destination: LedgerId(1),
+            to: AccountId(to).into(),
+            expires_ms: None,
+            payload,
+        };
         let action = Action::Send(vec![order]);
         Transaction::sign(self.file.id(), LedgerId(0), AccountId(from), nonce, action, &owner())
             .expect("a small transaction")

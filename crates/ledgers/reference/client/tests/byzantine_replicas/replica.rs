@@ -215,7 +215,8 @@ serving! { Ledger {
         let Some(Account { mut balances, key, .. }) = found else {
             return self.reply(pb::AccountReply { height, ..Default::default() }).await;
         };
-        balances[0] += u64::from(self.1 == Behaviour::Forger);
+        balances[0] += u128::from(self.1 == Behaviour::Forger);
+        let balances = pb::pack_balances(balances);
         let key = key.expect("no contract").to_bytes();
         self.reply(pb::AccountReply { height, exists: true, balances, key, ..Default::default() }).await
     }

@@ -182,9 +182,15 @@ impl Executor {
 
     async fn restore(&self, clock: &impl Runtime) -> Result<(), FatalError> {
         let client = StateSyncClient { clock, peers: &self.peers };
-        if state_sync::restore(&self.ledger.store, &client, self.ledger.genesis(), self.peers.me())
-            .await?
-            .is_some()
+        if state_sync::restore(
+            &self.ledger.store,
+            &client,
+            self.ledger.genesis(),
+            &self.ledger.config.names,
+            self.peers.me(),
+        )
+        .await?
+        .is_some()
         {
             let state = load_state(&self.ledger.config, &self.ledger.store)?;
             let header = state.header().clone();

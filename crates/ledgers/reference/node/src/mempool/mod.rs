@@ -184,9 +184,7 @@ mod tests {
 
     #[test]
     fn a_delivery_of_costly_calls_is_stored_once_and_every_block_is_applied_whole() {
-        use tidewater_ledger_state::{
-            AccountId, Body, Content, LedgerEvent, MAX_FUEL, UncachedVerifier,
-        };
+        use tidewater_ledger_state::{Body, Content, LedgerEvent, MAX_FUEL, UncachedVerifier};
         use tidewater_protocol::Encode;
 
         let net = Testnet::new(4, 3);
@@ -195,7 +193,7 @@ mod tests {
         let mut state = LedgerState::new(config);
         let mut mempool = Mempool::new(&state);
         let content = Content::Call { fuel: MAX_FUEL, hops: 0, input: &[] };
-        let call = Body { from: AccountId(0), to: AccountId(0), expires_ms: None, content };
+        let call = Body { from: b"0", to: b"0", expires_ms: None, content };
         for (id, calls) in [(LedgerId(1), 150), (LedgerId(2), 10)] {
             let mut source = net.source(id);
             (0..calls).for_each(|_| _ = source.send(LedgerId(0), &call.to_bytes()));

@@ -26,7 +26,7 @@ impl RpcState {
             height: height.0,
             exists: true,
             key: account.key.map(|key| key.to_bytes()).unwrap_or_default(),
-            balances: account.balances,
+            balances: pb::pack_balances(account.balances),
             next_nonce: account.next_nonce,
         }))
     }
@@ -44,7 +44,7 @@ impl RpcState {
                 balances.extend(account.balances);
                 next_nonces.push(account.next_nonce);
             }
-            (balances, next_nonces)
+            (pb::pack_balances(balances), next_nonces)
         });
         let (height, (balances, next_nonces)) = asked.await?;
         Ok(pb::BalancesReply { height: height.0, balances, next_nonces })

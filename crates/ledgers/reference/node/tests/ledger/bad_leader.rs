@@ -242,7 +242,8 @@ fn a_delivery_that_only_seems_to_be_next_keeps_the_true_one_out_of_no_block() {
 fn transactions_forged_in_a_payers_name_keep_its_payment_out_of_no_block() {
     run_test(async |cluster| {
         let payload = Payload::Notice { text: Default::default() };
-        let order = SendRequest { destination: THERE, to: AccountId(0), expires_ms: None, payload };
+        let order =
+            SendRequest { destination: THERE, to: AccountId(0).into(), expires_ms: None, payload };
         let forge = |orders| {
             let (network, action) =
                 (cluster.network.genesis.network, Action::Send(vec![order.clone(); orders]));

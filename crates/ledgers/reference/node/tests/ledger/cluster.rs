@@ -13,7 +13,7 @@ use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_node::hooks::{ConsensusWal, Links, Setup};
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::{
-    AccountId, Action, Asset, Block, LedgerConfig, Payload, SendRequest, Transaction, netting,
+    AccountId, Action, AssetId, Block, LedgerConfig, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Store};
 use tidewater_protocol::testing::{Testnet, replica_key};
@@ -278,9 +278,10 @@ impl Cluster {
         self.transfer_with(Bytes::new())
     }
 
-    pub fn transfer_with(&mut self, memo: Bytes) -> Transaction {
-        let payload = Payload::Transfer { asset: Asset(0), amount: 1, memo };
-        let order = SendRequest { destination: THERE, to: AccountId(0), expires_ms: None, payload };
+    pub fn transfer_with(&mut self, reference: Bytes) -> Transaction {
+        let payload = Payload::Transfer { asset: AssetId(0), amount: 1, reference };
+        let order =
+            SendRequest { destination: THERE, to: AccountId(0).into(), expires_ms: None, payload };
         self.nonce += 1;
         let (network, action) = (self.config.genesis.network, Action::Send(vec![order]));
         Transaction::sign(network, HERE, AccountId(0), self.nonce, action, &payer()).unwrap()

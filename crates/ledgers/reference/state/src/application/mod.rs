@@ -11,7 +11,7 @@ use tidewater_host::{Call, CallOutput, Ledger, PREFETCH_MESSAGES, Recipient};
 use tidewater_protocol::{Bodies, LimitChange, MessageId, VerifyError};
 
 use crate::contracts::{CallContext, Contracts, Draft, Program};
-use crate::{AccountId, Asset, Body, Content, LedgerConfig, MessageError, Sponsors};
+use crate::{AccountId, AssetId, Body, Content, LedgerConfig, MessageError, Sponsors};
 use crate::{accounts::Accounts, quotas::Quotas};
 
 /// The approximate size of [`PREFETCH_MESSAGES`] transfers.
@@ -41,44 +41,58 @@ impl Application {
         let quotas = Quotas::new(&config);
         Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new() }
     }
+
+    /// The account with this address, or else a number that no account has.
+    #[inline]
+    fn number(&self, address: &[u8]) -> AccountId {
+        self.config.names.resolve(address).unwrap_or(AccountId(u64::MAX))
+    }
+}
+
+/// The number that `address` spells, or else a number that no account has.
+fn number_or_max(address: &[u8]) -> AccountId {
+    AccountId::from_address(address).unwrap_or(AccountId(u64::MAX))
 }
 
 impl Ledger for Application {
     type Writes = Draft;
 
     #[inline]
-    fn recipient(&self, account: AccountId) -> Option<Recipient> {
+    fn recipient(&self, address: &[u8]) -> Option<Recipient> {
+        let account = self.config.names.resolve(address)?;
         let has_key = self.accounts.has_key(account);
         let kind = if has_key { Recipient::Account } else { Recipient::Contract };
         (account.index() < self.accounts.len()).then_some(kind)
     }
 
-    fn sponsor(&self, account: AccountId) -> AccountId {
-        self.sponsors.of(account)
+    fn sponsor(&self, contract: &[u8]) -> AccountId {
+        self.sponsors.of(self.number(contract))
     }
 
     #[inline]
-    fn credit(&mut self, to: AccountId, asset: Asset, amount: u64) -> Result<(), MessageError> {
-        self.accounts.mint(to, asset, amount).ok_or(MessageError::Overflow)
+    fn credit(&mut self, to: &[u8], asset: AssetId, amount: u128) -> Result<(), MessageError> {
+        self.accounts.mint(self.number(to), asset, amount).ok_or(MessageError::Overflow)
     }
 
     fn store_notice(&mut self, id: MessageId, body: &Body) {
-        self.notices.push((body.to, id));
+        self.notices.push((self.number(body.to), id));
     }
 
     fn call(&self, call: Call) -> (u32, Result<CallOutput<Draft>, MessageError>) {
-        let Call { caller, contract: account, input, fuel, time_ms } = call;
+        let Call { caller: (source, from), contract, input, fuel, time_ms } = call;
+        let (account, caller) = (self.number(contract), (source, number_or_max(from)));
         // A removed contract keeps its number.
         let Some(contract) = self.contracts.get(account) else {
             return (0, Err(MessageError::WrongRecipient));
         };
-        let storage = contract.storage.draft(self.quotas.free(self.sponsor(account)));
+        let storage = contract.storage.draft(self.quotas.free(self.sponsors.of(account)));
         let context = CallContext { caller, time_ms, input, storage, ..CallContext::default() };
         let (burned, result) = contract.program.run(context, fuel.into());
         (burned as u32, result.map(|it| CallOutput { writes: it.storage, outgoing: it.outgoing }))
     }
 
-    fn commit_call(&mut self, account: AccountId, writes: Draft) {
+    fn commit_call(&mut self, contract: &[u8], writes: Draft) {
+        let account = self.number(contract);
         if let Some(contract) = self.contracts.get_mut(account) {
             let before = contract.storage.size();
             contract.storage.commit(writes);
@@ -105,10 +119,10 @@ impl Ledger for Application {
             }
             // limits.md, "Orders": the payee is an account whose balance can take the amount.
             LimitChange::PayOut { asset, to, amount } => {
-                let balance = self.accounts.balance(AccountId(to), Asset(asset));
+                let balance = self.accounts.balance(self.number(&to), asset);
                 let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
-                let is_valid = fits && self.accounts.has_key(AccountId(to));
-                is_valid.then_some(()).ok_or(VerifyError::InvalidPayee { account: to })
+                let is_valid = fits && self.accounts.has_key(self.number(&to));
+                is_valid.then_some(()).ok_or(VerifyError::InvalidPayee)
             }
             _ => Ok(()),
         }
@@ -122,16 +136,16 @@ impl Ledger for Application {
     /// overlap, whereas execution would wait for each in turn.
     fn prefetch(&self, upcoming: &mut Bodies) {
         upcoming.prefetch(PREFETCH_BYTES);
-        let mut wanted = [(AccountId(0), Asset(0)); PREFETCH_MESSAGES];
+        let mut wanted = [(AccountId(0), AssetId(0)); PREFETCH_MESSAGES];
         for (slot, (_, bytes)) in wanted.iter_mut().zip(upcoming) {
             if let Some(Body { to, content: Content::Transfer { asset, .. }, .. }) =
                 Body::parse(bytes)
             {
-                *slot = (to, asset);
+                *slot = (number_or_max(to), asset);
             }
         }
         let balances =
             wanted.into_iter().filter_map(|(to, asset)| self.accounts.balance(to, asset));
-        std::hint::black_box(balances.fold(0, u64::wrapping_add));
+        std::hint::black_box(balances.fold(0, u128::wrapping_add));
     }
 }

@@ -61,7 +61,7 @@ impl Application {
             if let Some(SendRequest { payload, .. }) = transaction.requests().first() {
                 sum ^= payload.data().last().map_or(0, |byte| u64::from(*byte));
                 if let Payload::Transfer { asset, .. } = payload {
-                    sum ^= self.accounts.balance(account, *asset).unwrap_or(0);
+                    sum ^= self.accounts.balance(account, *asset).unwrap_or(0) as u64;
                 }
             }
         }
@@ -112,10 +112,10 @@ impl Application {
         requests: &[SendRequest],
         block: &mut Execution,
     ) -> Result<TransactionResult, ExecutionError> {
-        let spans = block.send(permit, from, requests, |asset, total| {
+        let spans = block.send(permit, &from.address(), requests, |asset, total| {
             let balance = self.accounts.balance(from, asset).unwrap_or(0);
             let overdraft = ExecutionError::Overdraft { asset, balance };
-            (total <= balance.into()).then_some(()).ok_or(overdraft)
+            (total <= balance).then_some(()).ok_or(overdraft)
         })?;
         for request in requests {
             if let Payload::Transfer { asset, amount, .. } = request.payload {

@@ -95,7 +95,7 @@ fn reply(mut context: Context, at: u32, len: u32) -> Result<(), Error> {
 fn call(mut context: Context, ledger: u32, contract: u64, at: u32, len: u32) -> Result<(), Error> {
     let ledger = u16::try_from(ledger).map(LedgerId).map_err(|_| Error::new("no such ledger"))?;
     let input = read(&mut context, at, len, MAX_SENT)?;
-    send(&mut context, Outgoing::Call { ledger, contract: AccountId(contract), input })
+    send(&mut context, Outgoing::Call { ledger, contract: AccountId(contract).address(), input })
 }
 
 fn send(context: &mut Context, message: Outgoing) -> Result<(), Error> {

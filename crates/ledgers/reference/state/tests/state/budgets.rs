@@ -48,8 +48,8 @@ impl Network {
 fn a_captured_source_is_paused_for_the_fuel_that_it_burns_and_not_for_what_it_grants() {
     let mut net = Network::with(|config| config.limits.budget.fuel_per_s = 1);
     let [idle, burner] = ["", "(loop br 0)"].map(|code| deploy(&mut net, B, code));
-    let calls =
-        [idle, burner].map(|to| vec![call(B, to, MAX_FUEL, "").body(ALICE).to_bytes(); 500]);
+    let calls = [idle, burner]
+        .map(|to| vec![call(B, to, MAX_FUEL, "").body(&ALICE.address()).to_bytes(); 500]);
     let flood = Submission::Delivery(net.forge(&calls.concat()));
     (0..8).for_each(|_| _ = net.execute(B, flood.clone()));
     assert!((724..=774).contains(&net.cursor(A, B)), "{}", net.cursor(A, B));

@@ -158,7 +158,7 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
     let forward_to_c = "(call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))";
     let forwarder = deploy(&mut net, B, forward_to_c);
     // An honest source would have spread these calls over two minutes.
-    let body = call(B, forwarder, MAX_FUEL, "").body(ALICE).to_bytes();
+    let body = call(B, forwarder, MAX_FUEL, "").body(&ALICE.address()).to_bytes();
     let flood = Submission::Delivery(net.forge(&vec![body; 1000]));
     let trapped = reasons(&net.execute(B, flood));
     // One sponsor's burst is forwarded. The other calls trap, so the lane is not blocked.
@@ -175,7 +175,7 @@ fn a_captured_ledger_that_calls_in_every_block_has_no_more_passed_on_than_the_bu
     let mut net = Network::new();
     let forward_to_c = "(call $call (i32.const 2) (i64.const 0) (i32.const 0) (i32.const 0))";
     let forwarder = deploy(&mut net, B, forward_to_c);
-    let bodies = vec![call(B, forwarder, MAX_FUEL, "").body(ALICE).to_bytes(); 1000];
+    let bodies = vec![call(B, forwarder, MAX_FUEL, "").body(&ALICE.address()).to_bytes(); 1000];
     for block in 1..=100 {
         net.time_ms += 10;
         net.execute(B, Submission::Delivery(net.forge(&bodies[..10 * block])));
@@ -215,9 +215,10 @@ fn a_captured_ledger_cannot_lift_the_limit_on_anothers_backlog_by_announcing_a_b
     let content = tidewater_ledger_state::Content::Announcement(
         tidewater_protocol::Announcement::Budget(budget),
     );
-    let mut bodies = vec![tidewater_ledger_state::Body { content, ..ask.body(ALICE) }.to_bytes()];
+    let mut bodies =
+        vec![tidewater_ledger_state::Body { content, ..ask.body(&ALICE.address()) }.to_bytes()];
     for _ in 0..20 {
-        bodies.push(ask.body(ALICE).to_bytes());
+        bodies.push(ask.body(&ALICE.address()).to_bytes());
         net.execute(B, Submission::Delivery(net.forge(&bodies)));
     }
     assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at B's own rate");

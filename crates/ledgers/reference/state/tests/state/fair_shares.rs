@@ -2,6 +2,7 @@
 
 use tidewater_ledger_state::budget::{Limit, OverLimit};
 use tidewater_ledger_state::*;
+use tidewater_protocol::MAX_AMOUNT;
 use tidewater_protocol::*;
 
 use crate::contracts::deploy;
@@ -125,7 +126,7 @@ fn one_transaction_has_bounded_fuel() {
 
 #[test]
 fn failed_transactions_and_deployments_count_against_the_budgets() {
-    let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, u64::MAX)];
+    let overdraft = vec![notice(MAX_DATA), notice(200 << 10), transfer(B, BOB, MAX_AMOUNT)];
     for action in [Action::Send(overdraft), Action::Deploy { code: vec![0; MAX_CODE].into() }] {
         let mut net = crowded();
         assert!(matches!(act(&mut net, ALICE, action.clone()), TransactionResult::Failed(_)));

@@ -21,7 +21,7 @@ fn the_bytes_are_those_that_the_specification_shows() {
     let examples = [
         net.keys.genesis.network.to_bytes(),
         transaction.to_bytes(),
-        transaction.requests()[0].body(BOB).to_bytes(),
+        transaction.requests()[0].body(&BOB.address()).to_bytes(),
         sent.events[0].to_bytes(),
         net.deliver_all(A, B).events[0].to_bytes(),
     ];
@@ -60,7 +60,8 @@ proptest! {
     #[test]
     fn no_bytes_panic_a_decoder_or_give_a_value_two_encodings(bytes in prop::collection::vec(prop_oneof![6 => Just(0u8), 3 => 1..5u8, 1 => any::<u8>()], 0..160)) {
         let bytes = Bytes::from(bytes);
-        prop_assert!(Body::parse(&bytes).is_none_or(|body| body.to_bytes() == bytes));
+        let body = [&[1], &bytes[..]].concat();
+        prop_assert!(Body::parse(&body).is_none_or(|it| it.to_bytes() == body));
         prop_assert!(is_canonical::<SendRequest>(&bytes) && is_canonical::<LedgerEvent>(&bytes));
         prop_assert!(is_canonical::<Block>(&bytes) && is_canonical::<Receipt>(&bytes));
     }

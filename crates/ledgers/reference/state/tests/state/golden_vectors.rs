@@ -73,7 +73,7 @@ fn outcome_proofs_keep_their_bytes_and_results() {
     let requests = payments.map(|(to, amount)| transfer(B, to, amount));
     let signed_header = finalize(&net.send(A, requests.into_iter().chain([notice])).header);
     let [paid, astray, _, over_cap, lost] = [0, 1, 2, 3, 4].map(|it| delivery(&net, A, B, it));
-    net.govern(LimitChange::SetCap { asset: 0, cap: 100 });
+    net.govern(LimitChange::SetCap { asset: AssetId(0), cap: 100 });
     let applied = &receipt(&net.deliver_all(A, B), 0);
     let batches = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
     let returned = &receipt(&net.deliver_all(B, A), 0);
@@ -81,7 +81,7 @@ fn outcome_proofs_keep_their_bytes_and_results() {
         &batches.map(|batch| BoundReceipt { batch, receipt: returned.clone() });
 
     // B's cap falls below its position, so the refund of its own transfer goes to suspense.
-    net.govern(LimitChange::SetCap { asset: 0, cap: 0 });
+    net.govern(LimitChange::SetCap { asset: AssetId(0), cap: 0 });
     net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
     let returning = delivery(&net, B, A, 5);
     let turned_back = &receipt(&net.deliver_all(B, A), 0);
@@ -95,7 +95,7 @@ fn outcome_proofs_keep_their_bytes_and_results() {
         batch: it.batch.clone(),
     };
     let mut twin = net.keys.source(A);
-    (0..6).for_each(|_| _ = twin.send(B, &transfer(B, BOB, 900).body(ALICE).to_bytes()));
+    (0..6).for_each(|_| _ = twin.send(B, &transfer(B, BOB, 900).body(&ALICE.address()).to_bytes()));
     let checkpoint = twin.cut().checkpoint();
     let twin = twin.delivery(&checkpoint, B, 0..1);
     let mut unsigned = applied.clone();
@@ -209,11 +209,11 @@ fn outcome_proofs_keep_their_bytes_and_results() {
             "WrongRefund",
         ),
     ];
-    let newer = [&[3], &sent(&paid).to_bytes()[1..]].concat();
+    let newer = [&[4], &sent(&paid).to_bytes()[1..]].concat();
     let inputs = proofs.map(|(about, proof, result)| (about, proof.to_bytes(), result));
     let mut cases = Vec::new();
     for (about, bytes, expected) in
-        inputs.into_iter().chain([("version 3", newer.into(), "Malformed")])
+        inputs.into_iter().chain([("version 4", newer.into(), "Malformed")])
     {
         let (case, result) = case(about, bytes);
         assert_eq!(result, expected, "{about}");

@@ -42,7 +42,7 @@ fn three_thousand_accounts_whose_calls_are_passed_on_hold_up_no_lane() {
 #[test]
 fn two_accounts_cannot_cause_more_refunds_than_the_budget_has_paid_for() {
     let mut net = Network::new();
-    let nothing = Payload::Transfer { asset: Asset(0), amount: 0, memo: Bytes::new() };
+    let nothing = Payload::Transfer { asset: AssetId(0), amount: 0, reference: Bytes::new() };
     let expired =
         Action::Send(vec![SendRequest { expires_ms: Some(0), ..request(B, BOB, nothing) }; 2700]);
     for _ in 0..40 {

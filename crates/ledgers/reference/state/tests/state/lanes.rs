@@ -2,6 +2,7 @@
 
 use proptest::prelude::*;
 use tidewater_ledger_state::*;
+use tidewater_protocol::MAX_AMOUNT;
 use tidewater_protocol::*;
 
 use crate::network::*;
@@ -64,28 +65,35 @@ fn a_requested_checkpoint_is_made_only_when_something_has_changed() {
 
 #[test]
 fn a_byzantine_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
-    let mut net = Network::with(|it| it.limits.cap = MAX_CAP);
-    let body = |to, content| Body { from: ALICE, to, expires_ms: None, content }.to_bytes();
-    let pay =
-        |asset, amount| body(BOB, Content::Transfer { asset: Asset(asset), amount, memo: &[] });
+    let opening = u128::MAX - 1000;
+    let mut net = Network::with(|it| (it.limits.cap, it.opening_balance) = (MAX_CAP, opening));
+    let body = |to: AccountId, content| {
+        Body { from: b"0", to: &to.address(), expires_ms: None, content }.to_bytes()
+    };
+    let pay = |asset, amount| {
+        body(BOB, Content::Transfer { asset: AssetId(asset), amount, reference: &[] })
+    };
     let refund =
-        |to| body(to, Content::Refund { of: Sequence(0), asset: Asset(0), amount: u64::MAX });
+        |to, amount| body(to, Content::Refund { of: Sequence(0), asset: AssetId(0), amount });
     let greedy = body(NETTING, Content::Call { fuel: u32::MAX, hops: u8::MAX, input: &[2] });
     let bodies = [
         Bytes::new(),
         "junk".into(),
-        pay(0, u64::MAX),
+        pay(0, MAX_AMOUNT),
+        pay(0, u128::MAX),
         pay(99, 1),
-        refund(NOBODY),
-        refund(BOB),
+        refund(NOBODY, 1),
+        refund(BOB, u128::MAX),
+        refund(BOB, MAX_AMOUNT),
         greedy,
     ];
     let executed = net.execute(B, Submission::Delivery(net.forge(&bodies)));
     use MessageError::*;
-    let due = [Malformed, Malformed, Overflow, UnknownAsset, Malformed, Suspended];
+    let due =
+        [Malformed, Malformed, Overflow, OverCap, UnknownAsset, Malformed, Malformed, Suspended];
     assert_eq!(reasons(&executed), due);
-    assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (7, OPENING));
-    assert_eq!((net.in_flight(), net.limits(B, A).suspense), (0, u64::MAX.into()));
+    assert_eq!((net.cursor(A, B), net.balance(B, BOB)), (9, opening));
+    assert_eq!((net.in_flight(), net.limits(B, A).suspense), (0, MAX_AMOUNT));
 }
 
 proptest! {
@@ -93,7 +101,7 @@ proptest! {
 
     #[test]
     fn whatever_is_sent_failed_or_delivered_value_is_conserved(
-        steps in prop::collection::vec((0..3u16, 1..3u16, 0..7u64, 0..700u64, any::<bool>()), 1..24),
+        steps in prop::collection::vec((0..3u16, 1..3u16, 0..7u64, 0..700u128, any::<bool>()), 1..24),
     ) {
         let mut net = Network::new();
         for (source, offset, to, amount, is_carried) in steps {
@@ -110,4 +118,14 @@ proptest! {
         }
         prop_assert_eq!(net.in_flight(), 0);
     }
+}
+
+#[test]
+fn a_name_and_a_number_are_one_account_and_no_other_spelling_is() {
+    let iban: AccountAddress = "DE89370400440532013000".parse().unwrap();
+    let mut net = Network::with(|it| it.names = AccountNames::from_iter([(iban, BOB.0)]));
+    let to = |address: &str| SendRequest { to: address.parse().unwrap(), ..transfer(B, BOB, 5) };
+    net.send(A, ["DE89370400440532013000", "1", "01", "+1", "de89370400440532013000"].map(to));
+    assert_eq!(reasons(&net.deliver_all(A, B)), [MessageError::UnknownRecipient; 3]);
+    assert_eq!(net.balance(B, BOB), OPENING + 10);
 }

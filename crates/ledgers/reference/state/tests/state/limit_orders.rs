@@ -2,6 +2,7 @@
 
 use tidewater_ledger_state::limits::{AssetLimits, LimitsConfig};
 use tidewater_ledger_state::*;
+use tidewater_protocol::MAX_AMOUNT;
 use tidewater_protocol::*;
 
 use crate::network::*;
@@ -13,19 +14,19 @@ fn network(cap: u128) -> Network {
 }
 
 fn body(to: AccountId, content: Content) -> Bytes {
-    Body { from: ALICE, to, expires_ms: None, content }.to_bytes()
+    Body { from: b"0", to: &to.address(), expires_ms: None, content }.to_bytes()
 }
 
-fn refund(amount: u64) -> Bytes {
-    body(BOB, Content::Refund { of: Sequence(0), asset: Asset(0), amount })
+fn refund(amount: u128) -> Bytes {
+    body(BOB, Content::Refund { of: Sequence(0), asset: AssetId(0), amount })
 }
 
 fn set_cap(cap: u128) -> LimitChange {
-    LimitChange::SetCap { asset: 0, cap }
+    LimitChange::SetCap { asset: AssetId(0), cap }
 }
 
-fn pay_out(to: AccountId, amount: u64) -> LimitChange {
-    LimitChange::PayOut { asset: 0, to: to.0, amount }
+fn pay_out(to: AccountId, amount: u128) -> LimitChange {
+    LimitChange::PayOut { asset: AssetId(0), to: to.into(), amount }
 }
 
 pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
@@ -69,7 +70,7 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
     assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
 
     net.govern(set_cap(1000));
-    let other_asset = LimitChange::PayOut { asset: 1, to: ALICE.0, amount: 1 };
+    let other_asset = LimitChange::PayOut { asset: AssetId(1), to: ALICE.into(), amount: 1 };
     for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 1), pay_out(NETTING, 1), other_asset] {
         assert_eq!(net.govern(invalid).events, []);
     }
@@ -85,15 +86,15 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
 
 #[test]
 fn a_pay_out_cannot_overflow_a_balance() {
-    let mut net = network(0);
-    net.mint(&[refund(u64::MAX)]);
-    assert_eq!(net.govern(pay_out(BOB, u64::MAX)).events, []);
-    assert_eq!(net.limits(B, A).suspense, u64::MAX.into());
+    let mut net = Network::with(|it| (it.limits.cap, it.opening_balance) = (0, u128::MAX - 1000));
+    net.mint(&[refund(MAX_AMOUNT)]);
+    assert_eq!(net.govern(pay_out(BOB, MAX_AMOUNT)).events, []);
+    assert_eq!(net.limits(B, A).suspense, MAX_AMOUNT);
 }
 
 #[test]
 fn a_payroll_of_large_sums_is_paid_in_full_up_to_the_default_cap() {
-    let opening = LimitsConfig::default().cap as u64;
+    let opening = LimitsConfig::default().cap;
     let mut net = Network::with(|config| config.opening_balance = opening);
     for _ in 0..100 {
         let sent = net.send(A, [transfer(B, BOB, opening / 100)]);

@@ -14,7 +14,7 @@ pub const ALICE: AccountId = AccountId(0);
 pub const BOB: AccountId = AccountId(1);
 pub const NETTING: AccountId = AccountId(4);
 pub const NOBODY: AccountId = AccountId(u64::MAX);
-pub const OPENING: u64 = 1000;
+pub const OPENING: u128 = 1000;
 
 pub fn key(account: AccountId) -> SigningKey {
     SigningKey::from_seed([account.0 as u8; 32])
@@ -28,11 +28,15 @@ pub fn keys(accounts: u64) -> Bytes {
 }
 
 pub fn request(destination: LedgerId, to: AccountId, payload: Payload) -> SendRequest {
-    SendRequest { destination, to, expires_ms: None, payload }
+    SendRequest { destination, to: to.into(), expires_ms: None, payload }
 }
 
-pub fn transfer(destination: LedgerId, to: AccountId, amount: u64) -> SendRequest {
-    request(destination, to, Payload::Transfer { asset: Asset(0), amount, memo: "rent".into() })
+pub fn transfer(destination: LedgerId, to: AccountId, amount: u128) -> SendRequest {
+    request(
+        destination,
+        to,
+        Payload::Transfer { asset: AssetId(0), amount, reference: "rent".into() },
+    )
 }
 
 pub fn call(
@@ -214,7 +218,7 @@ impl Network {
         self.of(destination).header().applied[source.index()]
     }
 
-    pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u64 {
+    pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u128 {
         self.of(ledger).account(account).expect("it exists").balances[0]
     }
 

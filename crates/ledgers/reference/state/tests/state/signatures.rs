@@ -72,7 +72,7 @@ fn twisted([secret, nonce]: [Scalar; 2], twists: [EdwardsPoint; 2], error: Scala
     let (a, r) = (point(secret, twists[0]), point(nonce, twists[1]));
     let keyed = altered(|[key, ..]| key.copy_from_slice(&a));
     let unsigned = &keyed.bytes()[..keyed.bytes().len() - 64];
-    let digest = Digest::tagged("tidewater/transaction/1", &[&NETWORK.0.0, unsigned].concat());
+    let digest = Digest::tagged("tidewater/transaction/2", &[&NETWORK.0.0, unsigned].concat());
     let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::hash(&[&r, &a, &[0], &digest.0]).0);
     let s = (nonce + challenge * secret + error).to_bytes();
     altered(|parts| parts.into_iter().zip([a, r, s]).for_each(|(to, it)| to.copy_from_slice(&it)))

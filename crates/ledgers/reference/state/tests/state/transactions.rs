@@ -1,6 +1,7 @@
 //! The validation and execution of transactions, and their receipts.
 
 use tidewater_ledger_state::*;
+use tidewater_protocol::MAX_AMOUNT;
 use tidewater_protocol::{testing::finalize, testing::finalize_by, *};
 
 use crate::network::*;
@@ -53,7 +54,7 @@ fn nonces_may_come_in_any_order() {
 #[test]
 fn thousands_of_messages_go_together_and_each_has_its_name() {
     let mut net = Network::new();
-    let requests = (0..5000).map(|n| transfer([B, C][n % 2], BOB, u64::from(n < 1000)));
+    let requests = (0..5000).map(|n| transfer([B, C][n % 2], BOB, u128::from(n < 1000)));
     let transaction = net.sign(A, ALICE, 0, Action::Send(requests.collect()));
     let ids = result(&net.execute(A, transaction.clone())).messages(&transaction);
     assert_eq!([ids[0], ids[4999]].map(|id| id.to_string()), ["0/1/0", "0/2/2499"]);
@@ -63,9 +64,9 @@ fn thousands_of_messages_go_together_and_each_has_its_name() {
 #[test]
 fn an_overdraft_in_the_last_message_sends_none_and_is_for_good() {
     let mut net = Network::new();
-    for last in [OPENING, u64::MAX] {
+    for last in [OPENING, MAX_AMOUNT] {
         let executed = net.send(A, [transfer(B, BOB, 1), transfer(C, BOB, last)]);
-        let overdraft = ExecutionError::Overdraft { asset: Asset(0), balance: OPENING };
+        let overdraft = ExecutionError::Overdraft { asset: AssetId(0), balance: OPENING };
         assert_eq!(
             (result(&executed), &executed.sent[..]),
             (&TransactionResult::Failed(overdraft), &[][..])
@@ -104,7 +105,7 @@ fn what_could_not_be_delivered_is_invalid() {
     let check_transaction =
         |requests| net.of(A).check_transaction(&net.sign(A, ALICE, 0, Action::Send(requests)));
     let notice = |len| request(B, BOB, Payload::Notice { text: vec![0; len].into() });
-    let gold = Payload::Transfer { asset: Asset(9), amount: 1, memo: Bytes::new() };
+    let gold = Payload::Transfer { asset: AssetId(9), amount: 1, reference: Bytes::new() };
     assert_eq!(check_transaction(vec![]), Err(InvalidTransaction::Empty));
     for destination in [A, LedgerId(3)] {
         assert_eq!(
@@ -114,7 +115,7 @@ fn what_could_not_be_delivered_is_invalid() {
     }
     assert_eq!(
         check_transaction(vec![request(B, BOB, gold)]),
-        Err(InvalidTransaction::Send(InvalidSend::UnknownAsset { asset: Asset(9) }))
+        Err(InvalidTransaction::Send(InvalidSend::UnknownAsset { asset: AssetId(9) }))
     );
     assert!(matches!(
         check_transaction(vec![call(B, NETTING, MAX_FUEL + 1, "")]),

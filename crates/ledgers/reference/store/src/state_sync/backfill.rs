@@ -4,6 +4,7 @@
 //! Each header must be the parent of the one above it, so one honest peer is enough. Acknowledged
 //! messages are not fetched, but their transactions and events are.
 
+use tidewater_ledger_state::AccountNames;
 use tidewater_protocol::{Encode, Genesis, Header, Height};
 
 use super::message::RESPONSE_HEIGHTS;
@@ -19,6 +20,7 @@ pub async fn backfill(
     store: &Store,
     peers: &impl Peers,
     genesis: &Genesis,
+    names: &AccountNames,
     me: u16,
     now_ms: u64,
 ) -> Result<Height> {
@@ -28,7 +30,7 @@ pub async fn backfill(
     while let Lookup::Found(mut oldest) = store.header(store.oldest())? {
         let (mut segment, mut bytes) = (Vec::new(), 0);
         while !is_enough(&oldest) && bytes < store.options.segment_bytes {
-            let Some(heights) = fetch_below(&sources, &oldest, genesis).await else { break };
+            let Some(heights) = fetch_below(&sources, &oldest, genesis, names).await else { break };
             for fetched in heights {
                 bytes +=
                     (&fetched.finality, &fetched.block, &fetched.outcomes).to_bytes().len() as u64;
@@ -53,12 +55,13 @@ async fn fetch_below(
     sources: &PeerSet<'_, impl Peers>,
     above: &Header,
     genesis: &Genesis,
+    names: &AccountNames,
 ) -> Option<Vec<VerifiedBlock>> {
     let verify = |response| {
         let Response::History(heights) = response else { return None };
         let mut awaited = above.parent;
         let verified = heights.into_iter().take(RESPONSE_HEIGHTS).map(|block| {
-            let fetched = block.verify(&awaited, genesis)?;
+            let fetched = block.verify(&awaited, genesis, names)?;
             awaited = fetched.finality.header.parent;
             Some(fetched)
         });

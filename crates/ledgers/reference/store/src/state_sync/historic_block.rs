@@ -1,7 +1,9 @@
 //! A block from a peer's history, and its verification without execution. This assumes that an
 //! honest replica never votes for a block with an invalid range proof.
 
-use tidewater_ledger_state::{AccountId, Applied, Block, Body, LedgerEvent, events_head};
+use tidewater_ledger_state::{
+    AccountId, AccountNames, Applied, Block, Body, LedgerEvent, events_head,
+};
 use tidewater_protocol::{Delivery, Digest, Genesis, MessageId, SignedHeader, canonical};
 
 use crate::history::{Outcomes, VerifiedBlock};
@@ -23,7 +25,12 @@ impl HistoricBlock {
     /// Verifies the block, its events and its finality proof against a trusted header digest
     /// (protocol.md, section 4). No header commits to the notices, so they are derived from the
     /// messages.
-    pub(super) fn verify(self, trusted: &Digest, genesis: &Genesis) -> Option<VerifiedBlock> {
+    pub(super) fn verify(
+        self,
+        trusted: &Digest,
+        genesis: &Genesis,
+        names: &AccountNames,
+    ) -> Option<VerifiedBlock> {
         let Self { finality, events, block } = self;
         let proves = |delivery: &Delivery| {
             delivery.batch.verify_under(&delivery.certificate.checkpoint).is_ok()
@@ -41,7 +48,7 @@ impl HistoricBlock {
             if let LedgerEvent::Applied(applied) = event {
                 let ledger = finality.header.ledger;
                 let delivery = block.deliveries().find(|it| applied.is_carried_by(it, ledger))?;
-                notices.extend(notices_in(delivery, applied));
+                notices.extend(notices_in(delivery, applied, names));
             }
         }
         let acknowledged = vec![0; finality.header.outbound.len()];
@@ -57,11 +64,12 @@ impl HistoricBlock {
 fn notices_in(
     delivery: &Delivery,
     applied: &Applied,
+    names: &AccountNames,
 ) -> impl Iterator<Item = (AccountId, MessageId)> {
     delivery.batch.messages.iter().filter_map(|(sequence, body)| {
         let took_effect =
             applied.sequences.contains(&sequence) && applied.failure(sequence).is_none();
         let body = Body::parse(body).filter(|body| took_effect && body.content.is_notice())?;
-        Some((body.to, MessageId { lane: delivery.lane(), sequence }))
+        Some((names.resolve(body.to)?, MessageId { lane: delivery.lane(), sequence }))
     })
 }

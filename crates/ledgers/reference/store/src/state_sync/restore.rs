@@ -6,6 +6,7 @@
 //! again.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_ledger_state::AccountNames;
 use tidewater_protocol::{
     BatchWithProof, Digest, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY,
 };
@@ -33,6 +34,7 @@ pub async fn restore(
     store: &Store,
     peers: &impl Peers,
     genesis: &Genesis,
+    names: &AccountNames,
     me: u16,
 ) -> Result<Option<Height>> {
     let _restoring = store.restoring.lock().await;
@@ -42,7 +44,7 @@ pub async fn restore(
     let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
         return Ok(None);
     };
-    let Some(tip) = fetch_tip(&sources, &manifest, genesis).await else { return Ok(None) };
+    let Some(tip) = fetch_tip(&sources, &manifest, genesis, names).await else { return Ok(None) };
     let Some(state) = fetch_state(&sources, &manifest).await else { return Ok(None) };
     check_version(&state)?;
 
@@ -65,9 +67,12 @@ async fn fetch_tip(
     sources: &PeerSet<'_, impl Peers>,
     manifest: &Manifest,
     genesis: &Genesis,
+    names: &AccountNames,
 ) -> Option<VerifiedBlock> {
     let verify = |response| match response {
-        Response::History(heights) => heights.into_iter().next()?.verify(&manifest.header, genesis),
+        Response::History(heights) => {
+            heights.into_iter().next()?.verify(&manifest.header, genesis, names)
+        }
         _ => None,
     };
     let tip = sources.fetch(Request::History { from: manifest.height }, verify).await?;

@@ -60,7 +60,7 @@ fn the_proofs_survive_the_loss_of_every_disk_in_turn_despite_a_byzantine_peer() 
     for liar in [InflatesClaims, FlipsBits(1), FlipsBits(2), Silent] {
         let (_, store) = played(0);
         let peers = ThreePeers::new(&pruned_store, [liar, Honest, Honest]);
-        block_on(restore(&store, &peers, &GENESIS, 0)).unwrap().unwrap();
+        block_on(restore(&store, &peers, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
         assert!(!proves(&store, 1, HEIGHTS));
         block_on(backfill_archive(&store, &peers, &GENESIS, 0, LATER_MS)).unwrap();
         assert_proves_all_without_the_first_message(&store);

@@ -112,7 +112,7 @@ impl Ledger {
             let payload = Payload::Notice { text: vec![height.0 as u8; n as usize % 23].into() };
             SendRequest {
                 destination,
-                to: AccountId(n % (ACCOUNTS + 1)),
+                to: AccountId(n % (ACCOUNTS + 1)).into(),
                 expires_ms: None,
                 payload,
             }

@@ -20,9 +20,9 @@ fn pruned_store() -> Store {
 }
 
 fn recover(store: &Store, peers: &ThreePeers) -> Result<Option<Height>> {
-    let restored = block_on(restore(store, peers, &GENESIS, 0))?;
+    let restored = block_on(restore(store, peers, &GENESIS, &Default::default(), 0))?;
     audit(store)?;
-    block_on(backfill(store, peers, &GENESIS, 0, 0))?;
+    block_on(backfill(store, peers, &GENESIS, &Default::default(), 0, 0))?;
     Ok(restored)
 }
 
@@ -126,9 +126,10 @@ fn receipts_and_notices_survive_the_loss_of_every_disk_in_turn() {
 fn backfill_asks_nothing_once_it_has_reached_the_retention() {
     let (pruned_store, (_, store)) = (pruned_store(), played(0));
     let peers = ThreePeers::new(&pruned_store, [Honest; 3]);
-    block_on(restore(&store, &peers, &GENESIS, 0)).unwrap();
+    block_on(restore(&store, &peers, &GENESIS, &Default::default(), 0)).unwrap();
     let asked = peers.asked.get();
-    let oldest = block_on(backfill(&store, &peers, &GENESIS, 0, 50_000 + RETENTION_MS));
+    let oldest =
+        block_on(backfill(&store, &peers, &GENESIS, &Default::default(), 0, 50_000 + RETENTION_MS));
     assert_eq!((oldest.unwrap(), peers.asked.get()), (Height(50), asked));
 }
 
@@ -163,7 +164,14 @@ fn a_snapshot_of_many_chunks_is_read_and_transferred_whole() {
         store.save_snapshot(Height(5), state.clone()).unwrap();
         disk.crash(0);
         let store = start(&disk).unwrap();
-        block_on(restore(&empty, &ThreePeers::new(&store, [Honest; 3]), &GENESIS, 0)).unwrap();
+        block_on(restore(
+            &empty,
+            &ThreePeers::new(&store, [Honest; 3]),
+            &GENESIS,
+            &Default::default(),
+            0,
+        ))
+        .unwrap();
         assert!(empty.latest_snapshot().unwrap() == Some((Height(5), state)));
     }
 }

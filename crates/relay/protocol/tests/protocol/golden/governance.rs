@@ -110,10 +110,13 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
     let pause = signed(LimitChange::Pause);
     let with = |change: fn(&mut LimitOrder)| changed(&pause, change);
 
-    cases.valid("a cap", &signed(LimitChange::SetCap { asset: 1, cap: MAX_CAP }));
+    cases.valid("a cap", &signed(LimitChange::SetCap { asset: AssetId(1), cap: MAX_CAP }));
     cases.valid("a pause", &pause);
     cases.valid("a resumption", &signed(LimitChange::Resume));
-    cases.valid("a pay-out", &signed(LimitChange::PayOut { asset: 1, to: 7, amount: 250 }));
+    cases.valid(
+        "a pay-out",
+        &signed(LimitChange::PayOut { asset: AssetId(1), to: "7".parse().unwrap(), amount: 250 }),
+    );
     cases.refused("one governor", "TooFewSigners", &with(|it| it.approvals.truncate(1)));
     cases.refused(
         "one governor twice",
