@@ -7,7 +7,8 @@ from struct import pack
 Head = namedtuple("Head", "size root")
 Header = namedtuple(
     "Header",
-    "network ledger height parent time_ms block entries era epoch committee next outbound applied adopted cut digest",
+    "network ledger height parent time_ms block entries era epoch committee next outbound applied adopted settled"
+    " cut digest",
 )
 Finality = namedtuple("Finality", "header approvals")
 Checkpoint = namedtuple(
@@ -56,6 +57,7 @@ def flip(data, at=-1):
 
 
 def tagged(name, data, version="/1"):
+    version = "/2" if name in ("header", "checkpoint") else version
     tag = f"tidewater/{name}{version}".encode()
     return digest(bytes([len(tag)]) + tag + data)
 
@@ -120,12 +122,12 @@ class Reader:
         return self.many(lambda: (self.u16(), self.take(width)))
 
     def lanes(self):
-        return self.many(self.head), self.many(self.u64), self.many(self.u64)
+        return self.many(self.head), self.many(self.head), self.many(self.u64)
 
     def finality(self):
         start = self.at
         fields = (self.hash(), self.u16(), self.u64(), self.hash(), self.u64(), self.hash(), self.head(), self.u64())
-        fields += (self.u64(), self.hash(), self.maybe(self.hash), *self.lanes(), self.u8())
+        fields += (self.u64(), self.hash(), self.maybe(self.hash), *self.lanes(), self.many(self.u64), self.u8())
         return Finality(Header(*fields, tagged("header", self.data[start : self.at])), self.approvals())
 
     def checkpoint(self):
@@ -368,8 +370,8 @@ def optional(data):
 
 
 def lanes_bytes(c):
-    applied, adopted = (listed(pack(">Q", number) for number in numbers) for numbers in (c.applied, c.adopted))
-    return listed(pack(">Q32s", *head) for head in c.outbound) + applied + adopted
+    outbound, applied = (listed(pack(">Q32s", *head) for head in heads) for heads in (c.outbound, c.applied))
+    return outbound + applied + listed(pack(">Q", era) for era in c.adopted)
 
 
 def checkpoint_bytes(c):
@@ -378,7 +380,7 @@ def checkpoint_bytes(c):
 
 def header_bytes(h):
     fixed = pack(">32sHQ32sQ32sQ32sQQ32s", *h[:6], *h.entries, h.era, h.epoch, h.committee)
-    return fixed + optional(h.next) + lanes_bytes(h) + bytes([h.cut])
+    return fixed + optional(h.next) + lanes_bytes(h) + listed(pack(">Q", end) for end in h.settled) + bytes([h.cut])
 
 
 def signature_bytes(signature):

@@ -51,7 +51,9 @@ async def scenes(play, network, seed):
 
     async def lanes():
         headers = await asyncio.gather(*map(customers.header, customers.ledgers))
-        return [(h.outbound[to.ledger].size, to.applied[h.ledger]) for h in headers for to in headers if to is not h]
+        return [
+            (h.outbound[to.ledger].size, to.applied[h.ledger].size) for h in headers for to in headers if to is not h
+        ]
 
     shape = (
         f"[network]\nledgers = {size.ledgers}\nvalidators = {size.validators}\n[traffic]\naccounts = {size.accounts}"

@@ -233,7 +233,8 @@ def check_clash(evidence, a, b):
     lane = evidence.details if evidence.clash in ("shrank", "applied") else evidence.details[0]
     require(lane < min(len(a.outbound), len(b.outbound)), "no such lane")
     if evidence.clash == "applied":
-        return require((a.adopted[lane], a.applied[lane]) > (b.adopted[lane], b.applied[lane]), "no clash")
+        old, new = ((it.adopted[lane], it.applied[lane].size) for it in (a, b))
+        return require(old > new or (old == new and a.applied[lane] != b.applied[lane]), "no clash")
     if evidence.clash == "shrank":
         return require(a.outbound[lane].size > b.outbound[lane].size, "no clash")
     _, size, prefixes = evidence.details

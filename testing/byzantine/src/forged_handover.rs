@@ -34,7 +34,7 @@ pub fn checkpoint(truth: &Checkpoint, time_ms: u64, next: &Committee) -> Checkpo
         time_ms,
         block,
         outbound: vec![TreeHead { size: FAR, root: block }; ledgers],
-        applied: vec![FAR; ledgers],
+        applied: vec![TreeHead { size: FAR, ..TreeHead::empty() }; ledgers],
         adopted: vec![Era(FAR); ledgers],
         next: Some(next.digest()),
         ..truth.clone()

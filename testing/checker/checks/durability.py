@@ -65,5 +65,5 @@ def nothing_is_confirmed_before_it_is_kept(history, tally):
         for entry in (entry for block in chain for entry in block.entries if isinstance(entry, Acknowledged)):
             final = history.header(entry.source, entry.certified)
             forged = any(read("checkpoint", data)[1:3] == entry[:2] for data in history.forged)
-            durable = final and entry.count <= final.applied[ledger]
+            durable = final and entry.count <= final.applied[ledger].size
             tally.expect(durable or forged, "ledger", ledger, "took", entry, "before that was on disk")

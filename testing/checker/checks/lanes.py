@@ -64,7 +64,8 @@ def lanes_apply_once_and_in_order(history, tally):
                 top = max(top, entry.end)
             header = block.finality.header
             cursor = displaced[0] if header.adopted[source] and displaced else top
-            tally.expect(header.applied[source] == cursor, f"header {destination}@{header.height} miscounts {source}")
+            counted = header.applied[source].size
+            tally.expect(counted == cursor, f"header {destination}@{header.height} miscounts {source}")
 
 
 def numbers_are_dealt_in_order(history, tally, source):

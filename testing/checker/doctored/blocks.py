@@ -106,7 +106,7 @@ def a_replica_restarts_in_the_past(history):
 
 @caught_by(durability.nothing_is_confirmed_before_it_is_kept)
 def an_acknowledgement_comes_early(history):
-    history.chains[0][-1].entries.append(Acknowledged(1, 1, history.tip(1).applied[0]))
+    history.chains[0][-1].entries.append(Acknowledged(1, 1, history.tip(1).applied[0].size))
 
 
 def reshape(history, **fields):

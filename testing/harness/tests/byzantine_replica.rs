@@ -94,7 +94,8 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         committee: network.genesis().committee.digest(),
         next: None,
         outbound: vec![TreeHead::empty(); 2],
-        applied: vec![0; 2],
+        applied: vec![TreeHead::empty(); 2],
+        settled: vec![0; 2],
         adopted: vec![Era(0); 2],
         is_checkpoint: true,
     };

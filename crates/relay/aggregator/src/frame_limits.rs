@@ -5,7 +5,7 @@ pub const MAX_VOTES_PER_FRAME: usize = 128;
 
 /// An upper bound on the encoded length of a valid checkpoint, in a network of so many ledgers.
 pub fn largest_checkpoint(ledgers: usize) -> usize {
-    256 + 56 * ledgers
+    256 + 88 * ledgers
 }
 
 /// The most bytes in one frame, in a network of so many ledgers.

@@ -45,7 +45,8 @@ impl Host {
             committee: genesis.committee.digest(),
             next: None,
             outbound: vec![TreeHead::empty(); ledgers],
-            applied: vec![0; ledgers],
+            applied: vec![TreeHead::empty(); ledgers],
+            settled: vec![0; ledgers],
             adopted: vec![Era(0); ledgers],
             is_checkpoint: false,
         };

@@ -32,9 +32,9 @@ pub struct Checkpoint {
     /// The Merkle head of each outbound lane, by destination. The source's own entry is its trail
     /// (see [`crate::Header::outbound`]).
     pub outbound: Vec<TreeHead>,
-    /// How many messages of each inbound lane have been applied, by source.
-    pub applied: Vec<u64>,
-    /// The era of each source to which its count in `applied` refers.
+    /// The Merkle head of the applied messages of each inbound lane, by source.
+    pub applied: Vec<TreeHead>,
+    /// The era of each source to which its head in `applied` refers.
     pub adopted: Vec<Era>,
     /// At a handover, the digest of the committee that certifies later heights.
     pub next: Option<Digest>,
@@ -48,7 +48,7 @@ canonical!(struct Checkpoint {
 impl Checkpoint {
     /// The digest that a vote signs.
     pub fn digest(&self) -> Digest {
-        Digest::tagged("tidewater/checkpoint/1", &self.to_bytes())
+        Digest::tagged("tidewater/checkpoint/2", &self.to_bytes())
     }
 
     /// The checkpoint's position in the source's history. Heights may fall where a new era begins.

@@ -43,23 +43,27 @@ pub struct Header {
     /// a Merkle log of the blocks of its checkpoints, so that one branch of a fork never extends
     /// another.
     pub outbound: Vec<TreeHead>,
-    /// How many messages of each inbound lane have been applied, by source.
-    pub applied: Vec<u64>,
-    /// The era of each source to which its count in `applied` refers.
+    /// The Merkle head of the applied messages of each inbound lane, by source.
+    pub applied: Vec<TreeHead>,
+    /// The era of each source to which its head in `applied` refers.
     pub adopted: Vec<Era>,
+    /// By destination, one past the last message whose outcome the ledger has recorded. It is an
+    /// index for finding those records, and is not part of the checkpoint.
+    pub settled: Vec<u64>,
     /// Whether validators sign this height.
     pub is_checkpoint: bool,
 }
 
 canonical!(struct Header {
     network, ledger, height, parent, time_ms, block, entries, era, epoch, committee, next,
-    outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, adopted <= MAX_LEDGERS, is_checkpoint
+    outbound <= MAX_LEDGERS, applied <= MAX_LEDGERS, adopted <= MAX_LEDGERS,
+    settled <= MAX_LEDGERS, is_checkpoint
 });
 
 impl Header {
     /// The digest that a replica signs.
     pub fn digest(&self) -> Digest {
-        Digest::tagged("tidewater/header/1", &self.to_bytes())
+        Digest::tagged("tidewater/header/2", &self.to_bytes())
     }
 
     /// The header's checkpoint. Validators sign it only if `is_checkpoint` is set.
@@ -96,9 +100,22 @@ impl Header {
         heads.filter(|(destination, _)| *destination != self.ledger)
     }
 
+    /// How many messages of each inbound lane have been applied, by source.
+    pub fn cursors(&self) -> impl Iterator<Item = u64> {
+        self.applied.iter().map(|head| head.size)
+    }
+
+    /// How many messages from `source` have been applied. It is 0 for an unknown ledger.
+    pub fn cursor(&self, source: LedgerId) -> u64 {
+        self.applied.get(source.index()).map_or(0, |head| head.size)
+    }
+
     /// Checks that each list has exactly one entry for each of the network's `ledgers`.
     pub fn check_lane_count(&self, ledgers: usize) -> Result<(), VerifyError> {
-        check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
+        check_lane_count(
+            &[self.outbound.len(), self.applied.len(), self.adopted.len(), self.settled.len()],
+            ledgers,
+        )
     }
 
     /// Signs the header as a replica.

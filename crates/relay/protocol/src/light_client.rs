@@ -287,7 +287,7 @@ impl LightClient {
         // ledger.
         self.committee_for(checkpoint)?;
         let applied = checkpoint.applied.get(self.lane.destination.index());
-        let &found = applied.ok_or(VerifyError::WrongLane { found: self.lane.reverse() })?;
+        let found = applied.ok_or(VerifyError::WrongLane { found: self.lane.reverse() })?.size;
         // Section 7, acknowledgement: a count from another era may be of other messages with the
         // same numbers.
         let adopted = checkpoint.adopted.get(self.lane.destination.index()).copied();

@@ -29,12 +29,12 @@ class Checkpoint:
     epoch: U64
     committee: Digest
     outbound: Heads
-    applied: Counts
+    applied: Heads
     adopted: Counts
     next: Digest | None
 
     def digest(self) -> bytes:
-        return tagged("tidewater/checkpoint/1", encode(self))
+        return tagged("tidewater/checkpoint/2", encode(self))
 
     def verify_committee(self, committee: Committee) -> None:
         require(self.committee == committee.digest(), "WrongCommittee", self.committee.hex())

@@ -85,9 +85,10 @@ class AppliedFell:
 
     def holds(self, a: Checkpoint, b: Checkpoint) -> bool:
         lane = self.source
-        return _comparable(a, b, lane) and (
-            (a.adopted[lane], a.applied[lane]) > (b.adopted[lane], b.applied[lane])
-        )
+        if not _comparable(a, b, lane):
+            return False
+        old, new = ((it.adopted[lane], it.applied[lane].size) for it in (a, b))
+        return old > new or (old == new and a.applied[lane] != b.applied[lane])
 
 
 @dataclass(frozen=True)

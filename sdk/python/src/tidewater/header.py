@@ -26,12 +26,13 @@ class Header:
     committee: Digest
     next: Digest | None
     outbound: Heads
-    applied: Counts
+    applied: Heads
     adopted: Counts
+    settled: Counts
     is_checkpoint: bool
 
     def digest(self) -> bytes:
-        return tagged("tidewater/header/1", encode(self))
+        return tagged("tidewater/header/2", encode(self))
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,7 @@ class SignedHeader:
     def verify(self, genesis: Genesis) -> set[int]:
         """The replicas that signed, which are a quorum."""
         genesis.verify_network(self.header.network)
-        genesis.verify_lane_count(self.header.outbound, self.header.applied, self.header.adopted)
+        header = self.header
+        genesis.verify_lane_count(header.outbound, header.applied, header.adopted, header.settled)
         replicas = genesis.ledger(self.header.ledger).replicas
         return approvers(self.signatures, quorum(len(replicas)), replicas, self.header.digest())

@@ -102,7 +102,7 @@ class LightClient:
     def acknowledge(self, certificate: Certificate, sent: int, era: int = 0) -> None:
         """`sent` is the size of the reverse lane, and `era` is the destination's own."""
         self._verify_good(certificate)
-        applied = certificate.checkpoint.applied
+        applied = [head.size for head in certificate.checkpoint.applied]
         require(self.destination < len(applied), "WrongLane", self.destination)
         adopted = certificate.checkpoint.adopted[self.destination]
         require(adopted == era, "OtherEra", adopted)

@@ -103,7 +103,7 @@ impl Attacker {
         } else {
             branch.show(|header| {
                 header.outbound.resize(MAX_LEDGERS, TreeHead::empty());
-                header.applied.resize(MAX_LEDGERS, 0);
+                header.applied.resize(MAX_LEDGERS, TreeHead::empty());
             });
         }
     }

@@ -58,7 +58,7 @@ fn add_a_signer(delivery: &mut Delivery) -> Option<()> {
 /// Would make the destination prune a message of its own that has not been applied.
 fn acknowledge_more(delivery: &mut Delivery) -> Option<()> {
     let destination = delivery.lane().destination;
-    *delivery.certificate.checkpoint.applied.get_mut(destination.index())? += 1;
+    delivery.certificate.checkpoint.applied.get_mut(destination.index())?.size += 1;
     Some(())
 }
 

@@ -87,7 +87,7 @@ fn largest_certificate(height: Height) -> Item {
         epoch: Default::default(),
         committee: Digest::default(),
         outbound: vec![Default::default(); MAX_LEDGERS],
-        applied: vec![0; MAX_LEDGERS],
+        applied: vec![tidewater_protocol::TreeHead::empty(); MAX_LEDGERS],
         adopted: vec![Default::default(); MAX_LEDGERS],
         next: None,
     };

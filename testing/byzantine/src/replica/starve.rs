@@ -51,7 +51,7 @@ impl Starver {
     }
 
     pub fn grant(&self, pb::ClaimRequest { source, size, .. }: pb::ClaimRequest) -> pb::ClaimReply {
-        let cursor = self.replica.state().header().applied.get(source as usize).copied();
+        let cursor = self.replica.state().header().cursors().nth(source as usize);
         let (now, mut grants) = (Instant::now(), self.grants.lock());
         let (granted, due) = grants.entry(source).or_insert((0, now));
         let start = cursor.unwrap_or(size).max(*granted);

@@ -125,7 +125,7 @@ impl ColludingValidators {
     /// Ledger 0's word that it has applied one more of ledger 1's messages than it has.
     pub fn forged_acknowledgement(&self, truth: &Checkpoint) -> Submission {
         let mut forged = truth.clone();
-        forged.applied[1] += 1;
+        forged.applied[1].size += 1;
         Submission::Acknowledgement(self.certify(&forged))
     }
 

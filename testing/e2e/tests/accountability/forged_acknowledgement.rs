@@ -49,7 +49,7 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
     // A dispute names nobody, so it does not make ledger 1 keep its whole history for a day.
     let truth = colluders.truth();
     let mut forged = truth.clone();
-    forged.applied[1] = colluders.header_of(1).outbound[0].size;
+    forged.applied[1].size = colluders.header_of(1).outbound[0].size;
     let (certificate, header) = (colluders.certify(&forged), colluders.header_at(truth.height));
     let genesis = workspace.network_dir().network().genesis().clone();
     let committee = Some(&genesis.committee);

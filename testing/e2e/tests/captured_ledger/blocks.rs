@@ -49,7 +49,8 @@ fn deliver(capture: &Capture, delivery: &Submission, end: u64) {
     let (victim, dialer) = (capture.victim(), Dialer::new(&capture.keys[0]));
     let source = capture.runtime.block_on(async { connect_all(&capture.network, &dialer, 0).0 });
     eventually(|| {
-        let applied = capture.runtime.block_on(source[2].newest()).map(|it| it.header().applied[0]);
+        let applied =
+            capture.runtime.block_on(source[2].newest()).map(|it| it.header().applied[0].size);
         applied.is_ok_and(|it| it >= end) || {
             capture.runtime.block_on(victim.submit(delivery.clone()));
             false

@@ -44,7 +44,7 @@ fn check_order(case: AuditInputs, lane: Lane, findings: &mut Findings) {
         cursor = entry.sequences.end.0;
     }
     let tip = case.contents.ledgers[lane.destination.index()].headers.last();
-    let counted = tip.and_then(|tip| tip.applied.get(lane.source.index()).copied()).unwrap_or(0);
+    let counted = tip.map_or(0, |tip| tip.cursor(lane.source));
     if counted != cursor {
         findings.add(Promise::Order, || format!("{lane} counts {counted} and applied {cursor}"));
     }

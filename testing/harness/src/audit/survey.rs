@@ -97,7 +97,7 @@ fn newest(standings: &ReplicaTips, ledger: LedgerId) -> Option<&Header> {
 }
 
 /// Balances change only when this does.
-pub(super) fn lanes(header: &Header) -> (Vec<(LedgerId, TreeHead)>, &[u64]) {
+pub(super) fn lanes(header: &Header) -> (Vec<(LedgerId, TreeHead)>, &[TreeHead]) {
     (header.lanes().collect(), &header.applied)
 }
 

@@ -58,7 +58,7 @@ fn is_at_rest(
     let is_done = |(source, _): &(Header, _), (destination, frozen): &(Header, Vec<LedgerId>)| {
         let lane = Lane { source: source.ledger, destination: destination.ledger };
         let sent = source.outbound.get(lane.destination.index()).map(|head| head.size);
-        let is_empty = destination.applied.get(lane.source.index()).copied() >= sent;
+        let is_empty = destination.cursors().nth(lane.source.index()) >= sent;
         let is_told = progress.awaited.get(&lane).is_none_or(|&awaited| awaited == 0);
         let is_trail = lane.source == lane.destination;
         is_trail || is_empty && is_told || frozen.contains(&lane.source)
@@ -79,8 +79,13 @@ mod tests {
         let before = [payer.cut(), payee.cut()];
         payer.send(ledgers[1], b"a transfer");
         payee.send(ledgers[0], b"its refund");
-        let (paid, refused) = (payer.cut(), Header { applied: vec![1, 0], ..payee.cut() });
-        let refunded = Header { applied: vec![0, 1], ..payer.cut() };
+        let heads = |sizes: [u64; 2]| {
+            sizes
+                .map(|size| tidewater_protocol::TreeHead { size, root: Default::default() })
+                .to_vec()
+        };
+        let (paid, refused) = (payer.cut(), Header { applied: heads([1, 0]), ..payee.cut() });
+        let refunded = Header { applied: heads([0, 1]), ..payer.cut() };
         let heights = [&paid, &refused].map(|it| (it.ledger, it.height)).into();
         let progress = Progress { heights, ..Progress::default() };
         let at_rest = |headers: [Option<&Header>; 2]| {

@@ -101,7 +101,7 @@ impl Chain {
                 | LedgerEvent::LimitsChanged { .. } => {}
             }
         }
-        let claimed = header.applied[source.header().ledger.index()];
+        let claimed = header.applied[source.header().ledger.index()].size;
         ensure!(claimed == self.applied, "ledger {ledger} claims {claimed} applied messages");
         let acknowledged = executed.acknowledged[source.header().ledger.index()];
         ensure!(

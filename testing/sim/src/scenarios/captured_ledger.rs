@@ -136,7 +136,7 @@ fn falsify(rng: &SimRng, base: &Header, forged_committee: Digest) -> Header {
                 TreeHead { size: rng.within(0..256), root: header.block }
         }
         6 => header.time_ms = rng.within(0..2 * base.time_ms + 2),
-        7 => header.applied[HONEST.index()] = rng.within(0..3),
+        7 => header.applied[HONEST.index()].size = rng.within(0..3),
         _ => {}
     }
     header

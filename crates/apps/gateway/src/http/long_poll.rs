@@ -29,7 +29,7 @@ impl Waiters {
     fn wake(&self, tip: &Header) {
         let mut ledgers = self.0.lock();
         let Some(waiting) = ledgers.get_mut(&tip.ledger) else { return };
-        for (source, applied) in (0..).map(LedgerId).zip(&tip.applied) {
+        for (source, applied) in (0..).map(LedgerId).zip(&Vec::from_iter(tip.cursors())) {
             let due = (source, Sequence(0))..(source, Sequence(*applied));
             let woken = waiting.extract_if(due, |_, _| true).flat_map(|(_, senders)| senders);
             woken.for_each(|sender| _ = sender.send(()));

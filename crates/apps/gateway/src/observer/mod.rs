@@ -198,7 +198,7 @@ pub fn sent(header: &Header, destination: LedgerId) -> u64 {
 
 /// How many messages a block's ledger has applied from `source`.
 pub fn applied(header: &Header, source: LedgerId) -> u64 {
-    header.applied.get(source.index()).copied().unwrap_or_default()
+    header.cursor(source)
 }
 
 pub fn now_ms() -> u64 {

@@ -138,7 +138,10 @@ impl Client {
                 source_head,
                 adopted: tip.adopted[source.index()],
             });
-            diffs.push(LaneDiff::new(Lane { source, destination }, tip.applied[source.index()]));
+            diffs.push(LaneDiff::new(
+                Lane { source, destination },
+                tip.applied[source.index()].size,
+            ));
         }
 
         let oldest = self.oldest_block(destination, tip.height).await?;

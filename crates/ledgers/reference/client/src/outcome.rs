@@ -36,9 +36,7 @@ impl Client {
         let id = message.id;
         self.ledger(id.lane.source)?;
         let destination = self.ledger(id.lane.destination)?;
-        let covers = |block: &VerifiedHeader| {
-            block.header().applied.get(id.lane.source.index()) > Some(&id.sequence.0)
-        };
+        let covers = |block: &VerifiedHeader| block.header().cursor(id.lane.source) > id.sequence.0;
         GrpcLedger::new(destination.clone())
             .checkpoints(false)
             .any(async |next| covers(&next.finality))

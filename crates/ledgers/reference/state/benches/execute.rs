@@ -98,7 +98,7 @@ fn main() {
     {
         busy = state.clone();
         busy.execute(&first.0, &mut first.1);
-        let count = busy.header().applied[SOURCE.index()];
+        let count = busy.header().applied[SOURCE.index()].size;
         let mut warm = || {
             let mut state = state.clone();
             state.execute(&first.0, &mut first.1);

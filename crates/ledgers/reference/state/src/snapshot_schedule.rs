@@ -27,7 +27,7 @@ impl SinceSnapshot {
         interval: SnapshotInterval,
     ) -> bool {
         let messages = |header: &Header| -> u64 {
-            header.lanes().map(|(_, head)| head.size).chain(header.applied.iter().copied()).sum()
+            header.lanes().map(|(_, head)| head.size).chain(header.cursors()).sum()
         };
         // The genesis header has no time, so the first block counts for none.
         self.ms += if before.time_ms == 0 { 0 } else { after.time_ms - before.time_ms };

@@ -160,7 +160,8 @@ impl History {
             committee: self.committee.digest(),
             next,
             outbound: vec![TreeHead::empty(), self.lane.head()],
-            applied: vec![0, 0],
+            applied: vec![TreeHead::empty(); 2],
+            settled: vec![0; 2],
             adopted: vec![Era(0); 2],
             is_checkpoint: true,
         });

@@ -120,7 +120,7 @@ fn votes_for_another_network_source_or_epoch_are_not_held() {
         Checkpoint { network: NetworkId::default(), ..checkpoint.clone() },
         Checkpoint { source: DESTINATION, ..checkpoint.clone() },
         Checkpoint { epoch: Epoch(1), ..checkpoint.clone() },
-        Checkpoint { applied: vec![0; 1000], ..checkpoint.clone() },
+        Checkpoint { applied: vec![checkpoint.applied[0]; 1000], ..checkpoint.clone() },
         Checkpoint { adopted: vec![Era(0); 1000], ..checkpoint.clone() },
     ] {
         insert(&mut aggregator, &stray, 0..41);

@@ -39,7 +39,7 @@ impl<T: Encode> BlockExecution<'_, T> {
             block: digest,
             epoch: host.relay_state.epoch(),
             committee: host.relay_state.committee().digest(),
-            applied: clients.iter().map(|client| client.cursor().0).collect(),
+            applied: clients.iter().map(LightClient::applied).collect(),
             adopted: clients.iter().map(LightClient::era).collect(),
             ..parent.clone()
         };

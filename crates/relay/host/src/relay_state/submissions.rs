@@ -101,7 +101,8 @@ impl RelayState {
             checkpoint.adopted.get(self.config.ledger.index()).is_some_and(|it| *it != era);
         let client = self.client(checkpoint.source)?;
         // Section 7, "acknowledgement": a count refers to this ledger's era, and only rises.
-        if is_of_another_era || applied.is_some_and(|applied| *applied <= client.acknowledged()) {
+        if is_of_another_era || applied.is_some_and(|applied| applied.size <= client.acknowledged())
+        {
             return Ok(false);
         }
         let certified =

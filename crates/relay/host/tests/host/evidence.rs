@@ -124,7 +124,7 @@ fn a_certificate_from_the_future_waits_until_the_destinations_clock_is_near() {
     let mut ledger = net.ledgers[B.index()].clone();
     let mut applied_at = |time_ms| {
         let inputs = [Submission::Delivery(early.clone()).into()];
-        ledger.execute(time_ms, false, &inputs).header.applied[A.index()]
+        ledger.execute(time_ms, false, &inputs).header.applied[A.index()].size
     };
     assert_eq!([2001, 2000].map(|skew_ms| applied_at(checkpoint.time_ms - skew_ms)), [0, 1]);
 }

@@ -62,7 +62,7 @@ fn a_leader_cannot_turn_the_clock_back() {
 fn nobody_can_acknowledge_what_was_never_sent() {
     let net = Network::new();
     let mut liar = net.keys.source(B);
-    liar.applied[A.index()] = 1;
+    liar.applied[A.index()].size = 1;
     let checkpoint = liar.cut().checkpoint();
     let acknowledgement = Submission::Acknowledgement(liar.certify(&checkpoint));
     assert_eq!(

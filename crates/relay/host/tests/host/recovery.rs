@@ -237,7 +237,7 @@ fn an_adoption_goes_back_over_any_number_of_forgeries_page_by_page() {
     let pages = net.resumption(0, forger.tree(B)).pages(forger.tree(B), forged).unwrap();
     assert_eq!(pages.len(), 3);
     for page in pages {
-        assert_eq!(net.of(B).header().applied[A.index()], forged);
+        assert_eq!(net.of(B).header().applied[A.index()].size, forged);
         let page = Submission::Adoption(adoption(B, &proof, page));
         net.execute(B, page.clone());
         assert_eq!(net.would_apply(B, &page), Ok(false));

@@ -32,9 +32,10 @@ pub enum ConflictKind {
     TimeFell,
     /// The epoch is lower at the greater height, or one epoch has two committees.
     EpochsDisagree,
-    /// Fewer messages are applied at the greater height, and no recovery was adopted in between.
+    /// Fewer messages are applied at the greater height, or as many under another root, and no
+    /// recovery was adopted in between.
     AppliedFell {
-        /// The source of the lane whose count fell.
+        /// The source of the lane whose applied messages changed.
         source: LedgerId,
     },
 }
@@ -110,7 +111,10 @@ impl ConflictKind {
                 let progress = |it: &Checkpoint| {
                     Some((*it.adopted.get(source.index())?, *it.applied.get(source.index())?))
                 };
-                progress(a).zip(progress(b)).is_some_and(|(old, new)| old > new)
+                progress(a).zip(progress(b)).is_some_and(|((old_era, old), (new_era, new))| {
+                    let order = (old_era, old.size).cmp(&(new_era, new.size));
+                    order.is_gt() || (order.is_eq() && old.root != new.root)
+                })
             }
             Self::LaneShrank { destination } => {
                 heads(destination).is_some_and(|(old, new)| old.size > new.size)
@@ -133,7 +137,7 @@ impl fmt::Display for ConflictKind {
             Self::TimeFell => write!(f, "an earlier time at a greater height"),
             Self::EpochsDisagree => write!(f, "an epoch that fell, or has two committees"),
             Self::AppliedFell { source } => {
-                write!(f, "a falling count of messages applied from ledger {source}")
+                write!(f, "messages from ledger {source} that were applied and then undone")
             }
             Self::LaneShrank { destination } => {
                 write!(f, "the lane to ledger {destination} shrank")

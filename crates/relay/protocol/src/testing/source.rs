@@ -11,8 +11,8 @@ use crate::*;
 pub struct TestSource {
     /// The newest header. Raise its height to leap ahead.
     pub header: Header,
-    /// The applied counts that the next header will carry.
-    pub applied: Vec<u64>,
+    /// The applied heads that the next header will carry.
+    pub applied: Vec<TreeHead>,
     pub(super) committees: Vec<((Era, Epoch), Committee)>,
     pub(super) lanes: Vec<(MemoryTree, Vec<Bytes>)>,
 }
@@ -41,6 +41,7 @@ impl TestSource {
             outbound: self.lanes.iter().map(|(tree, _)| tree.head()).collect(),
             applied: self.applied.clone(),
             adopted: self.header.adopted.clone(),
+            settled: self.header.settled.clone(),
             is_checkpoint: true,
             ..self.header
         };

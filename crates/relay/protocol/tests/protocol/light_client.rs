@@ -30,7 +30,7 @@ fn deliver(
 #[test]
 fn an_acknowledgement_may_cover_all_that_was_sent_and_counts_only_if_it_is_higher() {
     let (mut client, mut source) = following(&Testnet::new(4, 2));
-    source.applied[TO.index()] = 5;
+    source.applied[TO.index()].size = 5;
     let [first, again] = [(); 2].map(|()| certified(&mut source));
     assert_eq!(
         client.acknowledge(&first, Era(0), 4),
@@ -158,7 +158,7 @@ fn a_true_certificate_of_another_source_or_a_retired_committee_acknowledges_noth
     let net = Testnet::new(4, 3);
     let (mut client, mut source) = following(&net);
     let mut other = net.source(LedgerId(2));
-    (source.applied[TO.index()], other.applied[TO.index()]) = (5, 5);
+    (source.applied[TO.index()].size, other.applied[TO.index()].size) = (5, 5);
     let mut retired = source.clone();
     client.apply_handover(&source.hand_over(&committee(4..8))).unwrap();
     for signer in [&mut other, &mut retired] {
@@ -179,7 +179,7 @@ fn one_ledgers_recovery_installs_no_committee_for_another() {
 fn a_monitor_is_shown_each_of_the_recent_certificates_once_and_no_older_ones() {
     let (mut client, mut source) = following(&Testnet::new(4, 2));
     let accepted = Vec::from_iter((1..=RECENT_CERTIFICATES as u64).map(|count| {
-        source.applied[TO.index()] = count;
+        source.applied[TO.index()].size = count;
         if count % 2 == 0 {
             send(&mut source, 1);
         }
@@ -195,7 +195,7 @@ fn an_acknowledgement_permits_no_pruning_from_a_freeze_until_the_next_era_raises
     let net = Testnet::new(4, 2);
     let (mut client, mut source) = following(&net);
     let mut forger = source.clone();
-    forger.applied[TO.index()] = 5;
+    forger.applied[TO.index()].size = 5;
     let forged = certified(&mut forger);
     client.acknowledge(&forged, Era(0), 9).unwrap();
     assert!(client.permits_pruning());
@@ -207,7 +207,7 @@ fn an_acknowledgement_permits_no_pruning_from_a_freeze_until_the_next_era_raises
     let resumption = source.resumption(TO, 3, source.tree(TO));
     client.adopt(&adoption(TO, &proof, resumption), &net.genesis).unwrap();
     for (count, permits_pruning) in [(4, false), (6, true)] {
-        source.applied[TO.index()] = count;
+        source.applied[TO.index()].size = count;
         client.acknowledge(&certified(&mut source), Era(0), 9).unwrap();
         assert_eq!(client.permits_pruning(), permits_pruning);
     }

@@ -215,7 +215,7 @@ impl LaneState {
         now: Duration,
         certified: &VerifiedCertificate,
     ) -> Option<Action> {
-        let applied = *certified.checkpoint().applied.get(self.lane.destination.index())?;
+        let applied = certified.checkpoint().applied.get(self.lane.destination.index())?.size;
         if applied <= self.inbound?.acknowledged {
             self.acknowledge_at = None;
             return None;

@@ -221,7 +221,7 @@ fn a_replica_that_grants_nothing_cannot_hold_a_backlog() {
 #[test]
 fn an_acknowledgement_travels_alone_once_when_the_lane_is_idle() {
     let mut sim = SimulatedLane::new(1);
-    sim.source.applied[LANE.destination.index()] = 9;
+    sim.source.applied[LANE.destination.index()].size = 9;
     sim.publish(0);
     sim.run(5 * SECOND);
     assert_eq!((sim.client.acknowledged(), sim.uploads.len()), (9, 1));

@@ -49,7 +49,7 @@ impl SubmissionPool {
     /// Creates an empty pool for a ledger whose last executed block has this header.
     pub fn new(header: &Header) -> Self {
         Self {
-            lanes: header.applied.iter().map(|&cursor| LaneQueue::new(Sequence(cursor))).collect(),
+            lanes: header.applied.iter().map(|head| LaneQueue::new(Sequence(head.size))).collect(),
             control: Vec::new(),
             era_ends_due_ms: BTreeMap::new(),
             acknowledgements: BTreeMap::new(),
@@ -220,7 +220,7 @@ impl SubmissionPool {
         for (lane, state) in self.lanes.iter_mut().zip(inbound) {
             lane.set_paused(state.paused.is_some());
         }
-        for (lane, &cursor) in self.lanes.iter_mut().zip(&header.applied) {
+        for (lane, cursor) in self.lanes.iter_mut().zip(header.cursors()) {
             let was_tried = |waiting: &Delivery| {
                 executed.iter().any(|(submission, _)| {
                     matches!(submission, Submission::Delivery(it)

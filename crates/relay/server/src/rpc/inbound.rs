@@ -141,7 +141,7 @@ fn accepted_certificates<'a>(
             _ => return None,
         };
         let checkpoint = &certificate.checkpoint;
-        let applied = *checkpoint.applied.get(own.index()).unwrap_or(&0);
+        let applied = checkpoint.applied.get(own.index()).map_or(0, |head| head.size);
         let has_effect = events.iter().any(|event| match (*event, submission) {
             (Event::Applied(it), Submission::Delivery(delivery)) => it.is_carried_by(delivery, own),
             (&Event::HandoverFollowed { source, epoch }, Submission::Handover(_)) => {

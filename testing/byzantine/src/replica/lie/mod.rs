@@ -98,7 +98,7 @@ impl Falsify for SignedHeader {
     fn falsify(&mut self, falsifier: &Falsifier) {
         let header = &mut self.header;
         header.outbound = forgery::checkpoint(&header.checkpoint()).outbound;
-        header.applied.iter_mut().for_each(|count| *count = inflated(*count));
+        header.applied.iter_mut().for_each(|head| head.size = inflated(head.size));
         header.height = either(header.height, Height(inflated(header.height.0)));
         if rand::random() {
             let own = header.sign(&falsifier.key);

@@ -162,7 +162,7 @@ impl Receipts {
         let is_unbroken = self.newest.insert(header.ledger, header.digest()) == Some(header.parent);
         for (other, (head, applied)) in (0..).zip(header.outbound.iter().zip(&header.applied)) {
             let lane = Lane { source: header.ledger, destination: LedgerId(other) };
-            self.lanes.entry(lane.reverse()).or_default().applied = *applied;
+            self.lanes.entry(lane.reverse()).or_default().applied = applied.size;
             let awaited = self.lanes.entry(lane).or_default();
             if !is_unbroken {
                 awaited.heads.clear();
@@ -223,7 +223,8 @@ mod tests {
         let (network, height, parent, block, entries, epoch, committee, era) = Default::default();
         Header {
             outbound: vec![head(count); 2],
-            applied: vec![count; 2],
+            applied: vec![TreeHead { size: count, ..TreeHead::empty() }; 2],
+            settled: vec![0; 2],
             adopted: vec![era; 2],
             era,
             time_ms: 0,

@@ -99,7 +99,7 @@ fn a_leader_that_holds_time_still_stops_no_inbound_lane() {
                 cluster.replica(index).relay(delivery.clone(), &mut Reputation::Good).await;
             }
             cluster.sleep(1000).await;
-            assert_eq!(cluster.replica(1).state().header().applied[1], 1);
+            assert_eq!(cluster.replica(1).state().header().applied[1].size, 1);
         });
     }
 }

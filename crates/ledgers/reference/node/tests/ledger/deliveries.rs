@@ -20,14 +20,14 @@ fn deliveries_that_arrive_out_of_order_are_applied_in_order() {
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 4..10)).await, SubmitResult::Accepted);
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 5..7)).await, SubmitResult::Redundant);
         cluster.sleep(2000).await;
-        assert_eq!(replica.state().header().applied[1], 0);
+        assert_eq!(replica.state().header().applied[1].size, 0);
 
         let mut forged = source.delivery(&checkpoint, HERE, 0..5);
         forged.certificate.checkpoint.height.0 += 1;
         assert_eq!(relay(forged).await, SubmitResult::Invalid(VerifyError::BadSignature));
         assert_eq!(relay(source.delivery(&checkpoint, HERE, 0..5)).await, SubmitResult::Accepted);
         cluster.sleep(2000).await;
-        assert_eq!(cluster.replica(1).state().header().applied[1], 10);
+        assert_eq!(cluster.replica(1).state().header().applied[1].size, 10);
     });
 }
 
@@ -58,7 +58,7 @@ fn a_relayer_that_was_caught_once_is_not_shut_out_by_one_that_floods() {
 fn a_relayer_is_not_blamed_for_acknowledging_what_a_lagging_replica_has_yet_to_send() {
     run_test(async |cluster| {
         let mut source = cluster.network.source(THERE);
-        source.applied[HERE.index()] = 1;
+        source.applied[HERE.index()].size = 1;
         let checkpoint = source.cut().checkpoint();
         let early = Submission::Acknowledgement(source.certify(&checkpoint));
         let mut reputation = Reputation::Good;
@@ -86,7 +86,8 @@ fn a_delivery_sent_to_one_replica_is_applied_though_the_other_leaders_lack_it_or
                 replica.relay(Submission::Delivery(delivery), reputation).await,
                 SubmitResult::Accepted
             );
-            while (0..3).any(|index| cluster.replica(index).state().header().applied[1] <= sequence)
+            while (0..3)
+                .any(|index| cluster.replica(index).state().header().applied[1].size <= sequence)
             {
                 cluster.sleep(30).await;
             }
@@ -152,7 +153,7 @@ fn single_message_deliveries(cluster: &Cluster, count: u64) -> Vec<Delivery> {
 
 /// The number of applied messages, as replica 1 sees it.
 fn applied(cluster: &Cluster) -> u64 {
-    cluster.replica(1).state().header().applied[1]
+    cluster.replica(1).state().header().applied[1].size
 }
 
 #[test]

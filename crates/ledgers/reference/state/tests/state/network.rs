@@ -215,7 +215,7 @@ impl Network {
     }
 
     pub fn cursor(&self, source: LedgerId, destination: LedgerId) -> u64 {
-        self.of(destination).header().applied[source.index()]
+        self.of(destination).header().applied[source.index()].size
     }
 
     pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u128 {

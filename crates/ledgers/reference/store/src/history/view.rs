@@ -68,7 +68,7 @@ impl HistoryView {
     /// The height that applied a message. A governance recovery can move a cursor back, and then
     /// the last application counts.
     pub fn find_applied(&self, source: LedgerId, sequence: Sequence) -> Result<Lookup<Height>> {
-        let past = |at: &Header| at.applied.get(source.index()).is_some_and(|&n| n > sequence.0);
+        let past = |at: &Header| at.cursor(source) > sequence.0;
         let covers = |event: &LedgerEvent| matches!(event, LedgerEvent::Applied(at) if at.source == source && at.sequences.contains(&sequence));
         let Some(found) = self.first_height_where(self.oldest(), past)? else {
             return Ok(Lookup::NotYet);

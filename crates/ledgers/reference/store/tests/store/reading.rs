@@ -79,7 +79,7 @@ fn after_a_recovery_moves_a_cursor_back_the_last_application_is_the_one_found() 
         }
         let first = last_applied.len() as u64;
         last_applied.extend([Height(height); 3]);
-        header.applied[PARTNER.index()] = first + 3;
+        header.applied[PARTNER.index()].size = first + 3;
         let (sequences, head) = (Sequence(first)..Sequence(first + 3), header.entries);
         let (source, certified, refusals, replies) = (PARTNER, Height(1), vec![], vec![]);
         let applied = Applied {

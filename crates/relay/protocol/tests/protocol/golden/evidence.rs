@@ -92,9 +92,12 @@ fn evidence_keeps_its_bytes_and_verdicts() {
     );
     let later = changed(&true_1, |header| header.time_ms = 1);
     convicts("time fell", &[2, 3, 4], &accuse(low(&later), high(&true_2), TimeFell));
-    let counted = changed(&true_1, |header| header.applied[2] = 1);
+    let counted = changed(&true_1, |header| header.applied[2].size = 1);
     let fell = ConflictKind::AppliedFell { source: LedgerId(2) };
     convicts("a count fell", &[2, 3, 4], &accuse(low(&counted), high(&true_2), fell.clone()));
+    let rerooted = changed(&true_1, |header| header.applied[2].root = Digest::default());
+    let undone = accuse(low(&rerooted), high(&true_2), fell.clone());
+    convicts("as many applied under another root", &[2, 3, 4], &undone);
     let adopted = changed(&true_2, |header| header.adopted[2] = Era(1));
     let reopened = accuse(low(&counted), high(&adopted), fell.clone());
     convicts("an adopted era fell", &[2, 3, 4], &accuse(low(&adopted), high(&true_3), fell));

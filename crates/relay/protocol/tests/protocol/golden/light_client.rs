@@ -47,7 +47,7 @@ fn in_order(net: &Testnet) -> Vec<Value> {
     let mut source = source(net, 6);
     let old = source.cut().checkpoint();
     send(&mut source, 4);
-    source.applied[TO.index()] = 3;
+    source.applied[TO.index()].size = 3;
     source.send(LedgerId(2), b"for another ledger");
     let new = source.cut().checkpoint();
     let deliver = |under, range| Submission::Delivery(source.delivery(under, TO, range));
@@ -81,12 +81,12 @@ fn in_order(net: &Testnet) -> Vec<Value> {
     story.refused(
         "more than was sent",
         "NeverSent",
-        &acknowledge(&changed(&new, |c| c.applied[TO.index()] = SENT + 1)),
+        &acknowledge(&changed(&new, |c| c.applied[TO.index()].size = SENT + 1)),
     );
     story.refused(
         "more applied counts than ledgers",
         "LaneCount",
-        &acknowledge(&changed(&new, |c| c.applied.push(0))),
+        &acknowledge(&changed(&new, |c| c.applied.push(TreeHead::empty()))),
     );
     story.refused(
         "a count for another era of this ledger",
