@@ -20,7 +20,7 @@ use tokio_postgres::Client;
 use crate::{
     database::Database,
     error::Error,
-    schema::{DEFAULT_ROLE_PREFIX, InstallOptions, install},
+    schema::{InstallOptions, install},
     server_programs::ServerPrograms,
 };
 
@@ -114,8 +114,11 @@ impl LocalServer {
 
     /// Returns the connection string for a role, with its password. `psql` accepts it too.
     pub fn url(&self, login: Login) -> String {
+        self.url_of(login, if login == Login::Superuser { "postgres" } else { "ledger" })
+    }
+
+    fn url_of(&self, login: Login, name: &str) -> String {
         let Settings { address, passwords } = &self.settings;
-        let name = if login == Login::Superuser { "postgres" } else { "ledger" };
         let (role, password) = (login.role(), &passwords[login as usize]);
         format!("postgresql://{role}:{password}@{address}/{name}?sslmode=disable")
     }
@@ -176,8 +179,15 @@ impl LocalServer {
         if superuser.query_opt(exists, &[]).await?.is_none() {
             superuser.batch_execute("create database ledger owner ledger_owner").await?;
         }
-        let options = InstallOptions { role_prefix: DEFAULT_ROLE_PREFIX, example_ledger: true };
-        install(&self.database(Login::Owner)?, options).await.map(drop)
+        // Each database has its own event triggers, and all share the catalog of roles.
+        superuser
+            .batch_execute("revoke connect on database postgres, template1 from public")
+            .await?;
+        let options = InstallOptions { example_ledger: true, ..Default::default() };
+        install(&self.database(Login::Owner)?, options).await?;
+        let options = InstallOptions { forbid_app_ddl: true, ..Default::default() };
+        let as_superuser = Database::new(&self.url_of(Login::Superuser, "ledger"))?;
+        install(&as_superuser, options).await.map(drop)
     }
 }
 

@@ -29,6 +29,14 @@ pub struct InstallOptions<'a> {
     pub role_prefix: &'a str,
     /// Whether to create the example double-entry ledger too.
     pub example_ledger: bool,
+    /// Whether to forbid DDL statements to the applications' roles. It needs a superuser.
+    pub forbid_app_ddl: bool,
+}
+
+impl Default for InstallOptions<'_> {
+    fn default() -> Self {
+        Self { role_prefix: DEFAULT_ROLE_PREFIX, example_ledger: false, forbid_app_ddl: false }
+    }
 }
 
 /// Installs or upgrades the schema in one transaction, and returns the version that it found, which
@@ -66,6 +74,9 @@ pub async fn install(database: &Database, options: InstallOptions<'_>) -> Result
         transaction.batch_execute(include_str!("../sql/example_ledger.sql")).await?;
     }
     transaction.batch_execute(include_str!("../sql/roles.sql")).await?;
+    if options.forbid_app_ddl {
+        transaction.batch_execute(include_str!("../sql/forbid_app_ddl.sql")).await?;
+    }
     transaction.commit().await?;
     Ok(found)
 }

@@ -33,9 +33,12 @@ impl ServerPrograms {
                 .chain(debian.iter().rev().map(|it| it.join("bin")))
                 .collect(),
         };
-        let has_server =
-            |it: &PathBuf| it.join("initdb").is_file() && it.join("postgres").is_file();
-        let directory = candidates.into_iter().find(has_server).ok_or_else(|| {
+        // `initdb` may be a link, and the other programs are beside its target.
+        let installation = |candidate: PathBuf| {
+            let directory = candidate.join("initdb").canonicalize().ok()?.parent()?.to_owned();
+            directory.join("postgres").is_file().then_some(directory)
+        };
+        let directory = candidates.into_iter().find_map(installation).ok_or_else(|| {
             let advice = "the PostgreSQL server is not installed: run `apt-get install postgresql`, \
                           or set TIDEWATER_POSTGRES_BIN to the directory that holds `initdb`";
             Error::Misconfigured(advice.into())

@@ -16,7 +16,6 @@ use tidewater_postgres::{
 };
 
 /// The ledger `london`, in which `alice` and `bob` each have 1,000 EUR.
-#[allow(dead_code)]
 pub struct Ledger {
     pub process: Option<RunningServer>,
     pub server: LocalServer,

@@ -1,0 +1,149 @@
+//! What an application with the least privileges cannot do: mint, forge, or hold up a lane.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+use tidewater_postgres::{Login, ServerPrograms, tokio_postgres::Client};
+
+use crate::fixture::{
+    Ledger, applying, assert_fails, pay, references, run, taking, transfer, try_run, wait_until,
+};
+
+#[tokio::test]
+async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, &pay("real", "alice", "1")).await;
+    for attack in [
+        "select tidewater.send('k', 'alice', 'paris', 'carol', 'EUR', 5)",
+        "select ledger.deposit('{alice}', 'EUR', 5)",
+        "insert into ledger.entries (debit, credit, asset, amount) values ('x', 'alice', 'EUR', 5)",
+        "update ledger.accounts set closed = true",
+        "insert into tidewater.outcomes (send, step, status) values (1, 1, 'refused')",
+        "delete from tidewater.received",
+        "update tidewater.assets set decimals = 9",
+        "update tidewater_private.sends set amount = 5",
+        "select tidewater_private.open(1, 'london')",
+        "select * from tidewater_private.lease",
+        "select; lock tidewater.outcomes",
+        "select from ledger.accounts for update",
+        "set role tidewater_agent",
+        "create temp table sends (id int)",
+        "create rule r as on insert to tidewater_private.queue do nothing",
+        "create rule r as on insert to pg_class do nothing",
+    ] {
+        assert_fails(&ledger.app, attack, "permission denied").await;
+    }
+    assert_eq!(references(&ledger.agent.take(9).await), ["real"]);
+
+    // These lists are complete, so that a migration cannot expose a function by accident.
+    let functions = |condition: &str| {
+        format!(
+            "select string_agg(proname, ' ' order by proname) from pg_proc
+             where pronamespace::regnamespace::text ~ '^(tidewater|ledger)' and {condition}"
+        )
+    };
+    for (role, expected) in [
+        ("public", ""),
+        ("tidewater_app", "notify pay"),
+        ("tidewater_sender", "send"),
+        ("tidewater_agent", "commit load open poll schema_version"),
+    ] {
+        let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
+        assert_eq!(run(&ledger.owner, &may_call).await, expected, "{role}");
+    }
+    let unsafe_path =
+        "prosecdef and coalesce(proconfig[1], '') <> 'search_path=pg_catalog, pg_temp'";
+    assert_eq!(run(&ledger.owner, &functions(unsafe_path)).await, "");
+}
+
+#[tokio::test]
+async fn concurrent_payments_cannot_overdraw_an_account_at_any_isolation_level() {
+    let ledger = Ledger::start().await;
+    let payer = async |number: usize| {
+        let client = ledger.connect(Login::App).await;
+        let level = ["read committed", "repeatable read", "serializable"][number % 3];
+        run(&client, &format!("set default_transaction_isolation = '{level}'")).await;
+        for attempt in 0..20 {
+            let _ = try_run(&client, &pay(format!("{number}-{attempt}"), "alice", "30")).await;
+        }
+    };
+    futures::future::join_all((0..9).map(payer)).await;
+    assert_eq!(ledger.balance("alice").await, "10.00");
+    assert_eq!(run(&ledger.app, "select sum(amount) from tidewater.sends").await, "990.00");
+}
+
+#[tokio::test]
+async fn row_locks_open_transactions_a_deaf_listener_and_pg_dump_hold_up_no_step() {
+    let mut ledger = Ledger::start().await;
+    run(
+        &ledger.owner,
+        "select ledger.deposit(array(select g::text from generate_series(1, 20000) g), 'EUR', 1)",
+    )
+    .await;
+    // Nothing reads the dump, so it stays in its transaction with a lock on every table.
+    let mut dump = tokio::process::Command::new(ServerPrograms::find().unwrap().path("pg_dump"));
+    dump.arg(ledger.server.url(Login::Owner)).stdout(Stdio::piped()).kill_on_drop(true);
+    let _dump = dump.spawn().unwrap();
+    let is_dumping =
+        "select exists (select from pg_stat_activity where query like 'COPY ledger_private%')";
+    wait_until(&ledger.owner, is_dumping).await;
+
+    let holder = ledger.connect(Login::App).await;
+    run(&holder, "listen tidewater").await;
+    let reads = "select from tidewater.sends, tidewater.received, ledger.balances";
+    run(&holder, &format!("begin; {}; {reads}", pay("open", "bob", "1"))).await;
+    run(&ledger.owner, "begin; select from ledger_private.accounts for update").await;
+
+    run(&ledger.app, &pay("passes", "alice", "1")).await;
+    ledger.agent.open().await.unwrap();
+    assert_eq!(ledger.agent.step(applying([transfer(0, "bob", 100)])).await.refusals, []);
+    assert_eq!(references(&ledger.agent.step(taking(9)).await.sends), ["passes"]);
+    assert_eq!(ledger.balance("bob").await, "1001.00");
+}
+
+/// Makes step number `step`, which takes up to 100 sends, and returns how many pages it read.
+async fn pages_read_by_step(agent: &Client, lease: u64, step: u64) -> u64 {
+    let request = json!({
+        "effects": [], "returned": [], "releases": {},
+        "takes": [{ "destination": "paris", "max_sends": 100, "max_bytes": 1000 }],
+    });
+    let sql = format!(
+        "explain (analyze, buffers, format json) select tidewater_private.poll({lease}),
+         tidewater_private.commit({lease}, {step}, '{request}', '{{}}', '{{}}', '{{}}')"
+    );
+    let plan: Value = serde_json::from_str(&run(agent, &sql).await).unwrap();
+    plan[0]["Plan"]["Shared Hit Blocks"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn dead_rows_and_uncommitted_rows_add_no_work_to_a_step() {
+    let ledger = Ledger::start().await;
+    let notices = |prefix: &str, count: u32| {
+        format!(
+            "select count(ledger.notify('{prefix}' || g, 'alice', 'paris', 'carol', ''))
+             from generate_series(1, {count}) g"
+        )
+    };
+    let (agent, mut step) = (ledger.connect(Login::Agent).await, ledger.agent.step);
+    let mut next_step = async || {
+        step += 1;
+        pages_read_by_step(&agent, ledger.agent.lease, step).await
+    };
+    run(&ledger.app, &notices("early", 300)).await;
+    let (_, _, full, idle) =
+        (next_step().await, next_step().await, next_step().await, next_step().await);
+
+    // The open transaction keeps every row that the steps delete from being vacuumed.
+    let holder = ledger.connect(Login::App).await;
+    run(&holder, &format!("begin isolation level repeatable read; {}", notices("open", 30_000)))
+        .await;
+    run(&ledger.app, &notices("backlog", 30_000)).await;
+    for _ in 0..299 {
+        next_step().await;
+    }
+    // The indexes have grown by a level or two, which each lookup pays for.
+    let (later_full, later_idle) = (next_step().await, next_step().await);
+    assert!(later_full < 2 * full, "{full} pages became {later_full}");
+    assert!(later_idle < idle + 30, "{idle} pages became {later_idle}");
+    assert_eq!(run(&ledger.owner, "select count(*) from tidewater_private.queue").await, "0");
+}
