@@ -49,6 +49,7 @@ mod submission;
 pub mod testing;
 mod text;
 mod tree;
+mod units;
 mod vote;
 
 pub use account_address::{AccountAddress, AddressTooLong, MAX_ADDRESS, display_address};
@@ -96,6 +97,7 @@ pub use text::ParseError;
 pub use tree::{
     ConsistencyProof, Frontier, MemoryTree, Nodes, RangeProof, TreeHead, leaf_hash, node_hash,
 };
+pub use units::{Decimal, TextError};
 pub use vote::{CheckpointSignature, Vote};
 
 #[doc(hidden)]

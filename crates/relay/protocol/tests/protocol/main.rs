@@ -13,3 +13,4 @@ mod light_client;
 mod reference_tree;
 mod third_party_vectors;
 mod twins;
+mod units;
