@@ -177,7 +177,7 @@ impl CommitteeHistory {
 
     /// The era's recovery and its complete handovers.
     pub fn chain(&self) -> Chain {
-        Chain { recovery: self.recovery.clone(), handovers: self.handovers() }
+        Chain { recovery: self.recovery.clone(), handovers: self.handovers(), ..Chain::EMPTY }
     }
 
     /// The handovers that await their certificate, oldest first.

@@ -1,16 +1,20 @@
 //! The configuration of a [`Host`](crate::Host). Every replica of a ledger must use the same one.
 
-use tidewater_protocol::{Digest, Encode, Genesis, LedgerId, MAX_AMOUNT};
+use std::sync::Arc;
+
+use tidewater_protocol::{Admission, Committee, Digest, Encode, Genesis, LedgerId, MAX_AMOUNT};
 
 use crate::{InvalidSend, MAX_FUEL, Payload, SendRequest, budget::Cost, limits::LimitsConfig};
 
 /// A ledger's place in the network, and the limits that it starts with.
 #[derive(Clone, Debug)]
 pub struct HostConfig {
-    /// The network's root of trust.
+    /// The network's root of trust. A host replaces its register with that of the current epoch.
     pub genesis: Genesis,
     /// This ledger.
     pub ledger: LedgerId,
+    /// The committee changes that admitted this ledger, if it joined. The host trusts the last one.
+    pub admission: Admission,
     /// A digest of the ledger's own genesis state and rules. Its header at height 0 commits to it.
     pub genesis_state: Digest,
     /// The amount that the other ledgers hold at genesis of each genesis asset whose home this
@@ -18,7 +22,8 @@ pub struct HostConfig {
     pub opening_locked: u128,
     /// The most unacknowledged messages on an outbound lane. Refunds and announcements are exempt.
     pub lane_limit: u64,
-    /// The initial cap and budget of every lane. All ledgers of a network start with the same.
+    /// The initial budget of every lane, and the cap of the lanes and assets of genesis. All ledgers
+    /// of a network start with the same.
     pub limits: LimitsConfig,
     /// The most that one transaction can cost this ledger's own budget.
     pub max_local_cost: Cost,
@@ -30,7 +35,16 @@ impl HostConfig {
     pub fn genesis_digest(&self) -> Digest {
         let ledger = (self.genesis.network, self.ledger, self.genesis_state, self.opening_locked);
         let rules = (self.lane_limit, self.limits.cap, self.limits.budget, self.max_local_cost);
-        Digest::tagged("tidewater/genesis/2", &(ledger, rules).to_bytes())
+        let (epoch, committee) = self.admission.start(&self.genesis);
+        Digest::tagged(
+            "tidewater/genesis/2",
+            &(ledger, epoch, committee.digest(), rules).to_bytes(),
+        )
+    }
+
+    /// This configuration with the register of `committee`.
+    pub(crate) fn at(&self, committee: &Committee) -> Arc<Self> {
+        Arc::new(Self { genesis: self.genesis.at(committee), ..self.clone() })
     }
 
     /// Checks that the destination can apply `request`. Sizes are enforced only here, at the source.

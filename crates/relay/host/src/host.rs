@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    AssetId, Digest, Epoch, Era, Frontier, Header, Height, LedgerId, LimitChange, LimitOrder,
-    Pause, Register, TreeHead, VerifyError,
+    AssetId, Digest, Era, Frontier, Header, Height, LedgerId, LimitChange, LimitOrder, Pause,
+    Register, TreeHead, VerifyError,
 };
 
 use crate::budget::{Budget, Cost, Limit, Limiter, OverLimit};
@@ -30,8 +30,15 @@ impl Host {
     /// The state at height 0.
     pub fn new(config: impl Into<Arc<HostConfig>>) -> Self {
         let config: Arc<HostConfig> = config.into();
+        let (epoch, committee) = config.admission.start(&config.genesis);
+        let config = config.at(committee);
         let HostConfig { ref genesis, ledger, limits, .. } = *config;
         let ledgers = genesis.ledger_count();
+        // Only the lanes between two ledgers of genesis start open, and only for its assets.
+        let founding = genesis.register.genesis_entries();
+        let open = if config.admission.0.is_empty() { founding.ledgers.len() } else { 0 };
+        let mut lane_limits = Limits::new(limits, ledger, open, founding.assets.len());
+        lane_limits.grow(limits.budget, &genesis.register);
         let header = Header {
             network: genesis.network,
             ledger,
@@ -41,8 +48,8 @@ impl Host {
             block: config.genesis_digest(),
             entries: TreeHead::empty(),
             era: Era(0),
-            epoch: Epoch(0),
-            committee: genesis.committee.digest(),
+            epoch,
+            committee: committee.digest(),
             next: None,
             outbound: vec![TreeHead::empty(); ledgers],
             applied: vec![TreeHead::empty(); ledgers],
@@ -55,13 +62,24 @@ impl Host {
             dirty: false,
             frontiers: vec![Frontier::new(); ledgers],
             relay_state: RelayState::new(config.clone()),
-            limits: Limits::new(limits, ledger, ledgers, genesis.register.asset_count()),
+            limits: lane_limits,
             limiter: Limiter::new(ledger, ledgers, limits.budget, config.max_local_cost),
             config,
         }
     }
 
-    /// The configuration.
+    /// Adds the ledgers and assets that the current committee's register has gained (protocol.md,
+    /// section 6, "Joining").
+    pub(crate) fn grow(&mut self) {
+        let Some(config) = self.relay_state.grow() else { return };
+        let (register, budget) = (&config.genesis.register, config.limits.budget);
+        self.frontiers.resize_with(register.ledger_count(), Frontier::new);
+        self.limits.grow(budget, register);
+        self.limiter.grow(register.ledger_count(), budget);
+        self.config = config;
+    }
+
+    /// The configuration, with the register of the next block's epoch.
     pub fn config(&self) -> &HostConfig {
         &self.config
     }

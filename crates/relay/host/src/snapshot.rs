@@ -2,9 +2,9 @@
 //!
 //! Restoring checks a snapshot's shape. It cannot tell whether the snapshot is authentic.
 
-use std::sync::Arc;
+use std::{iter::repeat, sync::Arc};
 
-use tidewater_protocol::{DecodeError, Frontier, Header, LightClient, canonical};
+use tidewater_protocol::{DecodeError, Frontier, Header, LightClient, TreeHead, canonical};
 
 use crate::{History, Host, HostConfig, RelayState, budget::Limiter, limits::Limits};
 
@@ -47,19 +47,24 @@ impl Host {
     ) -> Result<Self, DecodeError> {
         let config: Arc<HostConfig> = config.into();
         let HostSnapshot { tip: (header, dirty), lanes, history, limits, limiter } = snapshot;
-        let ((frontiers, clients, sent), ledgers) = (lanes, config.genesis.ledger_count());
+        let (frontiers, clients, sent) = lanes;
+        let lengths = [frontiers.len(), clients.len(), sent.len(), limiter.ledgers()];
+        let relay_state = RelayState::from_parts(config, clients, sent, history);
+        let config = relay_state.config().clone();
+        let ledgers = config.genesis.ledger_count();
+        // A handover's header does not list the lanes that begin with the next epoch.
+        let heads = header.outbound.iter().copied().chain(repeat(TreeHead::empty())).take(ledgers);
         if (header.network, header.ledger) != (config.genesis.network, config.ledger)
-            || !frontiers.iter().map(Frontier::head).eq(header.outbound.iter().copied())
+            || !frontiers.iter().map(Frontier::head).eq(heads)
         {
             return Err(DecodeError::Invalid("snapshot for this ledger"));
         }
-        if [frontiers.len(), clients.len(), sent.len(), limiter.ledgers()] != [ledgers; 4] {
+        if lengths != [ledgers; 4] {
             return Err(DecodeError::Invalid("number of lanes"));
         }
         if !limits.is_well_formed(ledgers, config.genesis.register.asset_count()) {
             return Err(DecodeError::Invalid("limits"));
         }
-        let relay_state = RelayState::from_parts(config.clone(), clients, sent, history);
         Ok(Self { config, header, dirty, frontiers, relay_state, limits, limiter })
     }
 }

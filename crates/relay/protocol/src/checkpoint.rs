@@ -61,8 +61,8 @@ impl Checkpoint {
         self.outbound.get(destination.index())
     }
 
-    /// Checks that each list has exactly one entry for each of the network's `ledgers`.
-    /// This gives all checkpoints of a network the same size, whatever a source signs.
+    /// Checks that each list has exactly one entry for each of so many `ledgers`.
+    /// This gives all checkpoints of an epoch the same size, whatever a source signs.
     pub fn check_lane_count(&self, ledgers: usize) -> Result<(), VerifyError> {
         check_lane_count(&[self.outbound.len(), self.applied.len(), self.adopted.len()], ledgers)
     }

@@ -11,8 +11,8 @@ use core::fmt;
 use core::sync::atomic::{AtomicBool, Ordering};
 
 use crate::{
-    CompactSignature, Decode, DecodeError, Digest, Encode, PublicKey, Reader, ValidatorIndex,
-    VerifyError, VerifyingKey, VoteKey, VoteSignature, canonical,
+    CompactSignature, Decode, DecodeError, Digest, Encode, MAX_ADDED_BYTES, PublicKey, Reader,
+    RegisterEntries, ValidatorIndex, VerifyError, VerifyingKey, VoteKey, VoteSignature, canonical,
 };
 
 /// The most members that a committee may have.
@@ -57,12 +57,14 @@ impl ValidatorInfo {
     }
 }
 
-/// An ordered list of validators. Cloning is cheap.
+/// An ordered list of validators, with the entries that were added to the register up to their
+/// epoch. Its digest covers both. Cloning is cheap.
 #[derive(Clone)]
 pub struct Committee(Arc<Inner>);
 
 struct Inner {
     members: Vec<ValidatorInfo>,
+    added: RegisterEntries,
     digest: Digest,
     /// Which proofs of possession have been verified. Each costs a pairing, so they are verified at
     /// first use. If decoding did it, any unauthenticated input could demand that work.
@@ -70,13 +72,29 @@ struct Inner {
 }
 
 impl Committee {
-    /// Makes a committee of `members`, after checking their keys and proofs of possession.
+    /// Makes a committee of `members`, after checking their keys and proofs of possession. It
+    /// has the register of genesis: see [`with_added`](Self::with_added).
     pub fn new(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
-        let committee = Self::from_members(members)?;
+        let committee = Self::from_parts(members, RegisterEntries::default())?;
         committee.check_possession().map(|()| committee)
     }
 
-    fn from_members(members: Vec<ValidatorInfo>) -> Result<Self, VerifyError> {
+    /// The same members, with `added` as all of the register's entries after those of genesis.
+    pub fn with_added(&self, added: RegisterEntries) -> Result<Self, VerifyError> {
+        let committee = Self::from_parts(self.members().into(), added)?;
+        committee.inherit_possession(self);
+        Ok(committee)
+    }
+
+    fn from_parts(
+        members: Vec<ValidatorInfo>,
+        added: RegisterEntries,
+    ) -> Result<Self, VerifyError> {
+        // Section 3: the added entries take at most 64 KiB.
+        let found = added.to_bytes().len();
+        if found > MAX_ADDED_BYTES {
+            return Err(VerifyError::RegisterFull { found });
+        }
         // Section 3: a committee has from 1 to 1,024 members.
         if !(1..=MAX_MEMBERS).contains(&members.len()) {
             return Err(VerifyError::CommitteeSize { found: members.len() });
@@ -88,9 +106,9 @@ impl Committee {
                 return Err(VerifyError::SeatedTwice { signer });
             }
         }
-        let digest = Digest::tagged("tidewater/committee/1", &members.to_bytes());
+        let digest = Digest::tagged("tidewater/committee/2", &(&members, &added).to_bytes());
         let possessed = members.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok(Self(Arc::new(Inner { members, digest, possessed })))
+        Ok(Self(Arc::new(Inner { members, added, digest, possessed })))
     }
 
     /// Checks that it has at least the `minimum` number of members that genesis names.
@@ -177,6 +195,12 @@ impl Committee {
         &self.0.members
     }
 
+    /// The register's entries after those of genesis. [`Genesis::at`](crate::Genesis::at) gives the
+    /// whole register.
+    pub fn added(&self) -> &RegisterEntries {
+        &self.0.added
+    }
+
     /// Every member's index.
     pub fn indices(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
         (0..self.len() as u16).map(ValidatorIndex)
@@ -213,25 +237,37 @@ impl fmt::Debug for Committee {
 impl Encode for Committee {
     fn encode(&self, out: &mut Vec<u8>) {
         self.members().encode(out);
+        self.added().encode(out);
     }
 }
 
 impl Decode for Committee {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Self::from_members(reader.list(MAX_MEMBERS)?).map_err(|_| DecodeError::Invalid("committee"))
+        Self::from_parts(reader.list(MAX_MEMBERS)?, reader.read()?)
+            .map_err(|_| DecodeError::Invalid("committee"))
     }
+}
+
+/// A committee in JSON or TOML.
+#[cfg(feature = "serde")]
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Fields {
+    members: Vec<ValidatorInfo>,
+    #[serde(default, skip_serializing_if = "RegisterEntries::is_empty")]
+    added: RegisterEntries,
 }
 
 #[cfg(feature = "serde")]
 impl serde::Serialize for Committee {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.members().serialize(serializer)
+        Fields { members: self.members().into(), added: self.added().clone() }.serialize(serializer)
     }
 }
 
 #[cfg(feature = "serde")]
 impl<'de> serde::Deserialize<'de> for Committee {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Self::from_members(Vec::deserialize(from)?).map_err(serde::de::Error::custom)
+        let Fields { members, added } = Fields::deserialize(from)?;
+        Self::from_parts(members, added).map_err(serde::de::Error::custom)
     }
 }

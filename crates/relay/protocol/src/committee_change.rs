@@ -52,9 +52,9 @@ pub struct Proposal {
     pub epoch: Epoch,
     /// The digest of that epoch's committee.
     pub current: Digest,
-    /// The proposed committee.
+    /// The proposed committee, with any ledgers and assets that it adds.
     pub next: Committee,
-    /// The members' addresses.
+    /// The addresses of the members and of the added ledgers' replicas.
     pub addresses: Addresses,
 }
 
@@ -64,13 +64,16 @@ impl Proposal {
     /// The digest that identifies the proposal in approvals and votes.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let names = (self.epoch, self.current, self.next.digest());
-        Digest::tagged("tidewater/proposal/1", &(network, names, &self.addresses).to_bytes())
+        Digest::tagged("tidewater/proposal/2", &(network, names, &self.addresses).to_bytes())
     }
 
-    /// Checks that the proposal is sound (section 6): it names `current`, and its committee is
-    /// eligible.
+    /// Checks that the proposal is sound (section 6): it names `current`, only appends to the
+    /// register, and its committee is eligible.
     pub fn check(&self, genesis: &Genesis, current: &Committee) -> Result<(), VerifyError> {
         self.check_current(current)?;
+        // Section 6, "Joining": entries are only appended, and the longer register is sound.
+        self.next.added().check_extends(current.added())?;
+        genesis.at(&self.next).register.check()?;
         // Section 3: the new committee is large enough, has valid addresses and proves possession.
         self.next.check_size(genesis.min_committee)?;
         self.addresses.check(&self.next)?;

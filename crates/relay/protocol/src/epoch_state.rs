@@ -14,8 +14,8 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochState {
     network: NetworkId,
-    /// How many ledgers the network has.
-    ledgers: u16,
+    /// How many ledgers genesis has.
+    founding_ledgers: u16,
     source: LedgerId,
     min_committee: u16,
     era: Era,
@@ -24,21 +24,30 @@ pub struct EpochState {
     began: Option<Height>,
 }
 
-canonical!(struct EpochState { network, ledgers, source, min_committee, era, epoch, committee, began });
+canonical!(struct EpochState { network, founding_ledgers, source, min_committee, era, epoch, committee, began });
 
 impl EpochState {
     /// Epoch 0 of `source`.
     pub fn first(genesis: &Genesis, source: LedgerId) -> Self {
-        let (network, committee) = (genesis.network, genesis.committee.clone());
-        let min_committee = genesis.min_committee;
+        Self::starting(genesis, source, Epoch(0), &genesis.committee)
+    }
+
+    /// The first state of a lane that begins with a join: `epoch` of era 0. The caller trusts
+    /// `committee` through its own chain of committee changes (section 6, "Joining").
+    pub fn starting(
+        genesis: &Genesis,
+        source: LedgerId,
+        epoch: Epoch,
+        committee: &Committee,
+    ) -> Self {
         Self {
-            network,
-            ledgers: genesis.ledger_count() as u16,
+            network: genesis.network,
+            founding_ledgers: genesis.founding_ledgers() as u16,
             source,
-            min_committee,
+            min_committee: genesis.min_committee,
             era: Era(0),
-            epoch: Epoch(0),
-            committee,
+            epoch,
+            committee: committee.clone(),
             began: None,
         }
     }
@@ -49,8 +58,9 @@ impl EpochState {
         source: LedgerId,
         chain: &Chain,
     ) -> Result<Self, VerifyError> {
-        genesis.ledger(source)?;
-        let first = Self::first(genesis, source);
+        let genesis = &chain.admission.verify(genesis, source)?;
+        let (epoch, committee) = chain.admission.start(genesis);
+        let first = Self::starting(genesis, source, epoch, committee);
         let start = chain
             .recovery
             .iter()
@@ -88,7 +98,7 @@ impl EpochState {
 
     /// Checks that `checkpoint` belongs to this epoch. No signature is verified.
     pub fn check(&self, checkpoint: &Checkpoint) -> Result<(), VerifyError> {
-        // Section 6: the checkpoint has this network and source, and one entry for each ledger.
+        // Section 6: the checkpoint has this network and source.
         self.check_source(checkpoint)?;
         // Section 6: it is of this era.
         if checkpoint.era != self.era {
@@ -104,6 +114,9 @@ impl EpochState {
         }
         // Section 6: it names this epoch's committee.
         checkpoint.check_committee(&self.committee)?;
+        // Section 4: it has one entry for each ledger of this epoch's register.
+        let added = self.committee.added().ledgers.len();
+        checkpoint.check_lane_count(usize::from(self.founding_ledgers) + added)?;
         // Section 6: it is above the handover that began this epoch.
         match self.began {
             Some(handover) if checkpoint.height <= handover => {
@@ -138,6 +151,8 @@ impl EpochState {
         {
             return Err(VerifyError::NotAHandover);
         }
+        // Section 6: the new committee keeps every entry of the register.
+        next.added().check_extends(self.committee.added())?;
         // Section 6: the new committee is large enough, and proves possession of its keys.
         next.check_size(self.min_committee)?;
         next.inherit_possession(&self.committee);
@@ -165,7 +180,6 @@ impl EpochState {
         if checkpoint.network != self.network {
             return Err(VerifyError::WrongNetwork { found: checkpoint.network });
         }
-        checkpoint.check_lane_count(self.ledgers.into())?;
         let (found, expected) = (checkpoint.source, self.source);
         (found == expected).then_some(()).ok_or(VerifyError::WrongLedger { found, expected })
     }

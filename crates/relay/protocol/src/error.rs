@@ -29,7 +29,7 @@ pub enum VerifyError {
     #[error("a committee needs at least {minimum} members, and this one has {found}")]
     CommitteeTooSmall { found: usize, minimum: u16 },
     #[error(
-        "each member needs a number of its own and one address, of at most 255 printable ASCII characters"
+        "each member needs a number of its own and one address, and each replica of an added ledger one address, of at most 255 printable ASCII characters"
     )]
     BadAddresses,
     #[error("the key of member {signer} appears twice in the committee")]
@@ -44,6 +44,18 @@ pub enum VerifyError {
         "the name {name:?} is taken, or is not a letter followed by up to 31 letters, digits and hyphens"
     )]
     BadName { name: String },
+    #[error("it drops or alters an entry of the register")]
+    RegisterAltered,
+    #[error("the entries added to the register take {found} bytes, and the limit is 65,536")]
+    RegisterFull { found: usize },
+    #[error("not yet: the certificate's register has assets that this ledger's lacks")]
+    UnknownAssets,
+    #[error("not yet: this ledger's register stays as it is until its governors have recovered it")]
+    AwaitsRecovery,
+    #[error(
+        "the committee changes do not lead from genesis to the one that admits ledger {ledger}"
+    )]
+    NotAnAdmission { ledger: LedgerId },
 
     #[error("the committee has no member {signer}")]
     NoSuchSeat { signer: ValidatorIndex },
@@ -62,9 +74,9 @@ pub enum VerifyError {
 
     #[error("it is for another network, {found}")]
     WrongNetwork { found: NetworkId },
-    #[error("it lists {found} lanes, and the network has {expected} ledgers")]
+    #[error("it lists {found} lanes, and its register has {expected} ledgers")]
     LaneCount { found: usize, expected: usize },
-    #[error("there is no ledger {ledger}")]
+    #[error("there is no ledger {ledger} in the register")]
     UnknownLedger { ledger: LedgerId },
     #[error("it is for ledger {found}, not {expected}")]
     WrongLedger { found: LedgerId, expected: LedgerId },
@@ -146,6 +158,9 @@ impl VerifyError {
             Self::EpochOver { .. }
                 | Self::EpochAhead { .. }
                 | Self::UnknownCommittee { .. }
+                | Self::UnknownLedger { .. }
+                | Self::UnknownAssets
+                | Self::AwaitsRecovery
                 | Self::TimeAhead { .. }
                 | Self::ChangesTooFast { .. }
                 | Self::Frozen { .. }

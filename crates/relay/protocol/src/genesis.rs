@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 
 use crate::{
     Addresses, Committee, Digest, Encode, LedgerId, LedgerInfo, NetworkId, PublicKey, Register,
-    Signature, VerifyError, VerifyingKey, canonical,
+    RegisterEntries, Signature, VerifyError, VerifyingKey, canonical,
 };
 
 /// The committee and the register that a network starts with.
@@ -23,7 +23,7 @@ pub struct Genesis {
     pub committee: Committee,
     /// The members' addresses. The network's id does not depend on them.
     pub addresses: Addresses,
-    /// The ledgers and assets.
+    /// The ledgers and assets: those of epoch 0, unless this value came from [`Genesis::at`].
     pub register: Register,
     /// The fewest members that any committee may have.
     pub min_committee: u16,
@@ -41,6 +41,30 @@ canonical!(struct Genesis {
 });
 
 impl Genesis {
+    /// This genesis with the register of the epoch of `committee`, for verifying what the ledgers
+    /// that joined have signed. The caller must trust `committee` through its own chain of committee
+    /// changes, and never through another ledger's handover or recovery (section 6, "Joining").
+    #[must_use]
+    pub fn at(&self, committee: &Committee) -> Self {
+        Self { register: self.register.with_added(committee.added()), ..self.clone() }
+    }
+
+    /// The number of ledgers in epoch 0.
+    pub fn founding_ledgers(&self) -> usize {
+        self.register.genesis_entries().ledgers.len()
+    }
+
+    /// The length of the lists in a checkpoint that `committee` certifies.
+    pub fn lane_count(&self, committee: &Committee) -> usize {
+        self.founding_ledgers() + committee.added().ledgers.len()
+    }
+
+    /// The length that all lists of a header or a checkpoint of `source` must have, if its epoch's
+    /// register is not known and one list has `lanes` entries (section 4).
+    pub(crate) fn plausible_lane_count(&self, source: LedgerId, lanes: usize) -> usize {
+        lanes.max(self.founding_ledgers()).max(source.index() + 1)
+    }
+
     /// The entry of `ledger`.
     pub fn ledger(&self, ledger: LedgerId) -> Result<&LedgerInfo, VerifyError> {
         self.register.ledger(ledger).ok_or(VerifyError::UnknownLedger { ledger })
@@ -59,7 +83,11 @@ impl Genesis {
     /// The display name of a validator's key: `validator/7` for a member of the genesis committee,
     /// and otherwise a prefix of the key. So no later committee can choose its members' names.
     pub fn name_of(&self, key: &PublicKey) -> String {
-        match self.committee.index_of(key).and_then(|signer| self.addresses.0.get(signer.index())) {
+        match self
+            .committee
+            .index_of(key)
+            .and_then(|signer| self.addresses.validators.get(signer.index()))
+        {
             Some(founder) => format!("validator/{}", founder.number),
             None => format!("key/{key:.16}"),
         }
@@ -78,6 +106,7 @@ impl Genesis {
         self.ledger(LedgerId(0))?;
         self.committee.check_size(self.min_committee)?;
         self.addresses.check(&self.committee)?;
+        RegisterEntries::default().check_extends(self.committee.added())?;
         self.register.check()?;
         self.committee.check_possession()
     }

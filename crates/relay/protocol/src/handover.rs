@@ -6,7 +6,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Certificate, Checkpoint, Committee, Epoch, Era, Height, LedgerId, RecoveryProof, canonical,
+    Admission, Certificate, Checkpoint, Committee, Epoch, Era, Height, LedgerId, RecoveryProof,
+    canonical,
 };
 
 /// An unverified proof that `next` certifies a source's checkpoints from the following height on.
@@ -52,10 +53,12 @@ impl Handover {
     }
 }
 
-/// The recovery and the handovers that lead a verifier from genesis to one of a source's
+/// The admission, the recovery and the handovers that lead a verifier from genesis to one of a source's
 /// committees.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Chain {
+    /// The proof that the source joined, unless it is a ledger of genesis.
+    pub admission: Admission,
     /// The recovery that began the era, or `None` in era 0. With a recovery, the verifier trusts
     /// the source's governors.
     pub recovery: Option<RecoveryProof>,
@@ -63,28 +66,34 @@ pub struct Chain {
     pub handovers: Vec<Handover>,
 }
 
-canonical!(struct Chain { recovery, handovers });
+canonical!(struct Chain { admission, recovery, handovers });
 
 impl Chain {
     /// The chain to the genesis committee.
-    pub const EMPTY: Self = Self { recovery: None, handovers: Vec::new() };
+    pub const EMPTY: Self =
+        Self { admission: Admission::NONE, recovery: None, handovers: Vec::new() };
 
-    /// The committees that the recovery and the handovers install, in order.
+    /// The committees that the admission, the recovery and the handovers install, in order.
     pub fn committees(&self) -> impl Iterator<Item = &Committee> {
         let recovered = self.recovery.iter().map(|proof| &proof.recovery.committee);
-        recovered.chain(self.handovers.iter().map(|handover| &handover.next))
+        let admitted = self.admission.0.last().map(|change| &change.proposal.next);
+        admitted
+            .into_iter()
+            .chain(recovered)
+            .chain(self.handovers.iter().map(|handover| &handover.next))
     }
 
     /// The era and epoch in which the chain begins.
     pub fn start(&self) -> (Era, Epoch) {
         self.recovery
             .as_ref()
-            .map_or_else(Default::default, |it| (it.recovery.era, it.recovery.epoch))
+            .map_or((Era(0), self.admission.epoch()), |it| (it.recovery.era, it.recovery.epoch))
     }
 
     /// The handover that ends `epoch` of `era`.
     pub fn ending(&self, era: Era, epoch: Epoch) -> Option<&Handover> {
-        let index = epoch.0.checked_sub(self.start().1.0).filter(|_| era == self.start().0)?;
+        let first = self.handovers.first().filter(|first| first.era() == era)?;
+        let index = epoch.0.checked_sub(first.epoch().0)?;
         self.handovers.get(usize::try_from(index).ok()?)
     }
 
@@ -97,7 +106,7 @@ impl Chain {
             _ => Some(self.recovery.as_ref().filter(|proof| proof.recovery.era == era)?),
         };
         let mut handovers = Vec::new();
-        while epoch > recovery.map_or(Epoch(0), |proof| proof.recovery.epoch) {
+        while epoch > recovery.map_or(self.admission.epoch(), |proof| proof.recovery.epoch) {
             epoch.0 -= 1;
             let handover = self.handovers.iter().find(|handover| {
                 handover.next.digest() == committee
@@ -107,18 +116,24 @@ impl Chain {
             handovers.push(handover.clone());
         }
         handovers.reverse();
-        Some(Self { recovery: recovery.cloned(), handovers })
+        Some(Self { admission: self.admission.clone(), recovery: recovery.cloned(), handovers })
     }
 }
 
 impl From<Vec<Handover>> for Chain {
     fn from(handovers: Vec<Handover>) -> Self {
-        Self { recovery: None, handovers }
+        Self { handovers, ..Self::EMPTY }
     }
 }
 
 impl From<RecoveryProof> for Chain {
     fn from(recovery: RecoveryProof) -> Self {
-        Self { recovery: Some(recovery), handovers: Vec::new() }
+        Self { recovery: Some(recovery), ..Self::EMPTY }
+    }
+}
+
+impl From<Admission> for Chain {
+    fn from(admission: Admission) -> Self {
+        Self { admission, ..Self::EMPTY }
     }
 }

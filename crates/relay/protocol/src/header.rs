@@ -110,7 +110,7 @@ impl Header {
         self.applied.get(source.index()).map_or(0, |head| head.size)
     }
 
-    /// Checks that each list has exactly one entry for each of the network's `ledgers`.
+    /// Checks that each list has exactly one entry for each of so many `ledgers`.
     pub fn check_lane_count(&self, ledgers: usize) -> Result<(), VerifyError> {
         check_lane_count(
             &[self.outbound.len(), self.applied.len(), self.adopted.len(), self.settled.len()],
@@ -143,28 +143,36 @@ canonical!(struct SignedHeader { header, signatures <= MAX_MEMBERS });
 impl SignedHeader {
     /// Checks that a quorum of the ledger's replicas signed the header.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedHeader, VerifyError> {
-        // Section 4: the header is of this network, with one entry for each ledger.
-        genesis.check_network(self.header.network)?;
-        self.header.check_lane_count(genesis.ledger_count())?;
+        // Section 4: the header is of this network and of a known ledger.
+        let Header { network, ledger, ref outbound, .. } = self.header;
+        genesis.check_network(network)?;
+        let replicas = &genesis.ledger(ledger)?.replicas;
+        // Section 4: its lists have one length, which may be that of a later register. Otherwise a
+        // quorum could void a dispute by keeping a join from the destination.
+        self.header.check_lane_count(genesis.plausible_lane_count(ledger, outbound.len()))?;
         // Section 4: a quorum of the ledger's replicas signed it.
-        let replicas = &genesis.ledger(self.header.ledger)?.replicas;
         verify_quorum(replicas, quorum(replicas.len()), &self.header.digest(), &self.signatures)?;
-        Ok(VerifiedHeader(Arc::new(self.clone())))
+        let added_ledgers = outbound.len() - genesis.founding_ledgers();
+        Ok(VerifiedHeader { signed: Arc::new(self.clone()), added_ledgers })
     }
 }
 
 /// A header whose finality has been verified. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VerifiedHeader(Arc<SignedHeader>);
+pub struct VerifiedHeader {
+    signed: Arc<SignedHeader>,
+    /// How many more entries its lists have than genesis has ledgers.
+    pub(crate) added_ledgers: usize,
+}
 
 impl VerifiedHeader {
     /// The header.
     pub fn header(&self) -> &Header {
-        &self.0.header
+        &self.signed.header
     }
 
     /// The header with its signatures, in its encodable form.
     pub fn proof(&self) -> &SignedHeader {
-        &self.0
+        &self.signed
     }
 }

@@ -16,6 +16,7 @@ extern crate std;
 
 mod account_address;
 mod addresses;
+mod admission;
 mod batch_vote;
 mod bls;
 mod certificate;
@@ -54,6 +55,7 @@ mod vote;
 
 pub use account_address::{AccountAddress, AddressTooLong, MAX_ADDRESS, display_address};
 pub use addresses::{Address, Addresses};
+pub use admission::Admission;
 pub use batch_vote::{BatchPath, MAX_BATCH, SignatureGroup};
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
 pub use bytes::Bytes;
@@ -86,8 +88,8 @@ pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
 pub use recovery::{Adoption, Recovery, RecoveryProof};
 pub use register::{
-    AssetInfo, LedgerInfo, LedgerKind, MAX_ASSETS, MAX_DECIMALS, MAX_LEDGERS, MAX_NAME, Register,
-    RegisterEntries,
+    AssetInfo, LedgerInfo, LedgerKind, MAX_ADDED_BYTES, MAX_ASSETS, MAX_DECIMALS, MAX_LEDGERS,
+    MAX_NAME, Register, RegisterEntries,
 };
 pub use resumption::{MAX_REOPENED, Resumption};
 pub use signer_bitmap::SignerBitmap;

@@ -12,9 +12,9 @@ use core::ops::Range;
 
 use crate::{
     Adoption, Certificate, Chain, Checkpoint, Committee, ConsistencyProof, Digest, Epoch,
-    EpochState, Era, Evidence, Genesis, Handover, Lane, MessageId, Offence, ProvenDelivery,
-    RecoveryProof, Sequence, TreeHead, VerifiedCertificate, VerifiedEvidence, VerifyError,
-    canonical,
+    EpochState, Era, Evidence, Genesis, Handover, Lane, LedgerId, MessageId, Offence,
+    ProvenDelivery, RecoveryProof, Sequence, TreeHead, VerifiedCertificate, VerifiedEvidence,
+    VerifyError, canonical,
 };
 
 /// How many of the certificates that it accepted last a light client keeps for monitors.
@@ -82,9 +82,14 @@ canonical!(struct LightClient {
 impl LightClient {
     /// The client that `lane.destination` keeps for `lane.source`, at genesis.
     pub fn new(genesis: &Genesis, lane: Lane) -> Self {
+        Self::starting(EpochState::first(genesis, lane.source), lane.destination)
+    }
+
+    /// The client that `destination` keeps for a lane that begins in `epoch_state`.
+    pub fn starting(epoch_state: EpochState, destination: LedgerId) -> Self {
         Self {
-            lane,
-            epoch_state: EpochState::first(genesis, lane.source),
+            lane: Lane { source: epoch_state.source(), destination },
+            epoch_state,
             outgoing: None,
             chain: Arc::default(),
             applied: TreeHead::empty(),
@@ -385,8 +390,9 @@ impl LightClient {
         }
         // Section 7, adoption: the recovery passes the rules of section 6.
         let epoch_state = self.epoch_state.recover(&adoption.proof, genesis)?;
+        // A header from before this ledger joined has sent it nothing.
         let sent = adoption.proof.signed_header.header.outbound.get(expected.index()).copied();
-        let sent = sent.ok_or(VerifyError::WrongLane { found: self.lane })?;
+        let sent = sent.unwrap_or(TreeHead::empty());
         let (resumption, listed) = (&adoption.resumption, self.listed.unwrap_or(self.cursor()));
         resumption.verify(&self.applied, &sent, listed)?;
 

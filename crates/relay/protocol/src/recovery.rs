@@ -39,7 +39,7 @@ impl Recovery {
     /// The digest that a governor signs.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let epoch_state = (self.source, self.era, self.epoch, self.committee.digest());
-        Digest::tagged("tidewater/recovery/1", &(network, epoch_state, &self.addresses).to_bytes())
+        Digest::tagged("tidewater/recovery/2", &(network, epoch_state, &self.addresses).to_bytes())
     }
 
     /// Adds the approval of the source's governor number `index`.
@@ -51,6 +51,15 @@ impl Recovery {
     /// Checks that enough of the source's governors approved, and that the committee is sound.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         self.verify_order(genesis)?;
+        self.check_committee(genesis)
+    }
+
+    fn check_committee(&self, genesis: &Genesis) -> Result<(), VerifyError> {
+        // Section 6: its register is sound, has the source, and alters no entry that the verifier has.
+        let recovered = genesis.at(&self.committee);
+        recovered.register.check_agrees(&genesis.register)?;
+        recovered.register.check()?;
+        recovered.ledger(self.source)?;
         self.committee.check_possession()
     }
 
@@ -83,11 +92,11 @@ impl RecoveryProof {
     /// Checks the order, and that its source finalized a header under it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         self.verify_began(genesis)?;
-        self.recovery.committee.check_possession()
+        self.recovery.check_committee(genesis)
     }
 
-    /// Like [`verify`](Self::verify), but skips the proofs of possession. That is enough to show
-    /// that earlier eras are over. Each costs a pairing, and a Byzantine ledger can begin an era
+    /// Like [`verify`](Self::verify), but skips the register and the proofs of possession. That is
+    /// enough to show that earlier eras are over. Each proof costs a pairing, and a Byzantine ledger can begin an era
     /// with new keys in every block.
     pub fn verify_began(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (Recovery { source, era, epoch, committee, .. }, header) =
@@ -97,6 +106,7 @@ impl RecoveryProof {
         if (header.ledger, header.era, header.epoch, header.committee) != ordered {
             return Err(VerifyError::NotARecovery);
         }
+        header.check_lane_count(genesis.lane_count(committee))?;
         self.signed_header.verify(genesis)?;
         self.recovery.verify_order(genesis)
     }

@@ -1,7 +1,8 @@
 //! The register: the network's ledgers and assets (protocol.md, section 3).
 //!
 //! An entry's id is its position. Entries are only appended, so an id and a name keep their meaning
-//! for ever.
+//! for ever. Genesis holds the first entries, and each [`Committee`](crate::Committee) holds all that
+//! were added since, so the register changes only when the committee does.
 
 use alloc::borrow::ToOwned;
 use alloc::collections::BTreeSet;
@@ -22,6 +23,10 @@ pub const MAX_ASSETS: usize = 1024;
 pub const MAX_NAME: usize = 32;
 /// The most decimals that an asset may have, so that a whole unit fits in 128 bits many times over.
 pub const MAX_DECIMALS: u8 = 30;
+
+/// The most bytes that the entries added since genesis may take, which is room for about 200
+/// ledgers. Every handover and all evidence against validators repeats them.
+pub const MAX_ADDED_BYTES: usize = 64 << 10;
 
 /// The software that runs a ledger. No rule of verification depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -123,6 +128,20 @@ pub struct RegisterEntries {
 
 canonical!(struct RegisterEntries { ledgers <= MAX_LEDGERS, assets <= MAX_ASSETS });
 
+impl RegisterEntries {
+    /// Whether there are no entries.
+    pub fn is_empty(&self) -> bool {
+        self.ledgers.is_empty() && self.assets.is_empty()
+    }
+
+    /// Checks that these entries begin with all of the `earlier` ones, unaltered.
+    pub fn check_extends(&self, earlier: &Self) -> Result<(), VerifyError> {
+        let extends =
+            self.ledgers.starts_with(&earlier.ledgers) && self.assets.starts_with(&earlier.assets);
+        extends.then_some(()).ok_or(VerifyError::RegisterAltered)
+    }
+}
+
 /// The ledgers and assets of one epoch. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Register {
@@ -137,6 +156,23 @@ impl Register {
     pub fn new(genesis: RegisterEntries) -> Self {
         let genesis = Arc::new(genesis);
         Self { entries: genesis.clone(), genesis }
+    }
+
+    /// The register that has the entries of genesis and then those `added`. It is not checked.
+    pub(crate) fn with_added(&self, added: &RegisterEntries) -> Self {
+        let ledgers = [&self.genesis.ledgers[..], &added.ledgers].concat();
+        let assets = [&self.genesis.assets[..], &added.assets].concat();
+        Self {
+            genesis: self.genesis.clone(),
+            entries: Arc::new(RegisterEntries { ledgers, assets }),
+        }
+    }
+
+    /// Checks that the two registers have the same entry under every id that both have.
+    pub(crate) fn check_agrees(&self, other: &Self) -> Result<(), VerifyError> {
+        let agrees = self.ledgers().iter().zip(other.ledgers()).all(|(a, b)| a == b)
+            && self.assets().iter().zip(other.assets()).all(|(a, b)| a == b);
+        agrees.then_some(()).ok_or(VerifyError::RegisterAltered)
     }
 
     /// The entries of epoch 0.

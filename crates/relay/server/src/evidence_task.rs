@@ -27,7 +27,7 @@ pub async fn submit_conflicts(ledger: impl LiveState) {
 /// Builds the evidence, unless it would add nothing to the ledger's evidence log.
 fn new_evidence(ledger: &impl LiveState, ([a, b], committee): &Conflict) -> Option<Evidence> {
     let state = ledger.with_host(|host| host.relay_state().clone());
-    let (evidence, _) = Evidence::find(ledger.genesis(), a, b, Some(committee), &[])?;
+    let (evidence, _) = Evidence::find(state.genesis(), a, b, Some(committee), &[])?;
     let submission = Submission::Evidence(evidence.clone());
     (state.would_apply(&submission, &mut ledger.certificates()) == Ok(true)).then_some(evidence)
 }

@@ -21,7 +21,8 @@ use crate::runtime::Runtime;
 
 /// A cheap handle to a ledger's state after its last executed block. No method may wait for I/O.
 pub trait LiveState: Clone + Send + Sync + 'static {
-    /// Returns the network's genesis.
+    /// Returns the network's genesis, with a register that has this ledger. Only
+    /// [`RelayState::genesis`] has the ledgers that joined later.
     fn genesis(&self) -> &Genesis;
 
     /// Returns this ledger's id.

@@ -164,6 +164,7 @@ impl Voting {
                 Err(SignError::Conflict(_)) => VotingOutcome::Forked,
                 Err(
                     SignError::NotACheckpoint(_)
+                    | SignError::LaneCount(_)
                     | SignError::NotAMember(_)
                     | SignError::TooOld(_)
                     | SignError::EraOver(_),

@@ -128,7 +128,7 @@ pub struct ValidatorEntry {
 impl ValidatorEntry {
     /// Returns the members of `committee` with their addresses, by validator index.
     pub fn join(committee: &Committee, addresses: &Addresses) -> Vec<Self> {
-        let pairs = committee.members().iter().cloned().zip(addresses.0.iter().cloned());
+        let pairs = committee.members().iter().cloned().zip(addresses.validators.iter().cloned());
         pairs
             .map(|(member, Address { number, endpoint })| Self {
                 name: NodeName::Validator(number),
@@ -147,7 +147,7 @@ impl ValidatorEntry {
             _ => Err(VerifyError::BadAddresses),
         };
         let (members, addresses) = validators.iter().map(entry).collect::<Result<_, _>>()?;
-        let (committee, addresses) = (Committee::new(members)?, Addresses(addresses));
+        let (committee, addresses) = (Committee::new(members)?, Addresses::new(addresses));
         addresses.check(&committee).map(|()| (committee, addresses))
     }
 

@@ -82,6 +82,6 @@ impl Contact {
             address: address.endpoint.clone(),
             identity: member.identity,
         };
-        committee.members().iter().zip(&addresses.0).map(contact).collect()
+        committee.members().iter().zip(&addresses.validators).map(contact).collect()
     }
 }

@@ -98,7 +98,7 @@ impl Quorum {
 /// Addresses at which nothing listens.
 pub fn nowhere(committee: &Committee) -> Addresses {
     let address = |number| Address { number, endpoint: "127.0.0.1:1".into() };
-    Addresses((100..).take(committee.len()).map(address).collect())
+    Addresses::new((100..).take(committee.len()).map(address).collect())
 }
 
 /// A network whose relayer is down, and whose guilty validators give no vote to anybody.

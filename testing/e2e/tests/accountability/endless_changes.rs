@@ -42,7 +42,7 @@ fn a_relayer_takes_no_second_change_until_a_ledger_has_carried_out_the_first() {
     workspace.run("nodes stop validator/0..3 ledger/0/0..3 ledger/1/0..3 ledger/2/0..3");
     let (genesis, asked) =
         (workspace.network_dir().network().genesis().clone(), Arc::<AtomicU64>::default());
-    let address = genesis.addresses.0[0].endpoint.parse().unwrap();
+    let address = genesis.addresses.validators[0].endpoint.parse().unwrap();
     let key = workspace.path(".tidewater/hosts/local/keys/validator-0.identity.key");
     let key = keyfile::read_signing_key(&key).unwrap();
     let decider =

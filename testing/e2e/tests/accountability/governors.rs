@@ -34,7 +34,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         era: Era(1),
         epoch: Epoch(1),
         committee: Committee::new(genesis.committee.members()[..1].to_vec()).unwrap(),
-        addresses: Addresses(genesis.addresses.0[..1].to_vec()),
+        addresses: Addresses::new(genesis.addresses.validators[..1].to_vec()),
         approvals: Vec::new(),
     };
     (0..2).for_each(|it| lone.approve(genesis.network, it, &faucet.governor(destination, it)));

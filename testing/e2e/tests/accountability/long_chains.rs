@@ -26,7 +26,8 @@ fn make_chain(workspace: &Workspace, colluders: &ColludingValidators) -> Quorum 
         let members =
             keys.iter().map(|key| ValidatorInfo::new(key, key.batch_key().verifying_key()));
         // Decoding checks no proof of possession.
-        let committee = Committee::from_bytes(Vec::from_iter(members).to_bytes()).unwrap();
+        let added = tidewater_protocol::RegisterEntries::default();
+        let committee = Committee::from_bytes((Vec::from_iter(members), added).to_bytes()).unwrap();
         Quorum { committee, keys }
     });
     largest.chain([Quorum::of_founders(workspace)]).fold(

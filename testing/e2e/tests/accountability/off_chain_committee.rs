@@ -22,8 +22,9 @@ fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_
     let (committee, listener) =
         (attacker_committee(7).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let endpoint = listener.local_addr().unwrap().to_string();
-    let addresses =
-        Addresses((0..7).map(|number| Address { number, endpoint: endpoint.clone() }).collect());
+    let addresses = Addresses::new(
+        (0..7).map(|number| Address { number, endpoint: endpoint.clone() }).collect(),
+    );
     let attacker =
         StolenKeys::new(workspace, committee.clone(), (0..5).map(attacker_key).collect());
 

@@ -95,7 +95,7 @@ fn a_ledger_that_begins_era_after_era_gets_little_room_in_the_others_blocks() {
     let (dir, victim) = (capture.workspace.network_dir(), capture.victim());
     let committee = attacker_committee(MAX_MEMBERS).unwrap();
     let address = |number| Address { number, endpoint: "a".repeat(255) };
-    let addresses = Addresses((0..MAX_MEMBERS as u16).map(address).collect());
+    let addresses = Addresses::new((0..MAX_MEMBERS as u16).map(address).collect());
     let era_ended = |era| {
         let (source, epoch, approvals) = (CAPTURED, Epoch(0), Vec::new());
         let (committee, addresses) = (committee.clone(), addresses.clone());

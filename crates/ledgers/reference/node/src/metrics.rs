@@ -147,7 +147,7 @@ async fn report_lanes(replica: &Replica, metrics: &Metrics) {
         for lane in tip.inbound.iter().filter(|lane| lane.source != header.ledger) {
             let to = vec![("destination", lane.source.to_string())];
             let from = vec![("source", lane.source.to_string())];
-            let size = header.outbound[lane.source.index()].size;
+            let size = header.outbound.get(lane.source.index()).map_or(0, |it| it.size);
             sent.get_or_create(&to).set(size as i64);
             unacknowledged.get_or_create(&to).set(size.saturating_sub(lane.acknowledged) as i64);
             applied.get_or_create(&from).set(lane.cursor.0 as i64);

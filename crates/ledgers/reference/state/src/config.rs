@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tidewater_host::HostConfig;
-use tidewater_protocol::{Digest, Encode, Genesis, LedgerId, VerifyingKey};
+use tidewater_protocol::{Admission, Digest, Encode, Genesis, LedgerId, VerifyingKey};
 
 use crate::{AccountId, AccountNames, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
 
@@ -14,6 +14,8 @@ pub struct LedgerConfig {
     pub genesis: Genesis,
     /// This ledger.
     pub ledger: LedgerId,
+    /// The committee changes that admitted this ledger, if it joined. Set it with [`Self::admitted_by`].
+    pub admission: Admission,
     /// The keys of the genesis accounts, 32 bytes each.
     pub keys: Bytes,
     /// The genesis accounts that have a name, such as an IBAN, as a second address.
@@ -66,6 +68,7 @@ impl LedgerConfig {
             accounts_elsewhere: (others * keys.len() / size_of::<VerifyingKey>()) as u64,
             genesis,
             ledger,
+            admission: Admission::NONE,
             keys,
             names: AccountNames::default(),
             contracts: vec![netting::code()],
@@ -77,6 +80,13 @@ impl LedgerConfig {
             checkpoint_ms: 40,
             snapshots: SnapshotInterval::default(),
         }
+    }
+
+    /// This configuration for a ledger that joins by `admission`, which the caller has verified.
+    #[must_use]
+    pub fn admitted_by(self, admission: Admission) -> Self {
+        let genesis = self.genesis.at(admission.start(&self.genesis).1);
+        Self { genesis, admission, ..self }
     }
 
     /// A digest of the accounts and the rules that only a reference ledger has.
@@ -97,6 +107,7 @@ impl LedgerConfig {
         HostConfig {
             genesis: self.genesis.clone(),
             ledger: self.ledger,
+            admission: self.admission.clone(),
             genesis_state: self.digest(),
             opening_locked: self.opening_balance.saturating_mul(self.accounts_elsewhere.into()),
             lane_limit: self.lane_limit,

@@ -4,6 +4,9 @@
 //! Each part checks itself when it is opened. This module checks them against each other, because a
 //! backup of a live directory can capture them at different moments.
 
+use std::sync::Arc;
+
+use parking_lot::RwLock;
 use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
 use crate::history::History;
@@ -15,8 +18,8 @@ use crate::{Error, Lookup, Options, Result};
 pub struct Generation {
     pub volume: Volume,
     pub history: History,
-    /// The outbound lanes, by destination.
-    pub lanes: Vec<LaneLog>,
+    /// The outbound lanes, by destination. The list grows when a ledger joins.
+    lanes: RwLock<Vec<Arc<LaneLog>>>,
     pub snapshots: Snapshots,
 }
 
@@ -25,22 +28,23 @@ impl Generation {
         let history = History::open(volume.clone(), options)?;
         let snapshots = Snapshots::open(volume.clone())?;
         let corrupt = |problem| Error::corrupt("the folder", problem);
-        let lanes = (0..options.ledgers)
-            .map(|destination| Lane { source: options.ledger, destination: LedgerId(destination) });
+        let lane =
+            |destination| Lane { source: options.ledger, destination: LedgerId(destination) };
         let positions = match snapshots.newest() {
             Some(newest) => newest.positions()?,
             None if volume.generation == PERMANENT + 1 && history.view().oldest() == Height(1) => {
-                lanes.clone().map(|lane| LanePosition::at(lane, Frontier::new())).collect()
+                (0..options.ledgers).map(|it| LanePosition::at(lane(it), Frontier::new())).collect()
             }
             None => return Err(corrupt("neither a snapshot nor the first block is there")),
         };
-        if !positions.iter().map(|position| position.batch.lane()).eq(lanes) {
+        if !positions.iter().zip(0..).all(|(position, to)| position.batch.lane() == lane(to)) {
             return Err(corrupt("the snapshot has other lanes than the ledger"));
         }
         let open = |position| LaneLog::open(volume.clone(), options.segment_bytes, position);
-        let lanes = positions.into_iter().map(open).collect::<Result<_>>()?;
+        let lanes =
+            positions.into_iter().map(|it| open(it).map(Arc::new)).collect::<Result<_>>()?;
 
-        let generation = Self { volume, history, lanes, snapshots };
+        let generation = Self { volume, history, lanes: RwLock::new(lanes), snapshots };
         for snapshot in generation.snapshots.kept() {
             let Manifest { height, header, acknowledged, .. } = &snapshot.manifest;
             let stored = generation.history.view().stored(*height)?.found();
@@ -70,8 +74,33 @@ impl Generation {
                 .next()
                 .map_or_else(|| open(LanePosition::at(lane, Frontier::new())), Ok)
         };
-        let lanes = (0..options.ledgers).map(lane).collect::<Result<_>>()?;
-        Ok(Self { volume, history, lanes, snapshots })
+        let counts = snapshots.kept().into_iter().map(|it| it.manifest.acknowledged.len() as u16);
+        let ledgers = counts.fold(options.ledgers, u16::max);
+        let lanes = (0..ledgers).map(|it| lane(it).map(Arc::new)).collect::<Result<_>>()?;
+        Ok(Self { volume, history, lanes: RwLock::new(lanes), snapshots })
+    }
+
+    /// The outbound lanes, by destination.
+    pub fn lanes(&self) -> Vec<Arc<LaneLog>> {
+        self.lanes.read().clone()
+    }
+
+    /// The lane to `destination`.
+    pub fn lane(&self, destination: LedgerId) -> Option<Arc<LaneLog>> {
+        self.lanes.read().get(destination.index()).cloned()
+    }
+
+    /// Opens an empty lane for each destination that `header` is the first to list. The caller holds
+    /// the lock for commits. A lane that the newest snapshot lacks is rebuilt by the replay.
+    pub fn add_lanes(&self, header: &Header, options: &Options) -> Result<()> {
+        let known = self.lanes.read().len();
+        for destination in (known..header.outbound.len()).map(|it| LedgerId(it as u16)) {
+            let empty =
+                LanePosition::at(Lane { source: header.ledger, destination }, Frontier::new());
+            let lane = LaneLog::open(self.volume.clone(), options.segment_bytes, empty)?;
+            self.lanes.write().push(Arc::new(lane));
+        }
+        Ok(())
     }
 
     /// For each lane, the first message that a replica at this header must hold.
@@ -79,13 +108,15 @@ impl Generation {
         &self,
         header: &Header,
         acknowledged: &[u64],
-    ) -> impl Iterator<Item = (&LaneLog, u64)> {
+    ) -> impl Iterator<Item = (Arc<LaneLog>, u64)> {
         let counts = header.outbound.iter().zip(acknowledged);
-        self.lanes.iter().zip(counts.map(|(head, &count)| outbox::first_needed(count, head.size)))
+        self.lanes()
+            .into_iter()
+            .zip(counts.map(|(head, &count)| outbox::first_needed(count, head.size)))
     }
 
     pub fn sync_lanes(&self) -> Result<Vec<LanePosition>> {
-        self.lanes.iter().map(LaneLog::sync).collect()
+        self.lanes().iter().map(|lane| lane.sync()).collect()
     }
 
     pub fn save_snapshot(&self, height: Height, state: &[u8]) -> Result<()> {
@@ -96,7 +127,8 @@ impl Generation {
             return Err(Error::OutOfOrder { height, missing: "its commit" });
         };
         let (header, acknowledged) = (stored.commit.header, stored.commit.acknowledged);
-        if self.lanes.iter().zip(&header.outbound).any(|(lane, head)| lane.size() < head.size) {
+        let size = |destination| self.lane(LedgerId(destination)).map(|lane| lane.size());
+        if header.outbound.iter().zip(0..).any(|(head, to)| size(to) < Some(head.size)) {
             return Err(Error::OutOfOrder { height, missing: "its replay" });
         }
         // Replay begins after the snapshot, so an earlier finality proof that was lost would never

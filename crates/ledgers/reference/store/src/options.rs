@@ -11,7 +11,7 @@ pub struct Options {
     pub genesis: Digest,
     /// The replica's ledger.
     pub ledger: LedgerId,
-    /// How many ledgers the network has.
+    /// How many lanes a new store has. It adds one for each ledger that a later header lists.
     pub ledgers: u16,
     /// History and acknowledged messages are kept at least this long.
     pub retention_ms: u64,

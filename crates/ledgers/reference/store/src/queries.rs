@@ -174,8 +174,8 @@ impl Store {
         destination: LedgerId,
         query: impl Fn(Reader) -> Result<Lookup<T>>,
     ) -> Result<Lookup<T>> {
-        self.root.read(|| match self.current().lanes.get(destination.index()) {
-            Some(lane) => query(Reader::new(lane)),
+        self.root.read(|| match self.current().lane(destination) {
+            Some(lane) => query(Reader::new(&lane)),
             None => Ok(Lookup::NotYet),
         })
     }

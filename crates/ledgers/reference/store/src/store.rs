@@ -116,7 +116,7 @@ impl Store {
         }
         current.history.append(&fresh, decision)?;
         self.blocks.forget_old(newest);
-        batch.into_iter().try_for_each(|executed| Self::append_to_outbox(&current, executed))
+        batch.into_iter().try_for_each(|executed| self.append_to_outbox(&current, executed))
     }
 
     /// Makes the finality proofs since the last commit durable.
@@ -126,15 +126,16 @@ impl Store {
     }
 
     /// Appends a committed block's messages to the outbox.
-    fn append_to_outbox(current: &Generation, executed: &ExecutedBlock) -> Result<()> {
+    fn append_to_outbox(&self, current: &Generation, executed: &ExecutedBlock) -> Result<()> {
         let height = executed.header.height;
+        current.add_lanes(&executed.header, &self.options)?;
         for batch in &executed.sent {
-            let destination = batch.lane().destination.index();
-            let lane = current.lanes.get(destination).filter(|lane| lane.size() >= batch.first().0);
+            let destination = batch.lane().destination;
+            let lane = current.lane(destination).filter(|lane| lane.size() >= batch.first().0);
             let lane = lane.ok_or(Error::OutOfOrder { height, missing: "the replay before it" })?;
             if lane.size() < batch.end().0 {
                 lane.append(batch, Boundaries::AtEnd)?;
-                let head = executed.header.outbound.get(destination);
+                let head = executed.header.outbound.get(destination.index());
                 if head.is_none_or(|head| head.size == batch.end().0 && *head != lane.head()) {
                     return Err(current.volume.poison(Error::Diverged { height }));
                 }
@@ -169,7 +170,7 @@ impl Store {
         current.history.write_indexes()?;
         current.prune(self.horizon_ms(now_ms), keep)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
-        current.lanes.iter().try_for_each(|lane| lane.expire_archive(expired_ms))?;
+        current.lanes().iter().try_for_each(|lane| lane.expire_archive(expired_ms))?;
         self.blocks.prune(current.history.view().oldest())?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
     }

@@ -16,6 +16,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let config = |ledger| HostConfig {
         genesis: genesis.clone(),
         ledger: LedgerId(ledger),
+        admission: Default::default(),
         genesis_state: Default::default(),
         // The other ledger has two accounts, each with 100 of every asset.
         opening_locked: 200,

@@ -63,12 +63,19 @@ impl Limiter {
     /// A limiter for `source` in a network of this many `ledgers`, each of which starts with
     /// `budget`. One transaction costs the source itself at most `max_local_cost`.
     pub fn new(source: LedgerId, ledgers: usize, budget: Budget, max_local_cost: Cost) -> Self {
-        let queues = (0..ledgers).map(|ledger| {
-            let largest = if ledger == source.index() { max_local_cost } else { Cost::LARGEST };
-            let bytes = FairQueue::new(budget.bytes_per_s, largest.bytes);
-            (bytes, FairQueue::new(budget.fuel_per_s, largest.fuel))
-        });
-        Self { queues: queues.collect(), weights: Arc::default(), borrowed_ms: 0 }
+        let mut queues = vec![Self::queues(budget, Cost::LARGEST); ledgers];
+        queues[source.index()] = Self::queues(budget, max_local_cost);
+        Self { queues, weights: Arc::default(), borrowed_ms: 0 }
+    }
+
+    fn queues(budget: Budget, largest: Cost) -> (FairQueue, FairQueue) {
+        let bytes = FairQueue::new(budget.bytes_per_s, largest.bytes);
+        (bytes, FairQueue::new(budget.fuel_per_s, largest.fuel))
+    }
+
+    /// Adds destinations with this `budget`, up to so many `ledgers`.
+    pub(crate) fn grow(&mut self, ledgers: usize, budget: Budget) {
+        self.queues.resize(ledgers, Self::queues(budget, Cost::LARGEST));
     }
 
     /// The number of ledgers.
@@ -122,6 +129,7 @@ impl Limiter {
     /// Copies the budgets and weights of `other`, and keeps this limiter's record of use.
     pub fn copy_settings(&mut self, other: &Self) {
         self.weights = other.weights.clone();
+        self.queues.extend(other.queues.iter().skip(self.queues.len()).cloned());
         for (own, other) in self.queues.iter_mut().zip(&other.queues) {
             (own.0.per_s, own.1.per_s) = (other.0.per_s, other.1.per_s);
         }

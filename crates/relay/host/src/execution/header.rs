@@ -1,6 +1,6 @@
 //! The end of a block: its header (protocol.md, section 4), and whether it is a checkpoint.
 
-use tidewater_protocol::{Digest, Encode, Header, LightClient, MessageBatch};
+use tidewater_protocol::{Digest, Encode, Header, LightClient, MessageBatch, TreeHead};
 
 use super::BlockExecution;
 use crate::{Event, events_head, trail};
@@ -31,22 +31,26 @@ impl<T: Encode> BlockExecution<'_, T> {
     pub fn finish(mut self, digest: Digest, checkpoint_requested: bool) -> BlockOutput<T> {
         let mut sent = self.close_outbox();
         let Self { host, time_ms, mut events, .. } = self;
-        let (parent, clients) = (&host.header, host.relay_state.light_clients());
         let mut header = Header {
-            height: parent.height.next(),
-            parent: parent.digest(),
+            height: host.header.height.next(),
+            parent: host.header.digest(),
             time_ms,
             block: digest,
             epoch: host.relay_state.epoch(),
             committee: host.relay_state.committee().digest(),
-            applied: clients.iter().map(LightClient::applied).collect(),
-            adopted: clients.iter().map(LightClient::era).collect(),
-            ..parent.clone()
+            ..host.header.clone()
         };
+        host.relay_state.apply_transitions(&mut header);
+        // A recovery's register applies to the header that begins its era.
+        host.grow();
+        let (parent, clients) = (&host.header, host.relay_state.light_clients());
+        header.applied = clients.iter().map(LightClient::applied).collect();
+        header.adopted = clients.iter().map(LightClient::era).collect();
+        header.settled.resize(clients.len(), 0);
+        header.outbound.resize(clients.len(), TreeHead::empty());
         for destination in sent.iter().map(|batch| batch.lane().destination.index()) {
             header.outbound[destination] = host.frontiers[destination].head();
         }
-        host.relay_state.apply_transitions(&mut header);
         let epoch = header.epoch.next();
         events.extend(header.next.map(|committee| Event::HandedOver { epoch, committee }));
         header.entries = events_head(&events);
@@ -71,6 +75,8 @@ impl<T: Encode> BlockExecution<'_, T> {
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         host.header = header.clone();
+        // A handover's register applies from the next block on.
+        host.grow();
         BlockOutput { header, events, sent, acknowledged }
     }
 }

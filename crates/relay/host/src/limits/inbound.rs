@@ -1,6 +1,6 @@
 //! The limits on one inbound lane: each asset's cap, the budget and the governors' pause.
 
-use tidewater_protocol::{Digest, LimitChange, Pause, canonical};
+use tidewater_protocol::{Budget, Digest, LimitChange, Pause, canonical};
 
 use super::{AssetLimits, LimitsConfig};
 use crate::budget::Meter;
@@ -27,6 +27,11 @@ impl InboundLimits {
             next_order: 0,
             last_order: Digest::default(),
         }
+    }
+
+    /// The limits on a lane that begins with a join.
+    pub(super) fn closed(budget: Budget) -> Self {
+        Self { is_paused: true, ..Self::new(LimitsConfig { cap: 0, budget }, 0) }
     }
 
     /// Each asset's position and limits.

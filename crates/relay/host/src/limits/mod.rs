@@ -9,7 +9,7 @@ mod summary;
 
 use tidewater_protocol::{
     Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_AMOUNT,
-    MAX_CAP, MAX_SHARES, Pause, VerifyError, canonical,
+    MAX_CAP, MAX_SHARES, Pause, Register, VerifyError, canonical,
 };
 
 pub use asset::AssetLimits;
@@ -53,6 +53,16 @@ impl Limits {
             ledger,
             inbound: vec![InboundLimits::new(config, assets); ledgers],
             backlogs: vec![Backlog::default(); ledgers],
+        }
+    }
+
+    /// Adds the ledgers and assets of `register` that are new. Their caps are zero, and the lanes
+    /// from the new ledgers are paused, until the governors order otherwise.
+    pub fn grow(&mut self, budget: Budget, register: &Register) {
+        self.inbound.resize(register.ledger_count(), InboundLimits::closed(budget));
+        self.backlogs.resize(register.ledger_count(), Backlog::default());
+        for lane in &mut self.inbound {
+            lane.assets.resize(register.asset_count(), AssetLimits::new(0));
         }
     }
 

@@ -4,17 +4,19 @@
 //! because the proof cannot be made again.
 
 use tidewater_protocol::{
-    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Epoch, Era, Genesis,
-    Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, SignedHeader, VerifiedEvidence,
-    VerifyError, canonical,
+    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Encode, Epoch, Era,
+    Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, SignedHeader,
+    VerifiedEvidence, VerifyError, canonical,
 };
 
-use crate::Verifier;
+use crate::{HostConfig, Verifier};
 
 /// The most members that one day's new committees may have in total, which allows about 400 changes
 /// among 40 validators. Every committee is kept for ever, here and at every destination. A
 /// Byzantine quorum can make valid changes without end, so this bounds how fast that state grows.
 const MEMBERS_PER_DAY: usize = 16 * MAX_MEMBERS;
+/// The size of a member. The register's entries in a committee count as members of this size.
+const MEMBER_BYTES: usize = 208;
 const DAY_MS: u64 = 86_400_000;
 
 /// The end of one of this ledger's epochs, with the parts of its proof that have been submitted so
@@ -128,17 +130,18 @@ impl Epochs {
             .partition_point(|epoch_change| epoch_change.header.era < self.era())..]
     }
 
-    fn first_epoch(&self) -> Epoch {
-        self.recoveries.last().map_or(Epoch(0), |start| start.recovery.epoch)
+    fn first_epoch(&self, config: &HostConfig) -> Epoch {
+        self.recoveries.last().map_or(config.admission.epoch(), |start| start.recovery.epoch)
     }
 
-    pub fn epoch(&self) -> Epoch {
-        Epoch(self.first_epoch().0 + self.current_changes().len() as u64)
+    pub fn epoch(&self, config: &HostConfig) -> Epoch {
+        Epoch(self.first_epoch(config).0 + self.current_changes().len() as u64)
     }
 
     /// The committee of `epoch`, which has begun in the current era.
-    pub fn committee<'a>(&'a self, epoch: Epoch, genesis: &'a Genesis) -> &'a Committee {
-        let first = self.recoveries.last().map_or(&genesis.committee, |it| &it.recovery.committee);
+    pub fn committee<'a>(&'a self, epoch: Epoch, config: &'a HostConfig) -> &'a Committee {
+        let (_, admitted) = config.admission.start(&config.genesis);
+        let first = self.recoveries.last().map_or(admitted, |it| &it.recovery.committee);
         let begun_by =
             self.current_changes().iter().rfind(|epoch_change| epoch_change.header.epoch < epoch);
         begun_by.map_or(first, EpochChange::next)
@@ -146,21 +149,21 @@ impl Epochs {
 
     /// Whether the committee that `checkpoint` names was this ledger's committee in that era and
     /// epoch.
-    pub fn has_committee(&self, checkpoint: &Checkpoint, genesis: &Genesis) -> bool {
+    pub fn has_committee(&self, checkpoint: &Checkpoint, config: &HostConfig) -> bool {
+        let (epoch, first) = config.admission.start(&config.genesis);
         let recoveries = self.recoveries.iter().map(|it| &it.header);
         let recovered = recoveries.map(|it| (it.era, it.epoch, it.committee));
         let later = self
             .epoch_changes
             .iter()
             .map(|it| (it.header.era, it.header.epoch.next(), it.next().digest()));
-        let mut known =
-            recovered.chain(later).chain([(Era(0), Epoch(0), genesis.committee.digest())]);
+        let mut known = recovered.chain(later).chain([(Era(0), epoch, first.digest())]);
         known.any(|it| it == (checkpoint.era, checkpoint.epoch, checkpoint.committee))
     }
 
     /// The committees of the current era, the newest first.
-    pub fn committees<'a>(&'a self, genesis: &'a Genesis) -> impl Iterator<Item = &'a Committee> {
-        let first = self.committee(self.first_epoch(), genesis);
+    pub fn committees<'a>(&'a self, config: &'a HostConfig) -> impl Iterator<Item = &'a Committee> {
+        let first = self.committee(self.first_epoch(config), config);
         self.current_changes().iter().rev().map(EpochChange::next).chain([first])
     }
 
@@ -182,8 +185,9 @@ impl Epochs {
     }
 
     /// The network addresses of the current committee's members.
-    pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
-        let first = self.recoveries.last().map_or(&genesis.addresses, |it| &it.recovery.addresses);
+    pub fn addresses<'a>(&'a self, config: &'a HostConfig) -> &'a Addresses {
+        let admitted = config.admission.addresses(&config.genesis);
+        let first = self.recoveries.last().map_or(admitted, |it| &it.recovery.addresses);
         self.current_changes()
             .last()
             .map_or(first, |epoch_change| &epoch_change.change.proposal.addresses)
@@ -198,11 +202,16 @@ impl Epochs {
 
     /// Checks that a block at `now_ms` may end `epoch` (ledger.md, "Committees and evidence"). A
     /// recovery resets the count.
-    pub fn check_rate(&self, epoch: Epoch, now_ms: u64) -> Result<(), VerifyError> {
+    pub fn check_rate(
+        &self,
+        epoch: Epoch,
+        now_ms: u64,
+        config: &HostConfig,
+    ) -> Result<(), VerifyError> {
         let is_recent = |it: &&EpochChange| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
         let recent = self.current_changes().iter().rev().take_while(is_recent);
-        let seats = recent.map(|epoch_change| epoch_change.next().len()).sum();
-        let may_end = epoch != self.epoch() || seats < MEMBERS_PER_DAY;
+        let seats = recent.map(|it| it.next().to_bytes().len() / MEMBER_BYTES).sum();
+        let may_end = epoch != self.epoch(config) || seats < MEMBERS_PER_DAY;
         may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { members: seats })
     }
 
@@ -211,9 +220,9 @@ impl Epochs {
     pub fn change(
         &mut self,
         change: &CommitteeChange,
-        genesis: &Genesis,
+        config: &HostConfig,
     ) -> Result<bool, VerifyError> {
-        let (found, current) = (change.proposal.epoch, self.epoch());
+        let (found, current) = (change.proposal.epoch, self.epoch(config));
         // Section 6, "Changing the committee": changes apply in order, one to a block.
         if found > current {
             return Err(VerifyError::EpochAhead { found, current });
@@ -222,7 +231,14 @@ impl Epochs {
             return Ok(false);
         }
         // Section 6, "Changing the committee": a quorum of the current committee decided on it.
-        change.verify(genesis, self.committee(current, genesis))?;
+        let committee = self.committee(current, config);
+        change.verify(&config.genesis, committee)?;
+        // Section 6, "Joining": a recovery must keep every entry, so a quorum that could add one now
+        // could make the governors' order invalid.
+        let awaits_recovery = self.pending.is_some() || self.outbound_frozen;
+        if awaits_recovery && change.proposal.next.added() != committee.added() {
+            return Err(VerifyError::AwaitsRecovery);
+        }
         self.decided = Some(change.clone());
         Ok(true)
     }
@@ -233,7 +249,7 @@ impl Epochs {
         &mut self,
         recovery: &Recovery,
         lost: Option<&SignedHeader>,
-        genesis: &Genesis,
+        config: &HostConfig,
     ) -> Result<bool, VerifyError> {
         let pending = self.pending.as_ref().map(|pending| pending.recovery.era);
         let is_waiting = pending == Some(recovery.era) && lost.is_none();
@@ -242,7 +258,11 @@ impl Epochs {
             return Ok(false);
         }
         // Section 6: a quorum of the governors, and at least two, approved the recovery.
-        recovery.verify(genesis)?;
+        recovery.verify(&config.genesis)?;
+        // Section 6, "Recovery": it keeps every entry that this ledger has, or gains in this block.
+        let decided = self.decided.as_ref().map(|change| &change.proposal.next);
+        let newest = decided.unwrap_or(self.committee(self.epoch(config), config));
+        recovery.committee.added().check_extends(newest.added())?;
         if let Some(lost @ SignedHeader { header, .. }) = lost {
             // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
             // only if history was lost.
@@ -250,7 +270,7 @@ impl Epochs {
             if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
                 return Err(VerifyError::NothingLost { found: header.height });
             }
-            lost.verify(genesis)?;
+            lost.verify(&config.genesis)?;
         }
         let due_ms = lost.map(|_| 0);
         self.pending = Some(PendingRecovery { recovery: recovery.clone(), due_ms });
@@ -302,14 +322,14 @@ impl Epochs {
     pub fn store_certificate(
         &mut self,
         certificate: &Certificate,
-        genesis: &Genesis,
+        config: &HostConfig,
         verifier: &mut impl Verifier,
     ) -> Result<bool, VerifyError> {
         let checkpoint = &certificate.checkpoint;
         if checkpoint.era != self.era() {
             return Err(VerifyError::OtherEra { found: checkpoint.era, current: self.era() });
         }
-        let (found, current) = (checkpoint.epoch, self.epoch());
+        let (found, current) = (checkpoint.epoch, self.epoch(config));
         let ends = |it: &EpochChange| (it.header.era, it.header.epoch) == (checkpoint.era, found);
         let index = self.epoch_changes.iter().rposition(ends);
         let index = index.ok_or(VerifyError::EpochAhead { found, current })?;
@@ -324,7 +344,7 @@ impl Epochs {
             return Ok(false);
         }
         // Section 5: a quorum of the outgoing committee signed it.
-        verifier.verify_certificate(certificate, self.committee(found, genesis))?;
+        verifier.verify_certificate(certificate, self.committee(found, config))?;
         self.epoch_changes[index].certificate = Some(certificate.clone());
         Ok(true)
     }
@@ -334,7 +354,7 @@ impl Epochs {
     pub fn store_signed_header(
         &mut self,
         signed_header: &SignedHeader,
-        genesis: &Genesis,
+        config: &HostConfig,
     ) -> Result<bool, VerifyError> {
         let epoch_changes =
             self.epoch_changes.iter_mut().map(|it| (&it.header, &mut it.signed_header));
@@ -342,7 +362,7 @@ impl Epochs {
         let Some((_, kept)) =
             epoch_changes.chain(starts).find(|(it, _)| **it == signed_header.header)
         else {
-            let (found, current) = (signed_header.header.epoch, self.epoch());
+            let (found, current) = (signed_header.header.epoch, self.epoch(config));
             return Err(match signed_header.header.height > self.height {
                 true => VerifyError::EpochAhead { found, current },
                 false => VerifyError::NotAHandover,
@@ -352,7 +372,7 @@ impl Epochs {
             return Ok(false);
         }
         // Section 4: a quorum of this ledger's replicas signed it.
-        signed_header.verify(genesis)?;
+        signed_header.verify(&config.genesis)?;
         *kept = Some(signed_header.clone());
         Ok(true)
     }

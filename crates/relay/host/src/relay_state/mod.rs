@@ -11,8 +11,9 @@ mod submissions;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Attestation, Certificate, Chain, Committee, Delivery, Epoch, Era, Evidence, Header,
-    Lane, LedgerId, LightClient, Submission, VerifyError, canonical,
+    Addresses, Admission, Attestation, Certificate, Chain, Committee, CommitteeChange, Delivery,
+    Epoch, EpochState, Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission,
+    VerifyError, canonical,
 };
 
 use crate::{Applied, Event, HostConfig, Verifier};
@@ -48,17 +49,48 @@ canonical!(struct History { epochs, evidence_log, disputed_ms });
 
 impl RelayState {
     pub(crate) fn new(config: Arc<HostConfig>) -> Self {
-        let HostConfig { genesis, ledger: destination, .. } = &*config;
-        let lanes = genesis.ledger_ids().map(|source| Lane { source, destination: *destination });
-        Self {
-            clients: lanes.map(|lane| LightClient::new(genesis, lane)).collect(),
-            sent: vec![0; genesis.ledger_count()],
+        let mut state = Self {
+            clients: Vec::new(),
+            sent: Vec::new(),
             epochs: Epochs::default(),
             evidence_log: Arc::default(),
             disputed_ms: None,
             extends_retention: false,
             config,
+        };
+        state.add_light_clients();
+        state
+    }
+
+    /// Takes the current committee's register, and returns the new configuration if it is longer.
+    /// This is the only way in which a ledger comes to trust another's keys.
+    pub(crate) fn grow(&mut self) -> Option<Arc<HostConfig>> {
+        let (register, added) = (&self.config.genesis.register, self.committee().added());
+        let founding = register.genesis_entries();
+        if register.ledger_count() == founding.ledgers.len() + added.ledgers.len()
+            && register.asset_count() == founding.assets.len() + added.assets.len()
+        {
+            return None;
         }
+        self.config = self.config.at(self.committee());
+        self.add_light_clients();
+        Some(self.config.clone())
+    }
+
+    /// Starts a light client, in this ledger's current epoch, for each source that has none.
+    fn add_light_clients(&mut self) {
+        let HostConfig { genesis, ledger, .. } = &*self.config;
+        let (epoch, committee) = (self.epoch(), self.committee().clone());
+        for source in genesis.ledger_ids().skip(self.clients.len()) {
+            let first = EpochState::starting(genesis, source, epoch, &committee);
+            self.clients.push(LightClient::starting(first, *ledger));
+        }
+        self.sent.resize(self.clients.len(), 0);
+    }
+
+    /// Genesis, with the register of the next block's epoch.
+    pub fn genesis(&self) -> &Genesis {
+        &self.config.genesis
     }
 
     /// The light client of the lane from `source`, if there is such a lane.
@@ -88,22 +120,22 @@ impl RelayState {
 
     /// The epoch of this ledger's next block.
     pub fn epoch(&self) -> Epoch {
-        self.epochs.epoch()
+        self.epochs.epoch(&self.config)
     }
 
     /// The committee that certifies this ledger's next block.
     pub fn committee(&self) -> &Committee {
-        self.epochs.committee(self.epoch(), &self.config.genesis)
+        self.epochs.committee(self.epoch(), &self.config)
     }
 
     /// This ledger's committees in the current era, newest first.
     pub fn committees(&self) -> impl Iterator<Item = &Committee> {
-        self.epochs.committees(&self.config.genesis)
+        self.epochs.committees(&self.config)
     }
 
     /// The network addresses of the current committee's members.
     pub fn addresses(&self) -> &Addresses {
-        self.epochs.addresses(&self.config.genesis)
+        self.epochs.addresses(&self.config)
     }
 
     /// The end of each of this ledger's past epochs, in all eras.
@@ -143,7 +175,8 @@ impl RelayState {
         let certificates = Vec::from_iter(carriers.map(|delivery| &delivery.certificate));
         let chain = self.light_client(applied.source)?.chain();
         let is_valid = |certificate: &&Certificate| {
-            let mut committees = chain.committees().chain([&genesis.committee]);
+            let mut committees =
+                chain.committees().chain(self.committees()).chain([&genesis.committee]);
             committees.any(|committee| certificate.verify(committee).is_ok())
         };
         let (last, others) = certificates.split_last()?;
@@ -154,7 +187,9 @@ impl RelayState {
     /// cryptography.
     pub fn check_time(&self, submission: &Submission, now_ms: u64) -> Result<(), VerifyError> {
         match submission {
-            Submission::CommitteeChange(it) => self.epochs.check_rate(it.proposal.epoch, now_ms),
+            Submission::CommitteeChange(it) => {
+                self.epochs.check_rate(it.proposal.epoch, now_ms, &self.config)
+            }
             other => other.check_time(&self.config.genesis, now_ms),
         }
     }
@@ -179,8 +214,8 @@ impl RelayState {
     }
 
     /// The last link of the chain that installed the committee of `epoch` in an `era` of `source`.
-    /// That is the preceding handover, or the era's recovery for the era's first epoch and earlier
-    /// ones. For another ledger, only the era that this one has adopted is known.
+    /// That is the preceding handover, or the recovery or the admitting change for the era's first
+    /// epoch and earlier ones. For another ledger, only the era that this one has adopted is known.
     pub fn chain_link(&self, source: LedgerId, era: Era, epoch: Epoch) -> Option<Chain> {
         let before = Epoch(epoch.0.wrapping_sub(1));
         let (recovery, handover) = match self.light_client(source).map(LightClient::chain) {
@@ -188,9 +223,22 @@ impl RelayState {
             None if source != self.config.ledger => return None,
             None => (self.epochs.recovery(era), self.epochs.handover(era, before)),
         };
-        let start = Chain { recovery, handovers: Vec::new() };
+        let admission =
+            Admission(self.admitting_change(source, era).cloned().into_iter().collect());
+        let start = Chain { admission, recovery, handovers: Vec::new() };
         let is_first = start.start().0 == era && epoch <= start.start().1;
         handover.map(|it| vec![it].into()).or(is_first.then_some(start))
+    }
+
+    /// The committee change with which the lanes between this ledger and `source` began in era 0, if
+    /// either of them joined.
+    fn admitting_change(&self, source: LedgerId, era: Era) -> Option<&CommitteeChange> {
+        let HostConfig { genesis, ledger, admission, .. } = &*self.config;
+        let newest = source.max(*ledger).index();
+        let later = self.epoch_changes().iter().map(|it| &it.change);
+        let mut changes = admission.0.last().into_iter().chain(later);
+        let admitting = changes.find(|it| newest < genesis.lane_count(&it.proposal.next));
+        admitting.filter(|_| era == Era(0) && newest >= genesis.founding_ledgers())
     }
 
     /// Makes `header` the first of an era, or a handover, if one is due.
@@ -207,6 +255,10 @@ impl RelayState {
         }
     }
 
+    pub(crate) fn config(&self) -> &Arc<HostConfig> {
+        &self.config
+    }
+
     pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
         let Self { clients, sent, epochs, evidence_log, disputed_ms, .. } = self;
         (clients, sent, History { epochs, evidence_log, disputed_ms })
@@ -218,6 +270,7 @@ impl RelayState {
         sent: Vec<u64>,
         History { epochs, evidence_log, disputed_ms }: History,
     ) -> Self {
+        let config = config.at(epochs.committee(epochs.epoch(&config), &config));
         Self { config, clients, sent, epochs, evidence_log, disputed_ms, extends_retention: false }
     }
 }

@@ -1,8 +1,9 @@
 //! The verification and application of each kind of submission. Sections are those of protocol.md.
 
 use tidewater_protocol::{
-    Adoption, Certificate, Checkpoint, Delivery, Era, Evidence, Handover, LedgerId, LightClient,
-    Offence, ProvenDelivery, RangeStatus, Sequence, Submission, VerifiedCertificate, VerifyError,
+    Adoption, Certificate, Checkpoint, Committee, Delivery, Era, Evidence, Handover, LedgerId,
+    LightClient, Offence, ProvenDelivery, RangeStatus, Sequence, Submission, VerifiedCertificate,
+    VerifyError,
 };
 
 use super::RelayState;
@@ -27,17 +28,17 @@ impl RelayState {
                 self.follow(handover, events)
             }
             Submission::Handover(Handover { certificate, .. }) => {
-                self.epochs.store_certificate(certificate, genesis, verifier)
+                self.epochs.store_certificate(certificate, &config, verifier)
             }
             Submission::Header(signed_header) => {
-                self.epochs.store_signed_header(signed_header, genesis)
+                self.epochs.store_signed_header(signed_header, &config)
             }
             Submission::Evidence(evidence) => self.apply_evidence(evidence, events),
-            Submission::CommitteeChange(change) => self.epochs.change(change, genesis),
+            Submission::CommitteeChange(change) => self.epochs.change(change, &config),
             Submission::Recovery { recovery, lost } => {
                 // Section 6, "Recovery": only this ledger's own governors can recover it.
                 expect_ledger(recovery.source, *ledger)?;
-                self.epochs.recover(recovery, lost.as_ref(), genesis)
+                self.epochs.recover(recovery, lost.as_ref(), &config)
             }
             Submission::EraEnded(proof) => {
                 self.client(proof.recovery.source)?.end_era(proof, genesis)
@@ -56,6 +57,8 @@ impl RelayState {
         verifier: &mut impl Verifier,
     ) -> Result<Option<(ProvenDelivery, VerifiedCertificate)>, VerifyError> {
         let lane = delivery.lane();
+        // Section 6, "Joining": a lane from a newcomer waits for this ledger's own handover.
+        self.config.genesis.ledger(lane.source)?;
         // Section 7, "delivery": the lane is one of this ledger's inbound lanes.
         let client = self.light_client(lane.source).filter(|client| client.lane() == lane);
         let client = client.ok_or(VerifyError::WrongLane { found: lane })?;
@@ -64,12 +67,25 @@ impl RelayState {
             return Ok(None);
         };
         // Section 7: the lane is not frozen, and the certificate is from its current committee.
-        let committee = client.committee_for(&delivery.certificate.checkpoint)?;
+        let committee = self.committee_for_delivery(&delivery.certificate.checkpoint)?;
         let certified = verifier.verify_certificate(&delivery.certificate, committee)?;
         // Section 7, "delivery": the range proof holds, and extends what was already applied.
         let proven = verifier.verify_delivery(delivery)?;
         client.check(&proven, &certified)?;
         Ok(Some((proven, certified)))
+    }
+
+    /// The committee that must have certified `checkpoint` for this ledger to apply messages under it.
+    pub fn committee_for_delivery(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> Result<&Committee, VerifyError> {
+        let unknown = VerifyError::UnknownLedger { ledger: checkpoint.source };
+        let committee =
+            self.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint)?;
+        // Section 6, "Joining": this ledger has every asset that the messages can name.
+        let has_assets = self.committee().added().assets.starts_with(&committee.added().assets);
+        has_assets.then_some(committee).ok_or(VerifyError::UnknownAssets)
     }
 
     /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
@@ -194,7 +210,7 @@ impl RelayState {
                 Err(VerifyError::UnknownLedger { ledger: source })
             }
             None if evidence.is_fork() => Ok(true),
-            None if self.epochs.has_committee(&subject, &self.config.genesis) => Ok(true),
+            None if self.epochs.has_committee(&subject, &self.config) => Ok(true),
             None => Err(VerifyError::UnknownCommittee { era, epoch }),
         }
     }

@@ -62,6 +62,7 @@ impl Network {
             let mut config = HostConfig {
                 genesis: keys.genesis.clone(),
                 ledger,
+                admission: Default::default(),
                 genesis_state: Default::default(),
                 // So much that only the caps limit a credit, unless a test says otherwise.
                 opening_locked: u128::MAX,

@@ -65,10 +65,12 @@ impl Attestation {
         committee: &Committee,
     ) -> Result<(), VerifyError> {
         match self {
-            Self::Vote(vote) => vote.verify(committee),
-            Self::Certificate(certificate) => certificate.verify(committee).map(drop),
-            Self::Header(signed_header) => signed_header.verify(genesis).map(drop),
+            Self::Vote(vote) => vote.verify(committee)?,
+            Self::Certificate(certificate) => drop(certificate.verify(committee)?),
+            Self::Header(signed_header) => return signed_header.verify(genesis).map(drop),
         }
+        // Section 8, rule 3: validators sign only lists of their own register's length.
+        self.checkpoint().check_lane_count(genesis.lane_count(committee))
     }
 }
 

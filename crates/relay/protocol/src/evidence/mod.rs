@@ -93,12 +93,13 @@ impl Evidence {
     /// Checks that the two statements conflict, whoever signed them.
     fn check_conflict(&self, genesis: &Genesis) -> Result<(), VerifyError> {
         let (first, second) = (self.first.checkpoint(), self.second.checkpoint());
-        // Section 8, rule 1: both are about one source of this network, with one entry for each
-        // ledger.
+        // Section 8, rule 1: both are about one source of this network, with lists of a plausible
+        // length.
         genesis.check_network(first.network)?;
         genesis.ledger(first.source)?;
-        first.check_lane_count(genesis.ledger_count())?;
-        second.check_lane_count(genesis.ledger_count())?;
+        for it in [&first, &second] {
+            it.check_lane_count(genesis.plausible_lane_count(first.source, it.outbound.len()))?;
+        }
         // Section 8, rules 1 and 3: they may be compared, and the claimed conflict holds.
         let holds = self.first.is_comparable(&self.second) && self.conflict.holds(&first, &second);
         holds.then_some(()).ok_or(VerifyError::NoClash)

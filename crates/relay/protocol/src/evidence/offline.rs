@@ -19,7 +19,8 @@ pub struct OfflineEvidence {
     pub second: Attestation,
     /// How the two attestations conflict.
     pub conflict: ConflictKind,
-    /// The handovers that lead to the committee that signed. Empty for two signed headers.
+    /// The handovers that lead to the committee that signed. For two signed headers, only the
+    /// source's admission.
     pub chain: Chain,
 }
 
@@ -33,7 +34,8 @@ impl OfflineEvidence {
 
     /// Verifies the chain and the evidence, and names the offenders.
     pub fn verify(&self, genesis: &Genesis) -> Result<VerifiedEvidence, VerifyError> {
-        self.resolve_committee(genesis)?.verify(genesis)
+        let evidence = self.resolve_committee(genesis)?;
+        evidence.verify(&genesis.at(self.chain.admission.start(genesis).1))
     }
 
     /// Checks the chain, and returns the evidence against the committee that it leads to.
@@ -41,11 +43,13 @@ impl OfflineEvidence {
         let (first, second, conflict) =
             (self.first.clone(), self.second.clone(), self.conflict.clone());
         let mut evidence = Evidence { first, second, conflict, committee: None };
-        evidence.check_conflict(genesis)?;
-        // Section 8, offline evidence: two signed headers have no chain.
+        // Section 8, offline evidence: the admission gives the keys of a source that joined.
+        evidence.check_conflict(&self.chain.admission.verify(genesis, evidence.source())?)?;
+        // Section 8, offline evidence: two signed headers have no recovery and no handover.
         if evidence.is_fork() {
             let needless = DecodeError::Invalid("handovers in evidence against replicas");
-            return (self.chain == Chain::EMPTY).then_some(evidence).ok_or(needless.into());
+            let is_empty = self.chain.recovery.is_none() && self.chain.handovers.is_empty();
+            return is_empty.then_some(evidence).ok_or(needless.into());
         }
         // Section 8, offline evidence: the chain is valid, and ends in the validators' era and
         // epoch.
@@ -73,7 +77,7 @@ impl OfflineEvidence {
         let judge = |a: &Attestation, b: &Attestation| {
             let evidence = Evidence::build_unverified(a, b, batches)?;
             let chain = match evidence.is_fork() {
-                true => Chain::EMPTY,
+                true => known.admission.clone().into(),
                 false => known.leading_to(&evidence.subject())?,
             };
             let evidence = Self::new(evidence, chain);

@@ -143,9 +143,11 @@ fn may_follow(earlier: &Checkpoint, later: &Checkpoint) -> bool {
         Some(_) => earlier.epoch < later.epoch,
         None => earlier.epoch <= later.epoch,
     };
-    epochs
-        && ConflictKind::between(earlier, later).is_none()
-        && earlier.outbound.len() == later.outbound.len()
+    let lanes = match earlier.epoch == later.epoch {
+        true => earlier.outbound.len() == later.outbound.len(),
+        false => earlier.outbound.len() <= later.outbound.len(),
+    };
+    epochs && lanes && ConflictKind::between(earlier, later).is_none()
 }
 
 /// Checks that each lane in `later` extends the same lane in `earlier` (section 5, rule 4).

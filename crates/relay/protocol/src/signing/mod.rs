@@ -28,6 +28,9 @@ pub enum SignError {
     /// The committee is not on the validator's chain, or the source's handovers must be read first.
     #[error("the committee of epoch {0} is not known")]
     UnknownCommittee(Epoch),
+    /// The header does not list one lane for each ledger of its epoch.
+    #[error("height {0} does not list the ledgers of its epoch")]
+    LaneCount(Height),
     /// The validator is not a member of that epoch's committee.
     #[error("this validator is not a member in epoch {0}")]
     NotAMember(Epoch),
@@ -71,7 +74,7 @@ impl SigningHistory {
         key: &PublicKey,
     ) -> Result<(Checkpoint, ValidatorIndex), SignError> {
         // Section 5, rule 1: the header is final, as its type shows, and is a checkpoint.
-        let header = header.header();
+        let (added_ledgers, header) = (header.added_ledgers, header.header());
         if !header.is_checkpoint {
             return Err(SignError::NotACheckpoint(header.height));
         }
@@ -92,6 +95,10 @@ impl SigningHistory {
         // Section 5, rule 2: a final header is not consent. Its committee must be on the chain.
         let committee =
             known.committee.filter(|it| it.digest() == header.committee).ok_or(unknown)?;
+        // Section 5, rule 2: its lists have the length of that committee's register.
+        if added_ledgers != committee.added().ledgers.len() {
+            return Err(SignError::LaneCount(header.height));
+        }
         // Section 5, rule 2: a handover must name the successor that the committee decided on.
         if header.next.is_some() && header.next != known.successor {
             return Err(SignError::UnknownCommittee(header.epoch.next()));

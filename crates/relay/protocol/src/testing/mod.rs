@@ -97,7 +97,15 @@ pub fn member(number: u16) -> ValidatorInfo {
 /// Addresses for `committee`, at which nothing listens. Its members are numbered as in [`member`].
 pub fn addresses(committee: &Committee) -> Addresses {
     let address = |number| Address { number, endpoint: format!("validator-{number}.test:7000") };
-    Addresses(committee.members().iter().map(number_of).map(address).collect())
+    let endpoints = |ledger: &LedgerInfo| {
+        (0..ledger.replicas.len())
+            .map(|index| format!("{}-{index}.test:7000", ledger.name))
+            .collect()
+    };
+    Addresses {
+        validators: committee.members().iter().map(number_of).map(address).collect(),
+        replicas: committee.added().ledgers.iter().map(endpoints).collect(),
+    }
 }
 
 /// The signature over `digest` of the first members that make a quorum.
@@ -139,6 +147,14 @@ pub fn decide(network: NetworkId, proposal: Proposal, current: &Committee) -> Co
 /// The committee of the validators with these numbers.
 pub fn committee(numbers: impl IntoIterator<Item = u16>) -> Committee {
     Committee::new(numbers.into_iter().map(member).collect()).expect("distinct numbers")
+}
+
+/// `committee`, with these ledgers and assets appended to its register.
+pub fn adding(committee: &Committee, ledgers: &[LedgerInfo], assets: &[AssetInfo]) -> Committee {
+    let mut added = committee.added().clone();
+    added.ledgers.extend_from_slice(ledgers);
+    added.assets.extend_from_slice(assets);
+    committee.with_added(added).expect("a small register")
 }
 
 /// The vote key of member `signer`.
@@ -244,7 +260,13 @@ impl Testnet {
 
     /// A ledger at height 0 that has sent nothing.
     pub fn source(&self, ledger: LedgerId) -> TestSource {
-        let ledgers = self.genesis.ledger_count();
+        self.newcomer(ledger, &Admission::NONE)
+    }
+
+    /// Like [`source`](Self::source), for a ledger that has just joined.
+    pub fn newcomer(&self, ledger: LedgerId, admission: &Admission) -> TestSource {
+        let (epoch, committee) = admission.start(&self.genesis);
+        let ledgers = self.genesis.lane_count(committee);
         let header = Header {
             network: self.genesis.network,
             ledger,
@@ -254,8 +276,8 @@ impl Testnet {
             block: Digest::default(),
             entries: TreeHead::empty(),
             era: Era(0),
-            epoch: Epoch(0),
-            committee: self.genesis.committee.digest(),
+            epoch,
+            committee: committee.digest(),
             next: None,
             outbound: vec![TreeHead::empty(); ledgers],
             applied: vec![TreeHead::empty(); ledgers],
@@ -266,7 +288,8 @@ impl Testnet {
         TestSource {
             applied: header.applied.clone(),
             header,
-            committees: vec![((Era(0), Epoch(0)), self.genesis.committee.clone())],
+            committees: vec![((Era(0), epoch), committee.clone())],
+            founding_ledgers: self.genesis.founding_ledgers(),
             lanes: vec![Default::default(); ledgers],
         }
     }

@@ -14,6 +14,7 @@ pub struct TestSource {
     /// The applied heads that the next header will carry.
     pub applied: Vec<TreeHead>,
     pub(super) committees: Vec<((Era, Epoch), Committee)>,
+    pub(super) founding_ledgers: usize,
     pub(super) lanes: Vec<(MemoryTree, Vec<Bytes>)>,
 }
 
@@ -31,6 +32,9 @@ impl TestSource {
     /// Makes a checkpoint at the next height.
     pub fn cut(&mut self) -> Header {
         let (era, epoch) = self.epoch_state();
+        let (mut adopted, mut settled) = (self.header.adopted.clone(), self.header.settled.clone());
+        settled.resize(self.lanes.len(), 0);
+        adopted.resize(self.lanes.len(), Era(0));
         self.header = Header {
             height: self.header.height.next(),
             parent: self.header.digest(),
@@ -40,8 +44,8 @@ impl TestSource {
             next: None,
             outbound: self.lanes.iter().map(|(tree, _)| tree.head()).collect(),
             applied: self.applied.clone(),
-            adopted: self.header.adopted.clone(),
-            settled: self.header.settled.clone(),
+            adopted,
+            settled,
             is_checkpoint: true,
             ..self.header
         };
@@ -57,7 +61,7 @@ impl TestSource {
     /// Begins the next era and the next epoch at the next height, by the governors' order.
     pub fn recover(&mut self, committee: &Committee) -> RecoveryProof {
         let epoch_state = (self.epoch_state().0.next(), self.epoch_state().1.next());
-        self.committees.push((epoch_state, committee.clone()));
+        self.install(epoch_state, committee);
         let header = self.cut();
         let recovery = recovery(header.network, header.ledger, epoch_state, committee);
         RecoveryProof { recovery, signed_header: finalize(&header) }
@@ -66,8 +70,15 @@ impl TestSource {
     fn end_epoch(&mut self, next: &Committee) -> Header {
         self.cut();
         self.header.next = Some(next.digest());
-        self.committees.push(((self.header.era, self.header.epoch.next()), next.clone()));
+        self.install((self.header.era, self.header.epoch.next()), next);
         self.header.clone()
+    }
+
+    fn install(&mut self, epoch_state: (Era, Epoch), committee: &Committee) {
+        let ledgers = self.founding_ledgers + committee.added().ledgers.len();
+        self.committees.push((epoch_state, committee.clone()));
+        self.lanes.resize(ledgers, Default::default());
+        self.applied.resize(ledgers, TreeHead::empty());
     }
 
     /// The committee that answers for the next height.

@@ -47,7 +47,7 @@ fn a_genesis_with_any_one_flaw_is_rejected() {
     let genesis = Testnet::new(4, 2).genesis;
     assert_eq!(genesis.check(), Ok(()));
     assert!(changed(&genesis, |it| it.min_committee = 5).check().is_err());
-    assert!(changed(&genesis, |it| it.addresses.0.truncate(3)).check().is_err());
+    assert!(changed(&genesis, |it| it.addresses.validators.truncate(3)).check().is_err());
     let flaws: [fn(&mut LedgerInfo); 5] = [
         |it| it.replicas.clear(),
         |it| it.replicas[1] = it.replicas[0],

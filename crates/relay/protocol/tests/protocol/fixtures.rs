@@ -54,5 +54,5 @@ pub fn indices(verified: &VerifiedEvidence) -> Vec<u16> {
 
 /// A committee decoded from `members`, whose possession has not been checked.
 pub fn unchecked_committee(members: &[ValidatorInfo]) -> Committee {
-    Committee::from_bytes(members.to_bytes()).unwrap()
+    Committee::from_bytes((members, RegisterEntries::default()).to_bytes()).unwrap()
 }

@@ -61,6 +61,10 @@ fn pool_result(ledger: &impl LiveState, submission: &Submission) -> Option<Submi
     match admission {
         Some(Admission::Wanted) => None,
         Some(admission) => Some(to_result(admission, found.source)),
+        // protocol.md, section 6: the source may have joined in an epoch that this ledger has not begun.
+        None if is_ours => {
+            Some(SubmitResult::Invalid(VerifyError::UnknownLedger { ledger: found.source }))
+        }
         None => Some(SubmitResult::Invalid(VerifyError::WrongLane { found })),
     }
 }
@@ -127,9 +131,8 @@ fn check_delivery(
 ) -> Result<ProvenDelivery, VerifyError> {
     // protocol.md, section 7: the certificate must be of a committee that the light client trusts.
     let checkpoint = &delivery.certificate.checkpoint;
-    let committee = with_light_client(ledger, checkpoint.source, |client| {
-        client.committee_for(checkpoint).cloned()
-    })?;
+    let committee = ledger
+        .with_recent_relay_state(|state| state.committee_for_delivery(checkpoint).cloned())?;
     // protocol.md, section 5: a quorum must have signed it. This comes before the range proof, since a
     // forged certificate could otherwise make us hash millions of empty messages.
     let certificate = ledger.certificates().verify(&delivery.certificate, &committee)?;

@@ -217,6 +217,9 @@ impl SubmissionPool {
             *due_ms = due_ms.saturating_add(pause_ms);
         }
 
+        // The lanes from ledgers that have just joined.
+        let added = inbound.iter().skip(self.lanes.len());
+        self.lanes.extend(added.map(|lane| LaneQueue::new(lane.cursor)));
         for (lane, state) in self.lanes.iter_mut().zip(inbound) {
             lane.set_paused(state.paused.is_some());
         }

@@ -49,7 +49,8 @@ impl<L: FinalChain> Frontend<L> {
     /// Checks that a request names a ledger of the network other than this one.
     pub fn other_ledger(&self, number: u32) -> Result<LedgerId, Status> {
         let own = self.ledger.id();
-        let mut others = self.ledger.genesis().ledger_ids().filter(|ledger| *ledger != own);
+        let ledgers = self.ledger.with_recent_relay_state(|state| state.genesis().ledger_ids());
+        let mut others = ledgers.filter(|ledger| *ledger != own);
         others.find(|ledger| u32::from(ledger.0) == number).ok_or_else(|| {
             Status::invalid_argument(format!("ledger {own} has no lane with ledger {number}"))
         })

@@ -87,6 +87,7 @@ impl InboundPublisher {
         }
         let is_urgent =
             block.submissions().any(|it| matches!(it, Submission::Delivery(it) if is_large(it)))
+                || state.lanes.len() != block.inbound().len()
                 || !state.lanes.iter().zip(block.inbound()).all(|(old, new)| is_routine(old, new));
         block.inbound().clone_into(&mut state.lanes);
         let new = accepted_certificates(block, cache).filter_map(|certificate| {

@@ -106,8 +106,11 @@ impl<L: FinalChain> Frontend<L> {
         let own = self.ledger.id();
         let destination =
             if destination == u32::from(own.0) { own } else { self.other_ledger(destination)? };
-        let final_size = self.tip()?.header().header().outbound[destination.index()].size;
-        (size <= final_size).then_some(destination).ok_or_else(|| to_status(LedgerError::NotYet))
+        let final_size =
+            self.tip()?.header().header().outbound.get(destination.index()).map(|it| it.size);
+        (Some(size) <= final_size)
+            .then_some(destination)
+            .ok_or_else(|| to_status(LedgerError::NotYet))
     }
 }
 

@@ -69,7 +69,7 @@ impl<L: FinalChain> SubmitStream<L> {
 
     async fn on_bundle(&self, bundle: Vec<Bytes>) -> Result<(), Status> {
         let (ledger, invalid) = (self.frontend.ledger.clone(), Status::invalid_argument);
-        if bundle.len() >= ledger.genesis().ledger_count() {
+        if bundle.len() >= ledger.with_recent_relay_state(|state| state.genesis().ledger_count()) {
             return Err(invalid("a bundle holds more deliveries than there are lanes".into()));
         }
         let mut deliveries = Vec::new();

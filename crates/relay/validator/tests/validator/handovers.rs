@@ -312,7 +312,7 @@ fn a_source_that_was_recovered_to_a_later_committee_is_served_once_the_chain_rea
     let (mut history, mut core, _) = start();
     let (mut other, next) = (History::new(&history.genesis, DESTINATION), committee(1..5));
     let address = |number| Address { number, endpoint: "governors.example:1".into() };
-    history.recover(next.clone(), Addresses((0..4).map(address).collect()));
+    history.recover(next.clone(), Addresses::new((0..4).map(address).collect()));
     let tip = history.send("a");
     core.signer.on_committees(history.committees());
     assert_eq!(core.signer.on_header(&tip, NO_PROOFS), Err(SignError::UnknownCommittee(Epoch(1))));

@@ -151,7 +151,7 @@ impl RpcState {
                     .1
             }
             Subject::Message(source, sequence) => {
-                sequence.0 < self.frontend.tip()?.finality.header().applied[source.index()].size
+                sequence.0 < self.frontend.tip()?.finality.header().cursor(source)
             }
             _ => true,
         };

@@ -24,8 +24,8 @@ pub async fn backfill_archive(
     // Only half of the retention is backfilled, or nodes that have just expired would be fetched
     // again.
     let old_ms = store.horizon_ms(now_ms).saturating_sub(store.options.proof_retention_ms / 2);
-    for destination in genesis.ledger_ids() {
-        if store.current().lanes[destination.index()].is_archived_back_to(old_ms) {
+    for (destination, lane) in (0..).map(LedgerId).zip(store.current().lanes()) {
+        if lane.is_archived_back_to(old_ms) {
             continue;
         }
         let sources = PeerSet::new(store, peers, genesis, me);
@@ -44,7 +44,8 @@ pub async fn backfill_archive(
             let Some(pruned_ms) = pruned_ms else { break };
             chunk.pruned_ms = pruned_ms.min(store.horizon_ms(now_ms));
             let _background = store.background.lock();
-            if !store.current().lanes[destination.index()].prepend_to_archive(&chunk)? {
+            let Some(lane) = store.current().lane(destination) else { break };
+            if !lane.prepend_to_archive(&chunk)? {
                 break;
             }
         }

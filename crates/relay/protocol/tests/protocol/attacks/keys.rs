@@ -41,7 +41,7 @@ fn a_key_or_its_negation_cannot_join_twice() {
     for change in changes {
         let members = vec![first.clone(), changed(&member(1), change)];
         assert_eq!(
-            Committee::from_bytes(members.to_bytes()),
+            Committee::from_bytes((&members, RegisterEntries::default()).to_bytes()),
             Err(DecodeError::Invalid("committee"))
         );
         assert_eq!(
@@ -55,7 +55,8 @@ fn a_key_or_its_negation_cannot_join_twice() {
 fn an_address_cannot_rewrite_an_operators_terminal_or_take_another_members_number() {
     let committee = testing::committee(0..4);
     let check = |change: fn(&mut Address)| {
-        changed(&testing::addresses(&committee), |it| change(&mut it.0[0])).check(&committee)
+        changed(&testing::addresses(&committee), |it| change(&mut it.validators[0]))
+            .check(&committee)
     };
     assert_eq!(check(|it| it.number = 9), Ok(()));
     assert_eq!(check(|it| it.number = 1), Err(VerifyError::BadAddresses));

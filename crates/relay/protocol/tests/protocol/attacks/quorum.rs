@@ -35,7 +35,10 @@ fn ronin_nothing_less_than_a_quorum_will_do() {
     );
     target.refuses("TooFewSigners", |d| d.certificate.signers = SignerBitmap::none(40));
     assert_eq!(Committee::new(vec![]), Err(VerifyError::CommitteeSize { found: 0 }));
-    assert_eq!(Committee::from_bytes(0u32.to_bytes()), Err(DecodeError::Invalid("committee")));
+    assert_eq!(
+        Committee::from_bytes((0u32, RegisterEntries::default()).to_bytes()),
+        Err(DecodeError::Invalid("committee"))
+    );
     assert!((1..=MAX_MEMBERS).all(|n| 2 * quorum(n) - n > faults(n) && 3 * faults(n) < n));
 }
 
@@ -83,7 +86,7 @@ fn no_minority_can_change_the_committee() {
     assert_eq!(error(|it| it.attempt = 1), "BadSignature");
     assert_eq!(error(|it| it.proposal.epoch = Epoch(1)), "BadSignature");
     assert_eq!(error(|it| it.proposal.next = committee(2..6)), "BadSignature");
-    assert_eq!(error(|it| it.proposal.addresses.0[0].endpoint.push('0')), "BadSignature");
+    assert_eq!(error(|it| it.proposal.addresses.validators[0].endpoint.push('0')), "BadSignature");
     let elsewhere = Genesis { network: NetworkId::default(), ..genesis.clone() };
     assert_eq!(decided.verify(&elsewhere, current), Err(VerifyError::BadSignature));
 }

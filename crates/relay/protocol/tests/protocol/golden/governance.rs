@@ -52,7 +52,7 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
     let good = decide(id, proposed.clone(), current);
     let with = |change: fn(&mut CommitteeChange)| changed(&good, change);
     let approvals = approve(id, proposed.clone(), current).approvals;
-    let unreachable = changed(&proposed, |it| _ = it.addresses.0.pop());
+    let unreachable = changed(&proposed, |it| _ = it.addresses.validators.pop());
 
     cases.valid("five of seven commit", &good);
     cases.refused("four of seven", "TooFewSigners", &with(|it| it.commits.signers.0[0] &= !1));
@@ -72,7 +72,7 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
     cases.refused(
         "another address",
         "BadSignature",
-        &with(|it| it.proposal.addresses.0[0].endpoint.push('0')),
+        &with(|it| it.proposal.addresses.validators[0].endpoint.push('0')),
     );
     cases.refused(
         "another network",

@@ -42,7 +42,7 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused_bytes(
         "a huge count",
         "Malformed",
-        &[&[0, 0xff, 0xff, 0xff, 0xff], &bytes[5..]].concat(),
+        &[&bytes[..5], &[0xff; 4], &bytes[9..]].concat(),
     );
     cases.refused(
         "two messages",

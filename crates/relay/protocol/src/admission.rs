@@ -1,0 +1,68 @@
+//! The proof that a ledger joined the network, and in which epoch (protocol.md, section 6,
+//! "Joining").
+//!
+//! It rests on the validators' decisions alone. No ledger's handover or recovery is part of it, so
+//! no ledger can choose a newcomer's keys or withhold the proof.
+
+use alloc::vec::Vec;
+
+use crate::{
+    Addresses, Committee, CommitteeChange, Epoch, Genesis, LedgerId, VerifyError, canonical,
+};
+
+/// The committee changes from genesis to the one that added a ledger, in order. It is empty for a
+/// ledger of genesis, and unverified.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Admission(pub Vec<CommitteeChange>);
+
+canonical!(struct Admission(_));
+
+impl Admission {
+    /// The admission of a ledger of genesis.
+    pub const NONE: Self = Self(Vec::new());
+
+    /// The first of `changes` up to the one that adds `ledger`. `None` if none adds it. This
+    /// verifies nothing.
+    pub fn of<'a>(
+        genesis: &Genesis,
+        ledger: LedgerId,
+        changes: impl IntoIterator<Item = &'a CommitteeChange>,
+    ) -> Option<Self> {
+        let (mut admission, mut changes) = (Self::NONE, changes.into_iter());
+        while ledger.index() >= genesis.lane_count(admission.start(genesis).1) {
+            admission.0.push(changes.next()?.clone());
+        }
+        Some(admission)
+    }
+
+    /// The ledger's first epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.0.last().map_or(Epoch(0), |change| change.proposal.epoch.next())
+    }
+
+    /// The ledger's first epoch, and that epoch's committee.
+    pub fn start<'a>(&'a self, genesis: &'a Genesis) -> (Epoch, &'a Committee) {
+        (self.epoch(), self.0.last().map_or(&genesis.committee, |change| &change.proposal.next))
+    }
+
+    /// The addresses that came with that committee.
+    pub fn addresses<'a>(&'a self, genesis: &'a Genesis) -> &'a Addresses {
+        self.0.last().map_or(&genesis.addresses, |change| &change.proposal.addresses)
+    }
+
+    /// Verifies the changes, and returns genesis with the register of the first epoch of `ledger`.
+    pub fn verify(&self, genesis: &Genesis, ledger: LedgerId) -> Result<Genesis, VerifyError> {
+        let mut committee = &genesis.committee;
+        for (epoch, change) in (0..).map(Epoch).zip(&self.0) {
+            // Section 6, "Joining": each change ends the next epoch, and only the last adds the ledger.
+            if change.proposal.epoch != epoch || ledger.index() < genesis.lane_count(committee) {
+                return Err(VerifyError::NotAnAdmission { ledger });
+            }
+            change.verify(genesis, committee)?;
+            committee = &change.proposal.next;
+        }
+        let admitted = genesis.at(committee);
+        admitted.ledger(ledger)?;
+        Ok(admitted)
+    }
+}
