@@ -147,3 +147,24 @@ four chunks at once. Alone on two ledgers, with its data in memory, one lane the
 small syncs went from 3 to 22 ms. That scenario writes 17 GB in the 30 s before, so we take it for the virtual disk's sustained rate. `outage.toml` spreads those over ten minutes, and was not played.
 
 What remains is the 0.9 s before a restarted ledger votes, and the executor's one thread at 1.5 million messages a second, half of it in contract calls. Together they make 5.1 s for six million, and 9.1 s for twelve.
+
+## With a new leader for every block
+
+A backlog drains more slowly than at `68bfe55`. **We found no single cause, and changed nothing.** We played `backlog-under-faults.toml`, with its last phase shortened to 12 s, on an EPYC without AVX-512 that ran nothing else.
+The builds had no link-time optimisation, and all but two of the newer runs logged each view and each read.
+
+| | recovery, s (5 allowed) |
+| --- | --- |
+| `68bfe55` | 6.6, and 10.3 while the host took cores away |
+| the code of `d1f17335`, before that day's renames | 8.0, 8.3, and 10.3 while the host took cores away |
+| that, without the replica's processor limit for nodes | 7.5, 7.5 |
+| that, with eight open reads on a lane in place of four | 8.0 |
+| both of those changes | 7.5 |
+| only with twice as much backlog proposed and not yet executed | 7.5 |
+
+The run of 8.0 s drained for 6.8 s. Views spent 3.4 s of that between the last replica's vote and their end, which is mostly the write of the block. They spent 2.6 s between the proposal and that vote,
+0.6 s waiting for a leader to propose, and 0.3 s in views without a block. One replica of four is down, so every view waits for the slowest of the rest. We think that it is waiting for messages which the leader already has.
+Stable leaders overlapped those waits with the next views. The executor was busy for 4.7 s, and a restarted ledger waits about 1.1 s before it votes, so no change to consensus reaches 5 s on that machine.
+
+The trace showed that no processor limit made a relayer or a replica wait for more than 0.15 s in all, so we cannot explain the gain of the third row. We kept the limit, which protects a replica from a flooding node.
+The last row is one run, and would double the wait of a live lane into the same ledger. The engine's pipelined handoff is the next thing to try.

@@ -45,9 +45,26 @@ Our scaled-down copy was too kind. By our arithmetic, the streams to 40 validato
 Below 2,048 messages a second on a lane, every relayer's hedge ran out each second, and all three read the same messages. So a relayer whose own reads take half a second or more now adds three times that to its hedge, and 6 s at most.
 [Shrinking reads in proportion to their time](../experiments/proportional-reads.patch) gave 3,209 in one run on an overloaded machine, and 5.6 s to recover. That is within the noise, so we left it out.
 
+## Claims as small as reads
+
+A trace of every read in `narrow-exit.toml` showed two causes of waste. A relayer claimed 8,192 messages, but its reads had shrunk to between 64 and 1,000, so one chunk took it several seconds.
+The cursor then moved at that one relayer's pace, and the others read the same messages when their retransmission timers ran out, or when another replica took over the claims.
+Reads also went to the replicas in turn, though one answered in 10 ms and another in 3 s, so the slowest came to hold every open read.
+
+Since `d1f17335`, a claim asks for no more messages than the relayer reads at once, and a bulk read goes to the replica with the fewest open. We did not measure the two apart.
+
+| release builds, the file unchanged | messages a second (3,000 needed) |
+| --- | --- |
+| before, on a shared Xeon | 2,633 and 4,072 |
+| after, on the same Xeon | 4,659 and 4,820 |
+| after, on an EPYC that ran nothing else | 4,431 |
+
+Two other options were only reasoned about. A longer lease would not have helped, because an expired claim is granted again only when nothing else is unclaimed, which is rare while a backlog grows.
+Sending validators only the new subtrees of each lane would save about 900 of a checkpoint's 2,000 bytes, but every reader would have to keep each lane's frontier.
+
 ## What is left
 
-- **`narrow-exit.toml` has not been seen to pass at full size.** Lighter streams to the validators would gain most.
-- A claim on a chunk lasts 400 ms, so on a narrow link several relayers still read the same chunk.
+- By our arithmetic, the streams to the validators still take two thirds of the link in `narrow-exit.toml`.
+- About a third of the messages that relayers read there are still duplicates, and for the first 15 s more than half.
 - A replica that fetches a snapshot waits 2 s for each 256 KiB, which needs 1 Mbit/s.
 - [On separate machines](narrow-links-on-machines.md) this held with one client, also with loss. **With eight clients it did not.**

@@ -84,5 +84,6 @@ The host took cores away in the first round, and a little in the second run of `
 ## What it costs
 
 - **Blocks are no longer pipelined.** A ledger whose replicas are 300 ms apart checkpoints once in each round trip, where it did on every tick. The engine's pipelined handoff would halve that, and lets a faulty leader spoil its successor's view. We did not try it.
+  `spread-ledgers.toml` went from a p99 of 735 ms at `68bfe55` to 956, where 800 are allowed, in one run each. [A backlog drains more slowly](backlog.md#with-a-new-leader-for-every-block) too.
 - Clients send twice as many bytes, and relayers four times as many for live traffic.
 - Work that only one replica holds waits for that replica's turn, and for up to 8 s if it is skipped. A leader that is faulty, or kept from a block by one that is, can have another skipped in its place.
