@@ -1,5 +1,6 @@
 //! The subcommands. Each has its own module, with an `Args` type and a `run` function.
 
+mod agent;
 mod balance;
 mod committee;
 mod completions;
@@ -74,6 +75,8 @@ pub enum Command {
     Postgres(postgres::Args),
     /// Run one replica of a ledger
     Replica(replica::Args),
+    /// Run the agent of a ledger whose connector is on a socket
+    Agent(agent::Args),
     /// Run one validator
     Validator(validator::Args),
     /// Run one relayer
@@ -112,6 +115,7 @@ impl Command {
             Self::Init(args) => init::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
             Self::Replica(args) => replica::run(args),
+            Self::Agent(args) => agent::run(args),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),
             Self::Bench(_) | Self::Load(_) | Self::Audit(_) => harness::run(),

@@ -2,12 +2,16 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_agent::Config;
 use tidewater_cli::{Output, block_on};
-use tidewater_postgres::{DEFAULT_ROLE_PREFIX, Database, InstallOptions, SCHEMA_VERSION};
+use tidewater_postgres::{
+    DEFAULT_ROLE_PREFIX, Database, InstallOptions, PostgresConnector, SCHEMA_VERSION,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +38,20 @@ enum Subcommand {
         /// The start of the three roles' names. Each ledger on one server needs its own
         #[arg(long, value_name = "PREFIX", default_value = DEFAULT_ROLE_PREFIX)]
         role_prefix: String,
+    },
+    /// Run the agent of a PostgreSQL ledger
+    Agent {
+        /// The agent's configuration file, as `tidewater init` writes it
+        #[arg(long, short, value_name = "FILE")]
+        config: PathBuf,
+
+        /// A file with the connection string of the agent's login
+        #[arg(long, value_name = "FILE")]
+        url_file: PathBuf,
+
+        /// Require TLS, and trust only the certificate authorities in this PEM file
+        #[arg(long, value_name = "FILE")]
+        ca_file: Option<PathBuf>,
     },
     /// Delete old sends that have ended, with their keys and proofs, and old receipts
     Prune {
@@ -85,6 +103,13 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
                          the applications'."
                     ),
                 )?;
+            }
+            Subcommand::Agent { config, url_file, ca_file } => {
+                let url = std::fs::read_to_string(&url_file);
+                let url = url.with_context(|| format!("cannot read {}", url_file.display()))?;
+                let database = DatabaseArgs { database: url.trim().into(), ca_file }.parse()?;
+                let connector = Arc::new(PostgresConnector::new(database));
+                match tidewater_agent::run(&Config::load(&config)?, connector).await? {}
             }
             Subcommand::Prune { database, keep_days } => {
                 let keep = Duration::from_secs(u64::from(keep_days) * 24 * 60 * 60);

@@ -25,6 +25,12 @@ pub trait Ledger {
     /// The sponsor whose share of a budget a contract uses.
     fn sponsor(&self, contract: &[u8]) -> AccountId;
 
+    /// Decides on a transfer, a refund or a notice for an account, once the host's own checks have
+    /// passed. [`credit`](Self::credit) or [`store_notice`](Self::store_notice) follows.
+    fn accept(&mut self, _id: MessageId, _body: &Body) -> Result<(), MessageError> {
+        Ok(())
+    }
+
     /// Adds `amount` to a balance, by releasing it if this ledger is the asset's home, and otherwise
     /// by minting it. The account and the asset exist, and the limits allow it.
     ///

@@ -110,6 +110,7 @@ REASONS = (
     "OverCap",
     "Suspended",
     "OverLocked",
+    "Declined",
 )
 
 

@@ -24,7 +24,7 @@ impl<T> BlockExecution<'_, T> {
     ) -> Result<bool, VerifyError> {
         let (lane, source) = (delivery.lane(), delivery.lane().source);
         // limits.md, "The rules": a paused lane applies nothing.
-        if self.host.pause(source).is_some() {
+        if self.is_paused(source) {
             return Ok(false);
         }
         let Some((proven, certified)) = self.host.relay_state.check(delivery, verifier)? else {
@@ -78,7 +78,7 @@ impl<T> BlockExecution<'_, T> {
                     let refund = refund.map(|refund| self.append(source, &refund).sequence);
                     applied.failures.push(MessageFailure { sequence, reason, refund });
                     // Within a delivery, only a refund can pause the lane.
-                    if self.host.pause(source).is_some() {
+                    if self.is_paused(source) {
                         break;
                     }
                 }
@@ -94,6 +94,20 @@ impl<T> BlockExecution<'_, T> {
             self.events.extend(self.host.relay_state.advance(end, &proven, &certified));
         }
         Ok(end > first)
+    }
+
+    /// Makes each lane stay paused or running for the rest of this block. A ledger that learns of
+    /// its refusals only afterwards needs this, because refunds can pause a lane.
+    pub fn defer_pauses(&mut self) {
+        let is_paused = |source| self.host.pause(source).is_some();
+        self.fixed_pauses = Some(self.host.register().ledger_ids().map(is_paused).collect());
+    }
+
+    fn is_paused(&self, source: LedgerId) -> bool {
+        match &self.fixed_pauses {
+            Some(pauses) => pauses.get(source.index()) == Some(&true),
+            None => self.host.pause(source).is_some(),
+        }
     }
 
     /// Skips a message that was applied before an adoption, and so already has a receipt. Emits
@@ -124,7 +138,7 @@ impl<T> BlockExecution<'_, T> {
             (Content::Refund { asset, amount, .. }, Some(_))
                 if asset.index() < assets && amount <= MAX_AMOUNT =>
             {
-                self.credit(source, body.to, asset, amount, ledger).map_err(|_| {
+                self.credit(id, body, asset, amount, ledger).map_err(|_| {
                     self.host.limits.asset_mut(source, asset).suspend(amount);
                     MessageError::Suspended
                 })?;
@@ -141,9 +155,11 @@ impl<T> BlockExecution<'_, T> {
                 return Err(MessageError::UnknownAsset);
             }
             (Content::Transfer { asset, amount, .. }, Some(Recipient::Account)) => {
-                self.credit(source, body.to, asset, amount, ledger)?;
+                self.credit(id, body, asset, amount, ledger)?;
             }
-            (Content::Notice { .. } | Content::Reply { .. }, Some(Recipient::Account)) => {}
+            (Content::Notice { .. } | Content::Reply { .. }, Some(Recipient::Account)) => {
+                ledger.accept(id, body)?;
+            }
             (
                 Content::Call { hops, input, .. } | Content::Reply { hops, data: input, .. },
                 Some(Recipient::Contract),
@@ -156,18 +172,18 @@ impl<T> BlockExecution<'_, T> {
         Ok(None)
     }
 
-    /// Credits value from `source`. Every balance that another ledger raises is raised here.
+    /// Credits the value of a message. Every balance that another ledger raises is raised here.
     #[inline]
     fn credit(
         &mut self,
-        source: LedgerId,
-        to: &[u8],
+        id: MessageId,
+        body: &Body,
         asset: AssetId,
         amount: u128,
         ledger: &mut impl Ledger,
     ) -> Result<(), MessageError> {
         let locked = self.host.locked(asset);
-        let limits = self.host.limits.asset_mut(source, asset);
+        let limits = self.host.limits.asset_mut(id.lane.source, asset);
         // limits.md, "The rules": no credit takes the position above the cap.
         if !limits.allows(amount) {
             return Err(MessageError::OverCap);
@@ -176,7 +192,8 @@ impl<T> BlockExecution<'_, T> {
         if locked.is_some_and(|locked| amount > locked) {
             return Err(MessageError::OverLocked);
         }
-        ledger.credit(to, asset, amount)?;
+        ledger.accept(id, body)?;
+        ledger.credit(body.to, asset, amount)?;
         limits.record_credit(amount);
         Ok(())
     }

@@ -34,6 +34,8 @@ pub struct BlockExecution<'a, T> {
     outbox: Vec<(MessageBatchBuilder, MessageCost)>,
     burned: BlockFuel,
     events: Vec<Event<T>>,
+    /// By source, whether the lane is paused, after [`Self::defer_pauses`].
+    fixed_pauses: Option<Vec<bool>>,
 }
 
 impl Host {
@@ -47,7 +49,8 @@ impl Host {
             self.limits.inbound_mut(source).meter.refill(elapsed_ms, Cost::default(), reverse);
         }
         let (outbox, burned) = (outbox::open(self), BlockFuel::new(self.frontiers.len()));
-        BlockExecution { host: self, time_ms, submissions: 0, outbox, burned, events: Vec::new() }
+        let (events, fixed_pauses) = (Vec::new(), None);
+        BlockExecution { host: self, time_ms, submissions: 0, outbox, burned, events, fixed_pauses }
     }
 }
 

@@ -1,0 +1,90 @@
+//! The agent's configuration file.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidewater_net::{Proxy, PublicAccess, versioned_toml};
+use tidewater_protocol::LedgerId;
+
+use crate::AgentError;
+
+/// An agent's TOML file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The ledger that this agent signs for.
+    pub ledger: LedgerId,
+    /// The file with the ledger's secret key.
+    pub key: PathBuf,
+    /// The connector's Unix socket. It is absent if the connector runs in the agent's process.
+    pub connector: Option<PathBuf>,
+    /// The listen address for nodes and listed clients.
+    pub listen: SocketAddr,
+    /// The listener for unauthenticated clients.
+    #[serde(default)]
+    pub public: PublicAccess,
+    /// The listen address for metrics and health checks.
+    pub metrics: Option<SocketAddr>,
+    /// The time between a busy ledger's checkpoints. The default is the network file's.
+    pub checkpoint_ms: Option<NonZeroU64>,
+    /// How long the ledger's address must be silent before a standby takes over. The default is 3 s.
+    pub takeover_ms: Option<u64>,
+    /// How long acknowledged messages and headers are kept before the owner may prune them. The
+    /// default is ten minutes.
+    pub retention_s: Option<u64>,
+    /// The same for the Merkle trees, one week by default. A validator that is offline for longer
+    /// may have to abstain on this ledger until the next epoch.
+    pub proof_retention_s: Option<u64>,
+    /// A file for the last header that this agent signed. It reveals a store that has lost or changed
+    /// a header that no validator saw. The agent can start without the file.
+    pub last_signed: Option<PathBuf>,
+    /// A file that gets a line for each block: its height, and twice the time of its commit.
+    pub timings: Option<PathBuf>,
+    /// Starts without asking the validators. This is for a ledger whose committee is gone for good.
+    /// If the store is in fact old, the ledger forks and is frozen.
+    #[serde(default)]
+    pub skip_validator_checks: bool,
+    /// A proxy through which to reach other nodes.
+    pub proxy: Option<Proxy>,
+}
+
+impl Config {
+    /// Creates a configuration in which every optional setting has its default.
+    pub fn new(network: PathBuf, ledger: LedgerId, key: PathBuf, listen: SocketAddr) -> Self {
+        Self {
+            network,
+            ledger,
+            key,
+            connector: None,
+            listen,
+            public: PublicAccess::default(),
+            metrics: None,
+            checkpoint_ms: None,
+            takeover_ms: None,
+            retention_s: None,
+            proof_retention_s: None,
+            last_signed: None,
+            timings: None,
+            skip_validator_checks: false,
+            proxy: None,
+        }
+    }
+
+    /// Reads the file, whose paths are relative to its own directory.
+    pub fn load(file: &Path) -> Result<Self, AgentError> {
+        versioned_toml::load_config(file, Self::paths).map_err(AgentError::file(file))
+    }
+
+    /// Returns every path in the configuration, for a larger file that contains it.
+    pub fn paths(&mut self) -> Vec<&mut PathBuf> {
+        let optional = [&mut self.connector, &mut self.last_signed, &mut self.timings];
+        [&mut self.network, &mut self.key]
+            .into_iter()
+            .chain(optional.into_iter().flatten())
+            .collect()
+    }
+}

@@ -1,0 +1,179 @@
+//! The inbound half of a step: which effects the connector must apply, and what its refusals mean.
+//!
+//! The host must know whether the ledger accepts a message before it goes on to the next, but the
+//! connector answers for a whole step at once. So a step's submissions are executed twice. The first
+//! pass, on a copy of the host, assumes that the ledger accepts everything, and collects the effects.
+//! The second uses the connector's refusals. A refusal only leaves more room under the limits, so
+//! the second pass reaches every effect of the first, in the same order.
+
+use bytes::Bytes;
+use tidewater_connector::api::{Effect, EffectKind, EffectRefusal, RefusalReason};
+use tidewater_host::{
+    AccountId, BlockExecution, Body, Call, CallOutput, Content, Host, Ledger, MessageError,
+    Recipient, Verifier,
+};
+use tidewater_protocol::{
+    AssetId, Encode, LedgerId, LimitChange, LimitOrder, MessageId, Register, Submission,
+    VerifyError,
+};
+
+/// The agent's own kind of event. It has none.
+#[derive(Clone, Debug)]
+pub enum NoEvent {}
+
+impl Encode for NoEvent {
+    fn encode(&self, _: &mut Vec<u8>) {}
+}
+
+/// Runs the first pass. Returns the effects, and the message of each, which a pay-out lacks.
+///
+/// A limit order must be the only submission of its step.
+pub fn plan(
+    host: &Host,
+    time_ms: u64,
+    submissions: &[Submission],
+    verifier: &mut impl Verifier,
+) -> (Vec<Effect>, Vec<Option<MessageId>>) {
+    let (register, mut planned) = (host.register(), Vec::new());
+    if let [Submission::LimitOrder(order)] = submissions {
+        let is_valid = check_limit_order(host, order) == Ok(true);
+        planned.extend(pay_out(register, order).filter(|_| is_valid).map(|it| (it, None)));
+    } else if submissions.iter().any(|it| matches!(it, Submission::Delivery(_))) {
+        apply(&mut host.clone().begin_block(time_ms), submissions, verifier, |id, body| {
+            planned.push((effect(register, id, body), Some(id)));
+            Ok(())
+        });
+    }
+    planned.into_iter().unzip()
+}
+
+/// Runs the second pass, given what [`plan`] returned and the connector's valid `refusals`.
+pub fn execute(
+    block: &mut BlockExecution<NoEvent>,
+    submissions: &[Submission],
+    planned: &[Option<MessageId>],
+    refusals: &[EffectRefusal],
+    verifier: &mut impl Verifier,
+) {
+    // An order whose pay-out the ledger refused is not executed.
+    if planned == [None] && !refusals.is_empty() {
+        return;
+    }
+    let mut planned = (0..).zip(planned).filter_map(|(index, id)| Some((index, (*id)?))).peekable();
+    let mut refusals = refusals.iter().peekable();
+    apply(block, submissions, verifier, |id, _| {
+        // A message that was over a limit in the first pass was never given to the ledger.
+        let (index, _) = planned.next_if(|(_, next)| *next == id).ok_or(MessageError::OverCap)?;
+        refusals.next_if(|it| it.index == index).map_or(Ok(()), |refusal| {
+            Err(match refusal.reason() {
+                RefusalReason::Declined => MessageError::Declined,
+                RefusalReason::UnknownRecipient => MessageError::UnknownRecipient,
+                RefusalReason::UnknownAsset => MessageError::UnknownAsset,
+                RefusalReason::Overflow => MessageError::Overflow,
+            })
+        })
+    });
+    assert!(planned.next().is_none(), "the ledger applied a message that the host did not");
+}
+
+/// Returns the result of [`Host::check_limit_order`]. Only the connector can check a payee.
+pub fn check_limit_order(host: &Host, order: &LimitOrder) -> Result<bool, VerifyError> {
+    host.check_limit_order(order, &Accounts(|_, _: &Body| Ok(())))
+}
+
+fn apply(
+    block: &mut BlockExecution<NoEvent>,
+    submissions: &[Submission],
+    verifier: &mut impl Verifier,
+    accept: impl FnMut(MessageId, &Body) -> Result<(), MessageError>,
+) {
+    // Refusals can pause a lane, which would end the second pass before the first.
+    block.defer_pauses();
+    let mut accounts = Accounts(accept);
+    for submission in submissions {
+        // An invalid submission changes nothing, so the block goes on.
+        _ = block.apply(submission, &mut accounts, verifier);
+    }
+}
+
+fn effect(register: &Register, id: MessageId, body: &Body) -> Effect {
+    let (kind, value, refund_of) = match body.content {
+        Content::Transfer { asset, amount, .. } => (EffectKind::Transfer, Some((asset, amount)), 0),
+        Content::Refund { of, asset, amount } => (EffectKind::Refund, Some((asset, amount)), of.0),
+        _ => (EffectKind::Notice, None, 0),
+    };
+    Effect {
+        sequence: id.sequence.0,
+        sender: Bytes::copy_from_slice(body.from),
+        data: Bytes::copy_from_slice(body.content.data()),
+        // A source can put any number here, and the connector's integers are signed.
+        refund_of: refund_of.min(i64::MAX as u64),
+        ..new_effect(register, kind, id.lane.source, body.to, value)
+    }
+}
+
+fn pay_out(register: &Register, order: &LimitOrder) -> Option<Effect> {
+    let LimitChange::PayOut { asset, to, amount } = order.change else { return None };
+    register.asset(asset).and(register.ledger(order.lane.source))?;
+    let effect =
+        new_effect(register, EffectKind::PayOut, order.lane.source, &to, Some((asset, amount)));
+    Some(Effect { sequence: order.number, ..effect })
+}
+
+fn new_effect(
+    register: &Register,
+    kind: EffectKind,
+    source: LedgerId,
+    recipient: &[u8],
+    value: Option<(AssetId, u128)>,
+) -> Effect {
+    let (asset, amount) = value
+        .map(|(asset, amount)| (register.assets()[asset.index()].name.clone(), amount.to_string()))
+        .unwrap_or_default();
+    Effect {
+        kind: kind.into(),
+        source: register.ledgers()[source.index()].name.clone(),
+        recipient: Bytes::copy_from_slice(recipient),
+        asset,
+        amount,
+        ..Effect::default()
+    }
+}
+
+/// The ledger as the host sees it: every address is an account, and one function decides each effect.
+struct Accounts<F>(F);
+
+impl<F: FnMut(MessageId, &Body) -> Result<(), MessageError>> Ledger for Accounts<F> {
+    type Writes = ();
+
+    fn recipient(&self, _: &[u8]) -> Option<Recipient> {
+        Some(Recipient::Account)
+    }
+
+    fn accept(&mut self, id: MessageId, body: &Body) -> Result<(), MessageError> {
+        self.0(id, body)
+    }
+
+    fn credit(&mut self, _: &[u8], _: AssetId, _: u128) -> Result<(), MessageError> {
+        Ok(())
+    }
+
+    fn store_notice(&mut self, _: MessageId, _: &Body) {}
+
+    fn check_limit_change(&self, _: &LimitChange) -> Result<(), VerifyError> {
+        Ok(())
+    }
+
+    // There are no contracts and no quotas, so the host has no use for the rest.
+    fn sponsor(&self, _: &[u8]) -> AccountId {
+        AccountId(0)
+    }
+
+    fn call(&self, _: Call) -> (u32, Result<CallOutput<()>, MessageError>) {
+        (0, Err(MessageError::WrongRecipient))
+    }
+
+    fn commit_call(&mut self, _: &[u8], (): ()) {}
+
+    fn set_quota(&mut self, _: AccountId, _: u64) {}
+}

@@ -1,0 +1,37 @@
+//! The reasons why an agent's session ends.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use tidewater_connector::api::ConnectorError;
+use tidewater_net::{NetworkError, keyfile};
+use tidewater_protocol::LedgerId;
+
+/// A failure of the agent.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message is its documentation")]
+pub enum AgentError {
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    File(PathBuf, io::Error),
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error(transparent)]
+    Key(#[from] keyfile::KeyError),
+    #[error("the network file does not list this key as the only key of ledger {0}")]
+    ForeignKey(LedgerId),
+    /// A failure to listen, or to start a thread.
+    #[error(transparent)]
+    System(#[from] io::Error),
+    #[error(transparent)]
+    Connector(#[from] ConnectorError),
+    #[error("the connector is broken: its result of step {step} {problem}")]
+    BadResult { step: u64, problem: String },
+    #[error("the connector's store cannot be used: record {position} of log {log} {problem}")]
+    BadRecord { log: u32, position: u64, problem: String },
+}
+
+impl AgentError {
+    pub(crate) fn file(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::File(path.into(), error)
+    }
+}

@@ -1,0 +1,292 @@
+//! The agent's ledger as [`tidewater_server`] sees it, during one session.
+//!
+//! It has no tip until the restore check has passed and a step has been committed. Until then the
+//! server shows nothing, so no header is signed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::{Mutex, RwLock};
+use tidewater_connector::{InboundLane, LedgerError};
+use tidewater_host::{Event, Host, HostConfig, ScheduledRecovery};
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Genesis, Header, Height, LedgerId, LimitOrder, Sequence,
+    SignedHeader, SigningKey, Submission, VerifiedHeader, VerifyError,
+};
+use tidewater_server::rpc::subscription;
+use tidewater_server::{
+    CertificateCache, FinalBlock, FinalChain, LiveState, Runtime, SubmissionPool, inbound_lanes,
+};
+use tokio::sync::{Notify, broadcast, watch};
+
+use crate::effects::{self, NoEvent};
+use crate::metrics::AgentMetrics;
+use crate::outbox::{Outbox, unavailable};
+use crate::records::{Log, Records};
+use crate::state::State;
+
+/// The newest headers that stay in memory. They include heartbeats, which are not stored.
+const RECENT_HEADERS: usize = 2048;
+
+/// What outlives a session.
+pub struct Agent {
+    pub host_config: Arc<HostConfig>,
+    pub key: SigningKey,
+    pub records: Records,
+    pub certificates: CertificateCache,
+    pub metrics: AgentMetrics,
+}
+
+/// A handle to the ledger. Cloning is cheap.
+#[derive(Clone)]
+pub struct AgentLedger(Arc<Shared>);
+
+impl std::ops::Deref for AgentLedger {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+pub struct Shared {
+    pub agent: Arc<Agent>,
+    /// Notified when the pool grows, or more outcomes are known.
+    pub work: Notify,
+    /// How far the validators' clocks are ahead of this machine's, if by more than the allowed skew.
+    pub clock_correction_ms: AtomicI64,
+    /// The host and the outbound lanes after the last step.
+    executed: RwLock<Arc<(Host, Vec<Outbox>)>>,
+    /// The newest headers, at consecutive heights.
+    headers: Mutex<VecDeque<Header>>,
+    pool: Mutex<SubmissionPool>,
+    tip: watch::Sender<Option<Arc<Block>>>,
+    blocks: broadcast::Sender<Arc<Block>>,
+}
+
+/// A committed step with its signed header.
+pub struct Block {
+    header: VerifiedHeader,
+    submissions: Vec<Submission>,
+    events: Vec<Event<NoEvent>>,
+    inbound: Vec<InboundLane>,
+    scheduled_recovery: Option<ScheduledRecovery>,
+}
+
+impl AgentLedger {
+    pub fn new(agent: Arc<Agent>, state: &State, headers: VecDeque<Header>) -> Self {
+        let (header, mut pool) = (state.host.header(), SubmissionPool::new(state.host.header()));
+        pool.on_executed(&[], header, &inbound_lanes(&state.host));
+        Self(Arc::new(Shared {
+            agent,
+            work: Notify::new(),
+            clock_correction_ms: AtomicI64::new(0),
+            executed: RwLock::new((state.host.clone(), state.outboxes.clone()).into()),
+            headers: headers.into(),
+            pool: pool.into(),
+            tip: watch::Sender::new(None),
+            blocks: broadcast::Sender::new(subscription::BUFFER),
+        }))
+    }
+
+    pub fn sign(&self, header: Header) -> SignedHeader {
+        SignedHeader { signatures: vec![(0, header.sign(&self.agent.key))], header }
+    }
+
+    /// Shows the step that has brought the ledger to `state`.
+    pub fn publish(
+        &self,
+        state: &State,
+        header: VerifiedHeader,
+        submissions: Vec<Submission>,
+        events: Vec<Event<NoEvent>>,
+    ) {
+        let (host, inbound) = (&state.host, inbound_lanes(&state.host));
+        let mut headers = self.headers.lock();
+        headers.push_back(host.header().clone());
+        if headers.len() > RECENT_HEADERS {
+            headers.pop_front();
+        }
+        drop(headers);
+        let executed = Arc::new((host.clone(), state.outboxes.clone()));
+        let _previous = std::mem::replace(&mut *self.executed.write(), executed);
+        let ids = Vec::from_iter(submissions.iter().map(|it| (it, it.id())));
+        self.pool.lock().on_executed(&ids, host.header(), &inbound);
+        let scheduled_recovery = host.relay_state().scheduled_recovery();
+        let block = Arc::new(Block { header, submissions, events, inbound, scheduled_recovery });
+        self.tip.send_replace(Some(block.clone()));
+        _ = self.blocks.send(block);
+    }
+
+    /// Reads a header without signing it. It may block.
+    pub fn read_header(&self, height: Height) -> Result<Header, LedgerError> {
+        let headers = self.headers.lock();
+        if let Some(index) = height.0.checked_sub(headers[0].height.0) {
+            return headers.get(index as usize).cloned().ok_or(LedgerError::NotYet);
+        }
+        drop(headers);
+        let stored = self.agent.records.load_blocking(Log::Headers, height.0, 1);
+        let stored = stored.map_err(unavailable)?.pop().filter(|(found, _)| *found == height.0);
+        stored.map(|(_, header)| header).ok_or(LedgerError::Pruned)
+    }
+
+    fn executed(&self) -> Arc<(Host, Vec<Outbox>)> {
+        self.executed.read().clone()
+    }
+}
+
+/// The machine's clock, and the blocking threads of the current tokio runtime.
+struct Tokio;
+
+impl Runtime for Tokio {
+    fn now(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match tokio::task::spawn_blocking(work).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The session is ending, and this task ends with it.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl LiveState for AgentLedger {
+    fn genesis(&self) -> &Genesis {
+        &self.agent.host_config.genesis
+    }
+
+    fn id(&self) -> LedgerId {
+        self.agent.host_config.ledger
+    }
+
+    fn runtime(&self) -> &impl Runtime {
+        &Tokio
+    }
+
+    fn certificates(&self) -> &CertificateCache {
+        &self.agent.certificates
+    }
+
+    fn with_host<T>(&self, read: impl FnOnce(&Host) -> T) -> T {
+        read(&self.executed().0)
+    }
+
+    fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
+        self.with_host(|host| effects::check_limit_order(host, order))
+    }
+
+    fn next_block_time_ms(&self) -> u64 {
+        let correction_ms = self.clock_correction_ms.load(Ordering::Relaxed);
+        let now_ms = (Tokio.now().as_millis() as u64).saturating_add_signed(correction_ms);
+        now_ms.max(self.with_host(|host| host.header().time_ms))
+    }
+
+    fn with_pool<T>(&self, change: impl FnOnce(&mut SubmissionPool) -> T) -> T {
+        change(&mut self.pool.lock())
+    }
+
+    fn on_pool_grew(&self) {
+        self.work.notify_one();
+    }
+
+    fn on_invalid_submission(&self, error: &VerifyError) {
+        self.agent.metrics.on_invalid_submission(error);
+    }
+}
+
+impl FinalChain for AgentLedger {
+    type Block = Block;
+
+    fn tip(&self) -> watch::Receiver<Option<Arc<Block>>> {
+        self.tip.subscribe()
+    }
+
+    fn subscribe(&self) -> broadcast::Receiver<Arc<Block>> {
+        self.blocks.subscribe()
+    }
+
+    fn signed_height(&self) -> Height {
+        self.with_host(|host| host.header().height)
+    }
+
+    fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {
+        let tip = self.tip.borrow().as_ref().map(|tip| tip.header.header().height);
+        if Some(height) > tip {
+            return Err(LedgerError::NotYet);
+        }
+        self.read_header(height).map(|header| self.sign(header))
+    }
+
+    fn read_messages(
+        &self,
+        destination: LedgerId,
+        sequences: Range<Sequence>,
+        size: u64,
+        max_bytes: usize,
+    ) -> Result<BatchWithProof, LedgerError> {
+        let records = &self.agent.records;
+        self.executed().1[destination.index()].read_messages(sequences, size, max_bytes, records)
+    }
+
+    fn consistency_proof(
+        &self,
+        destination: LedgerId,
+        old: u64,
+        new: u64,
+    ) -> Result<ConsistencyProof, LedgerError> {
+        self.executed().1[destination.index()].consistency_proof(old, new, &self.agent.records)
+    }
+
+    fn is_ready(&self) -> bool {
+        self.tip.borrow().is_some()
+    }
+
+    fn has_current_cursors(&self) -> bool {
+        self.is_ready()
+    }
+
+    fn is_lagging(&self) -> bool {
+        false
+    }
+
+    fn is_blocked_by_restore_check(&self) -> bool {
+        !self.is_ready()
+    }
+}
+
+impl FinalBlock for Block {
+    type Transaction = NoEvent;
+
+    fn header(&self) -> &VerifiedHeader {
+        &self.header
+    }
+
+    fn submissions(&self) -> impl Iterator<Item = &Submission> {
+        self.submissions.iter()
+    }
+
+    fn events(&self) -> &[Event<NoEvent>] {
+        &self.events
+    }
+
+    fn inbound(&self) -> &[InboundLane] {
+        &self.inbound
+    }
+
+    fn scheduled_recovery(&self) -> Option<ScheduledRecovery> {
+        self.scheduled_recovery
+    }
+}

@@ -1,0 +1,32 @@
+//! The owner's agent: it makes any [`Connector`](tidewater_connector::api::Connector) a ledger of the
+//! network, which signs its headers with one key.
+//!
+//! The agent embeds a [`tidewater_host::Host`] and serves it through [`tidewater_server`]. Each block
+//! is one *step*, which is one transaction of the connector:
+//!
+//! 1. `sequencer` chooses the step's input, and `effects` finds what the ledger must apply;
+//! 2. the connector stores the input, applies the effects, and takes waiting sends;
+//! 3. `state` executes the block from the input and the connector's result;
+//! 4. the agent signs the header. The next step stores what the block produced.
+//!
+//! The state is a deterministic replay of the stored inputs and results, so a crash, a lost reply and
+//! a takeover by a standby all recover in the same way: `process` starts a new session.
+//! docs/agent.md is the operator's guide, and journal/agent.md gives the reasons.
+
+mod config;
+mod effects;
+mod error;
+mod ledger;
+mod metrics;
+mod outbox;
+mod process;
+mod records;
+mod restore;
+mod retention;
+mod sends;
+mod sequencer;
+mod state;
+
+pub use config::Config;
+pub use error::AgentError;
+pub use process::run;

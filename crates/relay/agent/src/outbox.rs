@@ -1,0 +1,237 @@
+//! One outbound lane's messages and Merkle tree, in pages.
+//!
+//! Only the open page and a few full ones are in memory, whatever the backlog. A full page is stored
+//! as two records, its messages and its leaves, so that they can be pruned separately. The open page
+//! is part of the snapshot.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_connector::LedgerError;
+use tidewater_connector::api::Record;
+use tidewater_protocol::{
+    BatchWithProof, ConsistencyProof, Decode, DecodeError, Digest, Encode, Frontier, Lane,
+    MemoryTree, MessageBatch, MessageBatchBuilder, MessageId, Nodes, Reader, Sequence,
+};
+
+use crate::AgentError;
+use crate::records::{Log, Records};
+
+/// A page is full at this many messages, or at [`PAGE_BYTES`].
+const PAGE_MESSAGES: u64 = 256;
+const PAGE_BYTES: usize = 256 << 10;
+/// The stored pages that stay in memory, so that live traffic is served without the connector.
+const CACHED_PAGES: usize = 8;
+
+/// Consecutive messages, with the tree's peaks before them and every node that they complete.
+#[derive(Clone)]
+struct Page {
+    before: Frontier,
+    tree: MemoryTree,
+    messages: MessageBatchBuilder,
+    bytes: usize,
+}
+
+impl Page {
+    fn new(lane: Lane, before: Frontier) -> Self {
+        let messages = MessageBatchBuilder::new(lane, Sequence(before.size()));
+        Self { tree: MemoryTree::resume(before.clone()), before, messages, bytes: 0 }
+    }
+
+    fn range(&self) -> Range<u64> {
+        self.before.size()..self.tree.size()
+    }
+
+    fn batch(&self) -> MessageBatch {
+        self.messages.clone().finish()
+    }
+}
+
+/// The part of a lane that is in memory. Cloning is cheap.
+#[derive(Clone)]
+pub struct Outbox {
+    lane: Lane,
+    full: VecDeque<Arc<Page>>,
+    open: Arc<Page>,
+}
+
+impl Outbox {
+    pub fn new(lane: Lane, before: Frontier) -> Self {
+        Self { lane, full: VecDeque::new(), open: Page::new(lane, before).into() }
+    }
+
+    /// Appends one block's messages, and returns the records of the pages that they filled. Those
+    /// must be stored before the next call.
+    pub fn append(&mut self, batch: &MessageBatch, records: &Records) -> Vec<Record> {
+        self.full.drain(..self.full.len().saturating_sub(CACHED_PAGES));
+        let (destination, mut filled) = (self.lane.destination, Vec::new());
+        for (sequence, body) in batch.iter() {
+            let page = self.push(sequence, body);
+            if page.range().count() as u64 == PAGE_MESSAGES || page.bytes >= PAGE_BYTES {
+                let next = Page::new(self.lane, self.open.tree.frontier().clone());
+                let page = std::mem::replace(&mut self.open, next.into());
+                let leaves = Vec::from_iter(page.range().filter_map(|it| page.tree.node(0, it)));
+                filled.extend([
+                    records.encode(Log::Messages(destination), sequence.0, &page.batch()),
+                    records.encode(Log::Leaves(destination), sequence.0, &(&page.before, leaves)),
+                ]);
+                self.full.push_back(page);
+            }
+        }
+        filled
+    }
+
+    fn push(&mut self, sequence: Sequence, body: &[u8]) -> &Page {
+        let page = Arc::make_mut(&mut self.open);
+        page.tree.append(MessageId { lane: self.lane, sequence }.leaf_hash(body));
+        page.messages.push(body);
+        page.bytes += body.len();
+        page
+    }
+
+    fn page(&self, sequence: u64) -> Option<&Page> {
+        let mut pages = self.full.iter().chain([&self.open]);
+        pages.find(|page| page.range().contains(&sequence)).map(Arc::as_ref)
+    }
+
+    /// Implements `FinalChain::read_messages`. It may block.
+    pub fn read_messages(
+        &self,
+        sequences: Range<Sequence>,
+        size: u64,
+        max_bytes: usize,
+        records: &Records,
+    ) -> Result<BatchWithProof, LedgerError> {
+        let end = sequences.end.min(Sequence(size));
+        let (mut batch, mut bytes) = (MessageBatchBuilder::new(self.lane, sequences.start), 0);
+        'pages: while batch.end() < end {
+            let (next, room) = (batch.end(), max_bytes.saturating_sub(bytes));
+            for page in self.messages_from(next.0..end.0, room, records)? {
+                // A gap means that the owner has pruned the page that was asked for.
+                if !page.range().contains(&batch.end()) {
+                    return Err(LedgerError::Pruned);
+                }
+                for (sequence, body) in page.skip_to(batch.end()).iter() {
+                    bytes += size_of::<u32>() + body.len();
+                    if sequence == end || (bytes > max_bytes && !batch.is_empty()) {
+                        break 'pages;
+                    }
+                    batch.push(body);
+                }
+            }
+        }
+        self.prove(sequences.start.0, records, |nodes| {
+            BatchWithProof::build(nodes, batch.finish(), size)
+        })
+    }
+
+    /// Returns at least one page, and about as many as hold `sequences` or fill `room`.
+    fn messages_from(
+        &self,
+        sequences: Range<u64>,
+        room: usize,
+        records: &Records,
+    ) -> Result<Vec<MessageBatch>, LedgerError> {
+        if let Some(page) = self.page(sequences.start) {
+            return Ok(vec![page.batch()]);
+        }
+        let pages = ((sequences.end - sequences.start) / PAGE_MESSAGES).min(room as u64 >> 14) + 1;
+        let log = Log::Messages(self.lane.destination);
+        let pages =
+            records.load_blocking(log, sequences.start, pages as u32).map_err(unavailable)?;
+        match pages.is_empty() {
+            true => Err(LedgerError::Pruned),
+            false => Ok(pages.into_iter().map(|(_, page)| page).collect()),
+        }
+    }
+
+    /// Implements `FinalChain::consistency_proof`. It may block.
+    pub fn consistency_proof(
+        &self,
+        old: u64,
+        new: u64,
+        records: &Records,
+    ) -> Result<ConsistencyProof, LedgerError> {
+        if old == 0 || old == new {
+            return Ok(ConsistencyProof::default());
+        }
+        self.prove(old - 1, records, |nodes| ConsistencyProof::build(nodes, old, new))
+    }
+
+    /// Builds a proof that needs no node before leaf `first`, except for the peaks there.
+    fn prove<T>(
+        &self,
+        first: u64,
+        records: &Records,
+        build: impl FnOnce(&PagedNodes) -> Option<T>,
+    ) -> Result<T, LedgerError> {
+        let nodes =
+            PagedNodes { outbox: self, records, first, loaded: RefCell::new(Ok(Vec::new())) };
+        let proof = build(&nodes);
+        nodes.loaded.into_inner()?;
+        proof.ok_or(LedgerError::Pruned)
+    }
+}
+
+/// A lane's nodes for one proof, which loads a logarithmic number of pages.
+struct PagedNodes<'a> {
+    outbox: &'a Outbox,
+    records: &'a Records,
+    first: u64,
+    /// The trees of the pages loaded so far, or the first failure.
+    loaded: RefCell<Result<Vec<MemoryTree>, LedgerError>>,
+}
+
+impl Nodes for PagedNodes<'_> {
+    fn node(&self, level: u8, index: u64) -> Option<Digest> {
+        // A node is in the page of its last leaf, and in each later page before which it is a peak.
+        let leaf = (((index + 1) << level) - 1).max(self.first);
+        if let Some(page) = self.outbox.page(leaf) {
+            return page.tree.node(level, index);
+        }
+        let mut loaded = self.loaded.borrow_mut();
+        let trees = loaded.as_mut().ok()?;
+        if let Some(node) = trees.iter().find_map(|tree| tree.node(level, index)) {
+            return Some(node);
+        }
+        let log = Log::Leaves(self.outbox.lane.destination);
+        match self.records.load_blocking::<(Frontier, Vec<Digest>)>(log, leaf, 1) {
+            Ok(mut pages) => {
+                let (_, (before, leaves)) = pages.pop()?;
+                let mut tree = MemoryTree::resume(before);
+                leaves.into_iter().for_each(|leaf| tree.append(leaf));
+                trees.push(tree);
+                trees.last()?.node(level, index)
+            }
+            Err(error) => {
+                *loaded = Err(unavailable(error));
+                None
+            }
+        }
+    }
+}
+
+/// The connector's own message is logged, and is not shown to callers.
+pub fn unavailable(error: AgentError) -> LedgerError {
+    tracing::warn!(%error, "cannot answer from the connector's store");
+    LedgerError::Unavailable("this ledger cannot read its store".into())
+}
+
+impl Encode for Outbox {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.lane, &self.open.before, self.open.batch().packed()).encode(out);
+    }
+}
+
+impl Decode for Outbox {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (lane, before, packed): (Lane, Frontier, Bytes) = reader.read()?;
+        let batch = MessageBatch::from_packed(lane, Sequence(before.size()), packed)?;
+        let mut outbox = Self::new(lane, before);
+        batch.iter().for_each(|(sequence, body)| _ = outbox.push(sequence, body));
+        Ok(outbox)
+    }
+}

@@ -1,0 +1,251 @@
+//! The agent's process: it waits as a standby, then runs a session, and repeats that after a failure.
+//!
+//! A session takes the lease, replays the store, passes the restore check and makes steps. Any failed
+//! call ends it, with its listener and its threads, so there is one way to recover from everything.
+//!
+//! An agent starts a session only while no agent answers at the ledger's address in the network file.
+//! That rule serves availability. Safety rests on the connector, which commits each step once.
+
+use std::convert::Infallible;
+use std::fs::File;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_connector::api::{self, Connector, ConnectorError, OpenRequest, PollRequest};
+use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
+use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
+use tidewater_connector::pb::{ConditionRequest, relay_server::RelayServer};
+use tidewater_host::{HostConfig, budget::Cost, limits::LimitsConfig};
+use tidewater_net::tonic::service::Routes;
+use tidewater_net::{
+    Access, Contact, Dialer, Limits, Listing, MAX_MESSAGE, Network, RuntimeThread, Runtimes,
+    keyfile, listen, run_on, serve_on,
+};
+use tidewater_protocol::Digest;
+use tidewater_server::rpc::Frontend;
+use tidewater_server::{
+    CertificateCache, LiveState, PollListener, RelayService, poll_validators, submit_conflicts,
+    submit_handover_proofs,
+};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::ledger::{Agent, AgentLedger};
+use crate::metrics::AgentMetrics;
+use crate::records::{Records, with_timeout};
+use crate::restore::{LastSigned, RestoreGate};
+use crate::sequencer::Sequencer;
+use crate::state::State;
+use crate::{AgentError, Config};
+
+/// The pause between two sessions, and between two questions to the active agent.
+const RETRY: Duration = Duration::from_millis(250);
+
+/// Runs an agent for `connector`, until a failure that the operator must mend. All calls to the
+/// connector are made on the current runtime.
+pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infallible, AgentError> {
+    let mut process = Process::new(config, connector)?;
+    let metrics_thread = RuntimeThread::start("metrics")?;
+    if let Some(address) = config.metrics {
+        let _there = metrics_thread.runtime().enter();
+        tokio::spawn(process.agent.metrics.registry.clone().serve(listen(address)?));
+    }
+    let (mut was_fenced, mut last_error) = (false, String::new());
+    loop {
+        process.stand_by(was_fenced).await;
+        let threads = Threads::start()?;
+        let Err(error) = process.session(&threads).await;
+        let metrics = &process.agent.metrics;
+        let was_active = metrics.set_active(false);
+        metrics.failures.inc();
+        // The threads may be waiting for the connector, which needs this runtime.
+        _ = tokio::task::spawn_blocking(move || drop(threads)).await;
+        was_fenced = match &error {
+            AgentError::Connector(ConnectorError::Fenced(_)) => true,
+            AgentError::Connector(ConnectorError::Unavailable(_)) | AgentError::System(_) => false,
+            _ => return Err(error),
+        };
+        if std::mem::replace(&mut last_error, error.to_string()) != last_error || was_active {
+            tracing::error!("{error}; the agent will try again");
+        }
+        sleep(RETRY).await;
+    }
+}
+
+struct Process<'a> {
+    config: &'a Config,
+    network: Network,
+    agent: Arc<Agent>,
+    /// The ledger's address and key.
+    contact: Contact,
+    last_signed: LastSigned,
+    timings: Option<File>,
+}
+
+/// One thread for each class of caller, so that none can delay another, or a step.
+struct Threads {
+    nodes: RuntimeThread,
+    clients: RuntimeThread,
+    handshakes: RuntimeThread,
+}
+
+impl Threads {
+    fn start() -> std::io::Result<Self> {
+        let start = RuntimeThread::start;
+        Ok(Self {
+            nodes: start("nodes")?,
+            clients: start("clients")?,
+            handshakes: start("handshakes")?,
+        })
+    }
+}
+
+impl<'a> Process<'a> {
+    fn new(config: &'a Config, connector: Arc<dyn Connector>) -> Result<Self, AgentError> {
+        let network = Network::load(&config.network)?;
+        let key = keyfile::read_signing_key(&config.key)?;
+        let contact = match <[_; 1]>::try_from(network.replica_contacts(config.ledger)) {
+            Ok([contact]) if contact.identity == key.verifying_key() => contact,
+            _ => return Err(AgentError::ForeignKey(config.ledger)),
+        };
+        let rules = network.file().parameters;
+        let accounts_elsewhere = u128::from(network.accounts_elsewhere(config.ledger));
+        let host_config = Arc::new(HostConfig {
+            genesis: (**network.genesis()).clone(),
+            ledger: config.ledger,
+            genesis_state: Digest::default(),
+            admission: Default::default(),
+            opening_locked: u128::from(rules.opening_balance) * accounts_elsewhere,
+            lane_limit: rules.lane_limit,
+            limits: LimitsConfig { cap: rules.limits.cap.into(), budget: rules.limits.budget() },
+            max_local_cost: Cost::LARGEST,
+        });
+        let last_signed =
+            LastSigned::open(config.last_signed.as_deref(), network.genesis(), config.ledger)?;
+        let append = |path| {
+            File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
+        };
+        let timings = config.timings.as_deref().map(append).transpose()?;
+        let agent = Arc::new(Agent {
+            records: Records::new(connector, &key, host_config.genesis_digest()),
+            certificates: CertificateCache::new(Digest(rand::random())),
+            metrics: AgentMetrics::new(),
+            host_config,
+            key,
+        });
+        Ok(Self { config, network, agent, contact, last_signed, timings })
+    }
+
+    fn dialer(&self) -> Dialer {
+        Dialer::new(&self.agent.key).through(self.config.proxy.clone())
+    }
+
+    /// Waits until no other agent answers. Once one is known to exist, it is given `takeover_ms`.
+    async fn stand_by(&self, mut is_other_known: bool) {
+        let takeover = Duration::from_millis(self.config.takeover_ms.unwrap_or(3000));
+        let mut client = DiagnosticsClient::new(self.dialer().channel(&self.contact));
+        let (mut deadline, mut has_logged) = (Instant::now() + takeover, false);
+        while Instant::now() < deadline {
+            match timeout_at(deadline, client.condition(ConditionRequest {})).await {
+                Ok(Ok(_)) => (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover),
+                _ if is_other_known => {}
+                _ => return,
+            }
+            if !std::mem::replace(&mut has_logged, true) {
+                tracing::info!(
+                    "another agent is active at {}, so this one stands by",
+                    self.contact.address
+                );
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    async fn session(&mut self, threads: &Threads) -> Result<Infallible, AgentError> {
+        // An agent that cannot listen must not take the lease from one that can.
+        let address = self.config.listen;
+        let listener =
+            run_on(threads.handshakes.runtime(), async move { listen(address) }).await??;
+        let (agent, lease) = (self.agent.clone(), rand::random_range(1..1 << 63));
+        let Agent { host_config, records, certificates, .. } = &*agent;
+        let name = host_config.genesis.register.ledgers()[self.config.ledger.index()].name.clone();
+        let open = OpenRequest { version: api::VERSION, lease, ledger: name };
+        let last = with_timeout(records.connector.open(open)).await?;
+        let loaded = State::load(host_config.clone(), records, last, &mut &*certificates).await;
+        // The records seem broken if another agent has taken the lease and changed them meanwhile.
+        with_timeout(records.connector.poll(PollRequest { lease })).await?;
+        let (state, headers) = loaded?;
+
+        let ledger = AgentLedger::new(agent.clone(), &state, headers);
+        let gate = RestoreGate::new(ledger.clone(), self.last_signed.header.clone());
+        let serving = self.serve(listener, &ledger, &gate, threads);
+        let sequence = async {
+            let first = tokio::select! {
+                first = gate.wait() => first,
+                Err(error) = keep_lease(records, lease) => return Err(error.into()),
+            };
+            let (config, default_ms) = (self.config, self.network.file().parameters.checkpoint_ms);
+            let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
+            let (last_signed, timings) = (&mut self.last_signed, self.timings.as_ref());
+            let ledger = ledger.clone();
+            Sequencer { config, checkpoint_ms, lease, ledger, state, last_signed, timings }
+                .run(first)
+                .await
+        };
+        tokio::select! {
+            failed = sequence => failed,
+            failed = run_on(threads.handshakes.runtime(), serving) => Ok(failed??),
+        }
+    }
+
+    /// Starts the session's background tasks, and returns the future that serves its callers.
+    fn serve(
+        &self,
+        listener: tokio::net::TcpListener,
+        ledger: &AgentLedger,
+        gate: &Arc<RestoreGate>,
+        threads: &Threads,
+    ) -> impl Future<Output = std::io::Result<Infallible>> + use<> {
+        let (nodes, clients) = (threads.nodes.runtime().clone(), threads.clients.runtime().clone());
+        let _there = threads.nodes.runtime().enter();
+        tokio::spawn(submit_handover_proofs(ledger.clone()));
+        tokio::spawn(submit_conflicts(ledger.clone()));
+        if self.config.skip_validator_checks {
+            tokio::spawn(check_alone(gate.clone()));
+        } else {
+            tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(self.dialer())));
+        }
+        let relay = RelayService::start(Frontend::new(ledger.clone()), Arc::default());
+        let routes = Routes::new(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
+            .add_service(DiagnosticsServer::from_arc(gate.clone()));
+
+        let (network, ledger, key) = (self.network.clone(), ledger.clone(), self.agent.key.clone());
+        let listing = move |identity: &_| {
+            // A validator that has left must still sign its handover, and see it final.
+            let was_validator = ledger.with_host(|host| {
+                let mut members = host.relay_state().committees().flat_map(|it| it.members());
+                members.any(|member| member.identity == *identity)
+            });
+            network.listing(identity).or(was_validator.then_some(Listing::Node))
+        };
+        let access = Access { listing, public: self.config.public, limits: Limits::default() };
+        let runtimes = Runtimes { clients, nodes, ..Runtimes::current() };
+        async move { serve_on(listener, &key, routes, access, runtimes).await }
+    }
+}
+
+/// Polls while the restore check waits, so that the agent notices a store that has been replaced.
+async fn keep_lease(records: &Records, lease: u64) -> Result<Infallible, ConnectorError> {
+    loop {
+        sleep(RETRY).await;
+        with_timeout(records.connector.poll(PollRequest { lease })).await?;
+    }
+}
+
+/// Runs the restore check with no validators, so that only the agent's own last header can fail it.
+async fn check_alone(gate: Arc<RestoreGate>) {
+    while gate.is_starting() {
+        let gate = gate.clone();
+        _ = tokio::task::spawn_blocking(move || gate.on_reports(&[], 0)).await;
+        sleep(RETRY).await;
+    }
+}

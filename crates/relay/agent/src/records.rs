@@ -1,0 +1,150 @@
+//! The agent's records in the connector's store: their logs, their format, and reading them.
+//!
+//! A record is a version byte, a canonical encoding and an HMAC-SHA-256 tag. The tag covers the
+//! record's key and the ledger's genesis, so a connector can lose records, but cannot alter or move one.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ring::hmac;
+use tidewater_connector::api::{Connector, ConnectorError, LoadRequest, LogPrefix, Record};
+use tidewater_protocol::{Decode, Digest, Encode, LedgerId, SigningKey};
+use tokio::runtime::Handle;
+
+use crate::AgentError;
+
+const VERSION: u8 = 1;
+const TAG_BYTES: usize = 32;
+/// The bytes that one `Load` asks for.
+const LOAD_BYTES: u32 = 4 << 20;
+/// How long any call to the connector may take.
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// One of the agent's logs.
+#[derive(Clone, Copy, Debug)]
+pub enum Log {
+    /// The input of each step since the snapshot, by step.
+    Steps,
+    /// The one snapshot, at the step after which it was taken.
+    Snapshots,
+    /// The headers of all blocks that did anything, by height.
+    Headers,
+    /// The pages of messages to a destination, each at its last sequence number.
+    Messages(LedgerId),
+    /// The leaves of the same pages, at the same positions.
+    Leaves(LedgerId),
+}
+
+impl Log {
+    pub fn number(self) -> u32 {
+        match self {
+            Self::Steps => 0,
+            Self::Snapshots => 1,
+            Self::Headers => 2,
+            Self::Messages(destination) => 16 + 2 * u32::from(destination.0),
+            Self::Leaves(destination) => 17 + 2 * u32::from(destination.0),
+        }
+    }
+
+    /// The records of this log below a position.
+    pub fn before(self, before: u64) -> LogPrefix {
+        LogPrefix { log: self.number(), before }
+    }
+
+    pub fn error(self, position: u64, problem: impl Into<String>) -> AgentError {
+        AgentError::BadRecord { log: self.number(), position, problem: problem.into() }
+    }
+}
+
+/// A connector, and the key that authenticates the records in it. Cloning is cheap.
+#[derive(Clone)]
+pub struct Records {
+    pub connector: Arc<dyn Connector>,
+    key: hmac::Key,
+    /// The runtime on which the connector is called.
+    runtime: Handle,
+}
+
+impl Records {
+    /// Derives the key from a signature that is never shown. Ed25519 signatures are deterministic.
+    pub fn new(connector: Arc<dyn Connector>, key: &SigningKey, genesis: Digest) -> Self {
+        let secret = key.sign("tidewater/agent-records/1", &genesis.0);
+        let key = hmac::Key::new(hmac::HMAC_SHA256, &secret.0);
+        Self { connector, key, runtime: Handle::current() }
+    }
+
+    pub fn encode(&self, log: Log, position: u64, value: &impl Encode) -> Record {
+        let mut data = vec![VERSION];
+        value.encode(&mut data);
+        let tag = self.tag(log, position, &data);
+        data.extend(tag.0);
+        Record { log: log.number(), position, data: data.into() }
+    }
+
+    /// Hashing the tag again makes the time of a comparison useless to a forger.
+    fn tag(&self, log: Log, position: u64, data: &[u8]) -> Digest {
+        let mut context = hmac::Context::with_key(&self.key);
+        context.update(&(log.number(), position).to_bytes());
+        context.update(data);
+        Digest::of(context.sign().as_ref())
+    }
+
+    fn decode<T: Decode>(&self, log: Log, position: u64, mut data: Bytes) -> Result<T, AgentError> {
+        let tag = data.split_off(data.len().saturating_sub(TAG_BYTES));
+        let problem = if Digest::of(&tag) != Digest::of(&self.tag(log, position, &data).0) {
+            "is damaged, or was written with another key or network file".to_owned()
+        } else if data[0] != VERSION {
+            format!("has version {}, and this release reads version {VERSION}", data[0])
+        } else {
+            match T::from_bytes(data.slice(1..)) {
+                Ok(value) => return Ok(value),
+                Err(error) => format!("cannot be decoded: {error}"),
+            }
+        };
+        Err(log.error(position, problem))
+    }
+
+    /// Reads up to `max_records` from `start` on, with their positions.
+    pub async fn load<T: Decode>(
+        &self,
+        log: Log,
+        start: u64,
+        max_records: u32,
+    ) -> Result<Vec<(u64, T)>, AgentError> {
+        let request = LoadRequest { log: log.number(), start, max_records, max_bytes: LOAD_BYTES };
+        let reply = with_timeout(self.connector.load(request)).await?;
+        let (mut least, mut values) = (start, Vec::new());
+        for Record { position, data, .. } in reply.records {
+            if position < least || values.len() == max_records as usize {
+                return Err(log.error(position, "was returned out of order, or unasked"));
+            }
+            values.push((position, self.decode(log, position, data)?));
+            least = position + 1;
+        }
+        Ok(values)
+    }
+
+    /// Like [`load`](Self::load), for a thread that may block.
+    pub fn load_blocking<T: Decode + Send + 'static>(
+        &self,
+        log: Log,
+        start: u64,
+        max_records: u32,
+    ) -> Result<Vec<(u64, T)>, AgentError> {
+        let (records, (sender, receiver)) = (self.clone(), mpsc::channel());
+        self.runtime.spawn(async move { sender.send(records.load(log, start, max_records).await) });
+        receiver.recv_timeout(CALL_TIMEOUT).map_err(|_| timed_out())?
+    }
+}
+
+/// Makes a call to the connector fail if it takes too long.
+pub async fn with_timeout<T>(
+    call: impl Future<Output = Result<T, ConnectorError>>,
+) -> Result<T, ConnectorError> {
+    tokio::time::timeout(CALL_TIMEOUT, call).await.map_err(|_| timed_out())?
+}
+
+fn timed_out() -> ConnectorError {
+    ConnectorError::Unavailable(format!("it gave no reply in {} s", CALL_TIMEOUT.as_secs()))
+}

@@ -1,0 +1,197 @@
+//! The restore check at the start of each session, and the `Diagnostics` service that reports it.
+//!
+//! The agent commits and signs nothing until n - f validators confirm that the store has every header
+//! that they know, and the store also has the last header that this agent signed. If it lacks one,
+//! only a governance recovery that begins a later era lets the ledger go on.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use parking_lot::Mutex;
+use tidewater_connector::LedgerError;
+use tidewater_connector::pb::{self, diagnostics_server::Diagnostics};
+use tidewater_net::async_trait;
+use tidewater_net::tonic::{Request, Response, Status};
+use tidewater_protocol::{
+    Digest, Encode, Era, Genesis, Height, LedgerId, Reader, SignedHeader, Submission,
+    VerifiedHeader,
+};
+use tidewater_server::restore_check::{self, HeaderId, Report, RestoreCheck};
+use tidewater_server::{FinalChain, LiveState, PollListener};
+use tokio::sync::watch;
+
+use crate::AgentError;
+use crate::effects;
+use crate::ledger::AgentLedger;
+
+/// The last header that this agent signed, with an optional copy in a file. The file is not synced,
+/// so it may be older or unreadable after a power loss. It is then of less use, but does no harm.
+pub struct LastSigned {
+    pub header: Option<VerifiedHeader>,
+    file: Option<(File, PathBuf)>,
+}
+
+impl LastSigned {
+    pub fn open(
+        path: Option<&Path>,
+        genesis: &Genesis,
+        ledger: LedgerId,
+    ) -> Result<Self, AgentError> {
+        let Some(path) = path else { return Ok(Self { header: None, file: None }) };
+        let mut bytes = Vec::new();
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+        let file = file.and_then(|mut file| file.read_to_end(&mut bytes).map(|_| file));
+        let file = Some((file.map_err(AgentError::file(path))?, path.into()));
+        let header = Reader::new(bytes.into()).read::<SignedHeader>().ok();
+        let header = header.and_then(|it| it.verify(genesis).ok());
+        Ok(Self { header: header.filter(|it| it.header().ledger == ledger), file })
+    }
+
+    /// Records a header before anybody sees its signature.
+    pub fn set(&mut self, header: &VerifiedHeader) -> Result<(), AgentError> {
+        self.header = Some(header.clone());
+        let Some((file, path)) = &self.file else { return Ok(()) };
+        file.write_all_at(&header.proof().to_bytes(), 0).map_err(AgentError::file(path))
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    check: RestoreCheck,
+    /// The submissions of the first step, once the ledger may go on: none, or a recovery.
+    first_step: Option<Vec<Submission>>,
+}
+
+/// One session's restore check.
+pub struct RestoreGate {
+    ledger: AgentLedger,
+    last_signed: Option<VerifiedHeader>,
+    findings: watch::Sender<Findings>,
+    /// The digests of the headers that reports have named. A header that is not stored has none.
+    digests: Mutex<HashMap<Height, Option<Digest>>>,
+}
+
+impl RestoreGate {
+    pub fn new(ledger: AgentLedger, last_signed: Option<VerifiedHeader>) -> Arc<Self> {
+        let (findings, digests) = Default::default();
+        Arc::new(Self { ledger, last_signed, findings, digests })
+    }
+
+    /// Waits until the ledger may sign, and returns the submissions that its first step must have.
+    pub async fn wait(&self) -> Vec<Submission> {
+        let mut findings = self.findings.subscribe();
+        let passed = findings.wait_for(|it| it.first_step.is_some()).await;
+        passed.ok().and_then(|it| it.first_step.clone()).expect("the sender lives as long as self")
+    }
+
+    /// Whether the store's history includes a header.
+    fn has(&self, id: HeaderId) -> Result<bool, LedgerError> {
+        let (era, height) = self.ledger.with_host(|host| (host.header().era, host.header().height));
+        if id.era > era || id.height > height {
+            return Ok(false);
+        }
+        let mut digests = self.digests.lock();
+        let digest = match digests.get(&id.height) {
+            Some(known) => *known,
+            None => match self.ledger.read_header(id.height) {
+                Err(LedgerError::Pruned) => None,
+                found => Some(found?.digest()),
+            },
+        };
+        digests.insert(id.height, digest);
+        Ok(digest.is_none_or(|digest| digest == id.digest))
+    }
+
+    /// The era that a step with these submissions would be in.
+    fn era_after(&self, submissions: &[Submission]) -> Era {
+        let mut host = self.ledger.with_host(Clone::clone);
+        let mut block = host.begin_block(self.ledger.next_block_time_ms());
+        effects::execute(&mut block, submissions, &[], &[], &mut self.ledger.certificates());
+        block.finish(Digest::default(), false).header.era
+    }
+}
+
+impl PollListener for RestoreGate {
+    fn is_starting(&self) -> bool {
+        self.findings.borrow().first_step.is_none()
+    }
+
+    fn on_clock_offset(&self, offset_ms: i64) {
+        let skew_ms = self.ledger.with_host(|host| {
+            host.register().ledgers()[self.ledger.id().index()].max_clock_skew_ms
+        });
+        let correction_ms = if offset_ms.unsigned_abs() > skew_ms { offset_ms } else { 0 };
+        if correction_ms != 0 && self.ledger.clock_correction_ms.load(Ordering::Relaxed) == 0 {
+            tracing::warn!(
+                correction_ms,
+                "this machine's clock is wrong, so the validators' is used"
+            );
+        }
+        self.ledger.clock_correction_ms.store(correction_ms, Ordering::Relaxed);
+    }
+
+    fn on_reports(&self, reports: &[Report], quorum: usize) {
+        // The agent's own report can prove a loss, but does not count towards the quorum.
+        let own = Report { signed: None, finality: self.last_signed.clone(), retired: true };
+        let has_failed = std::cell::Cell::new(false);
+        let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);
+        let check_in = |era| restore_check::check(reports.iter().chain([&own]), quorum, era, has);
+        let check = check_in(self.ledger.with_host(|host| host.header().era));
+        let recoveries = self.ledger.with_pool(|pool| Vec::from_iter(pool.recoveries().cloned()));
+        let first_step = match check {
+            RestoreCheck::Current => Some(Vec::new()),
+            _ if recoveries.is_empty() => None,
+            _ => matches!(check_in(self.era_after(&recoveries)), RestoreCheck::Current)
+                .then_some(recoveries),
+        };
+        if has_failed.get() || !self.is_starting() {
+            return;
+        }
+        let lost = match &check {
+            RestoreCheck::Lacks(lost) if first_step.is_none() => Some(lost.header().height),
+            _ => None,
+        };
+        let was_lost = self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into()) != 0;
+        if let Some(lost) = lost.filter(|_| !was_lost) {
+            tracing::error!(
+                "the connector's store lacks the header that this ledger signed at height {lost}, so \
+                 the agent refuses to sign. Connect it to a store that has the newer data. If there is \
+                 none, the governors must order a recovery: see `tidewater recovery --help`"
+            );
+        }
+        self.findings.send_replace(Findings { check, first_step });
+    }
+
+    fn on_committee_changed(&self) {}
+}
+
+#[async_trait]
+impl Diagnostics for RestoreGate {
+    async fn condition(
+        &self,
+        _: Request<pb::ConditionRequest>,
+    ) -> Result<Response<pb::ConditionReply>, Status> {
+        let findings = self.findings.borrow();
+        let check = Some(&findings.check).filter(|_| findings.first_step.is_none());
+        Ok(Response::new(pb::ConditionReply {
+            lost: match check {
+                Some(RestoreCheck::Lacks(header)) => Some(header.proof().to_bytes()),
+                _ => None,
+            },
+            awaits_validators: matches!(check, Some(RestoreCheck::Undecided)),
+            height: self.ledger.signed_height().0,
+            clock_error_ms: self
+                .ledger
+                .clock_correction_ms
+                .load(Ordering::Relaxed)
+                .saturating_neg(),
+            voting: self.ledger.is_ready(),
+            ..Default::default()
+        }))
+    }
+}

@@ -1,0 +1,80 @@
+//! Which records the ledger's owner may prune (connector.proto, `releases`).
+//!
+//! A message is released only once it has been acknowledged for a retention period, and its leaf after
+//! a longer one, since a validator that was offline needs a consistency proof from what it last signed.
+//! Nothing is released during a dispute, when governors may need old messages to repair a lane.
+
+use std::collections::BTreeMap;
+
+use tidewater_connector::api::LogPrefix;
+use tidewater_host::Host;
+use tidewater_protocol::canonical;
+
+use crate::Config;
+use crate::records::Log;
+
+/// How long a dispute suspends releases.
+const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// What was acknowledged at one block.
+#[derive(Clone)]
+struct Mark {
+    time_ms: u64,
+    height: u64,
+    acknowledged: Vec<u64>,
+}
+
+canonical!(struct Mark { time_ms, height, acknowledged });
+
+/// The marks that wait for their retention periods to pass. A record is released after one to two
+/// periods.
+#[derive(Clone, Default)]
+pub struct Retention {
+    messages: Option<Mark>,
+    leaves: Option<Mark>,
+    /// The end of each log's released prefix.
+    released: BTreeMap<u32, u64>,
+}
+
+canonical!(struct Retention { messages, leaves, released });
+
+impl Retention {
+    /// Returns the prefixes that have grown since the last call.
+    pub fn release(&mut self, host: &Host, config: &Config) -> Vec<LogPrefix> {
+        let (header, relay) = (host.header(), host.relay_state());
+        if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
+            return Vec::new();
+        }
+        let mut acknowledged =
+            Vec::from_iter(relay.light_clients().iter().map(|it| it.acknowledged()));
+        // The trail is never delivered, so all of it counts as acknowledged.
+        acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
+        let now = Mark { time_ms: header.time_ms, height: header.height.0, acknowledged };
+        let in_doubt = relay.lanes_to_keep();
+        let lanes = |mark: &Mark| {
+            let counts = mark.acknowledged.iter().zip(&now.acknowledged).map(|(a, b)| *a.min(b));
+            let lanes = host.register().ledger_ids().zip(counts);
+            Vec::from_iter(lanes.filter(|(lane, _)| !in_doubt.contains(lane)))
+        };
+        let expired = |slot: &mut Option<Mark>, seconds: u64| {
+            let age_ms = now.time_ms - slot.get_or_insert_with(|| now.clone()).time_ms;
+            if age_ms / 1000 >= seconds { slot.replace(now.clone()) } else { None }
+        };
+
+        let mut prefixes = Vec::new();
+        if let Some(mark) = expired(&mut self.messages, config.retention_s.unwrap_or(600)) {
+            prefixes.push(Log::Headers.before(mark.height));
+            prefixes
+                .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));
+        }
+        let week_s = 7 * 24 * 60 * 60;
+        if let Some(mark) = expired(&mut self.leaves, config.proof_retention_s.unwrap_or(week_s)) {
+            // A consistency proof from a size needs the page of the last leaf within that size.
+            let prefix = |(to, end): (_, u64)| Log::Leaves(to).before(end.saturating_sub(1));
+            prefixes.extend(lanes(&mark).into_iter().map(prefix));
+        }
+        prefixes.retain(|it| it.before > self.released.get(&it.log).copied().unwrap_or(0));
+        self.released.extend(prefixes.iter().map(|it| (it.log, it.before)));
+        prefixes
+    }
+}

@@ -1,0 +1,263 @@
+//! The loop that decides when to make a step, and makes it.
+//!
+//! A verified submission starts a step at once. Sends are taken, and checkpoints made, at multiples of
+//! the checkpoint interval. An idle ledger only polls, and makes one empty step a second: its newest
+//! header is what refutes a certificate that was forged for a later height.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::Write;
+use std::time::Duration;
+
+use tidewater_connector::api::{AssetInfo, CommitRequest, LedgerInfo, PollRequest};
+use tidewater_host::Verifier;
+use tidewater_protocol::{
+    Certificate, Committee, Delivery, Digest, InclusionProver, LedgerId, ProvenDelivery, Register,
+    Sequence, Submission, VerifiedCertificate, VerifyError,
+};
+use tidewater_server::{LiveState, Runtime};
+use tokio::time::Instant;
+
+use crate::ledger::AgentLedger;
+use crate::records::with_timeout;
+use crate::restore::LastSigned;
+use crate::sends::{self, Takes};
+use crate::state::{State, StepInput};
+use crate::{AgentError, Config, effects};
+
+/// The longest time between two steps, and between two polls.
+const HEARTBEAT: Duration = Duration::from_secs(1);
+/// The time between two polls within a heartbeat of the last send, and after that.
+const BUSY_POLL: Duration = Duration::from_millis(5);
+const IDLE_POLL: Duration = Duration::from_millis(50);
+/// The messages of one step in each direction, and their bytes. The lanes get equal shares, so that
+/// a backlog on one delays the others by no more than one short step.
+const STEP_MESSAGES: usize = 8192;
+const STEP_BYTES: usize = 4 << 20;
+/// The least and the most messages in a lane's share.
+const LANE_MESSAGES: (usize, usize) = (8, 2048);
+/// The most unknown destinations whose sends one step returns.
+const UNKNOWN_DESTINATIONS: usize = 4;
+
+/// The parts of a session that make steps.
+pub struct Sequencer<'a> {
+    pub config: &'a Config,
+    pub checkpoint_ms: u64,
+    pub lease: u64,
+    pub ledger: AgentLedger,
+    pub state: State,
+    pub last_signed: &'a mut LastSigned,
+    pub timings: Option<&'a File>,
+}
+
+impl Sequencer<'_> {
+    /// Makes a step with the `first` submissions, and then goes on until a call fails.
+    pub async fn run(
+        mut self,
+        first: Vec<Submission>,
+    ) -> Result<std::convert::Infallible, AgentError> {
+        let mut register = self.state.host.register().clone();
+        let input = StepInput { is_first: true, ..self.input(first, true, Vec::new()) };
+        self.step(input, Some(&register)).await?;
+        tracing::info!(height = self.state.step(), "the agent is active");
+        let [mut next_checkpoint, mut last_step, mut last_poll, mut last_send] =
+            [Instant::now(); 4];
+        loop {
+            let (now, submissions) = (Instant::now(), self.select());
+            let is_checkpoint_due = now >= next_checkpoint;
+            let mut is_due = !submissions.is_empty()
+                || now >= last_step + HEARTBEAT
+                || (is_checkpoint_due && self.has_unfinished_work());
+            let poll_interval = if now < last_send + HEARTBEAT { BUSY_POLL } else { IDLE_POLL };
+            let mut unknown = Vec::new();
+            // A busy ledger takes from every lane without asking, and polls only for unknown names.
+            if is_checkpoint_due
+                && now >= last_poll + if is_due { HEARTBEAT } else { poll_interval }
+            {
+                let has_sends;
+                ((has_sends, unknown), last_poll) = (self.poll().await?, now);
+                if has_sends {
+                    (is_due, last_send) = (true, now);
+                }
+            }
+            if !is_due {
+                let wake =
+                    if is_checkpoint_due { last_poll + poll_interval } else { next_checkpoint };
+                let wake = wake.min(last_step + HEARTBEAT);
+                _ = tokio::time::timeout_at(wake, self.ledger.work.notified()).await;
+                continue;
+            }
+            if is_checkpoint_due {
+                // All ledgers use the same multiples, so a validator covers them with one signature.
+                let (clock_us, interval_us) = (self.clock_us(), self.checkpoint_ms * 1000);
+                next_checkpoint =
+                    Instant::now() + Duration::from_micros(interval_us - clock_us % interval_us);
+            }
+            let input = self.input(submissions, is_checkpoint_due, unknown);
+            let is_new = *self.state.host.register() != register;
+            register.clone_from(self.state.host.register());
+            self.step(input, is_new.then_some(&register)).await?;
+            last_step = now;
+            if self.state.has_reports() {
+                last_send = now;
+            }
+        }
+    }
+
+    fn clock_us(&self) -> u64 {
+        self.ledger.runtime().now().as_micros() as u64
+    }
+
+    fn has_unfinished_work(&self) -> bool {
+        let state = &self.state;
+        state.host.is_dirty()
+            || state.has_reports()
+            || state.queues.is_due(self.ledger.next_block_time_ms())
+    }
+
+    /// Returns whether a step could take any send, and some unknown destinations that have one.
+    async fn poll(&self) -> Result<(bool, Vec<String>), AgentError> {
+        let call = self.ledger.agent.records.connector.poll(PollRequest { lease: self.lease });
+        let mut names = with_timeout(call).await?.destinations;
+        names.sort_unstable();
+        names.dedup();
+        let lane =
+            |name: &str| sends::destination(self.state.host.register(), self.ledger.id(), name);
+        let has_sends =
+            names.iter().any(|name| lane(name).is_none_or(|it| self.state.queues.waiting(it) == 0));
+        names.retain(|name| lane(name).is_none() && name.len() <= sends::MAX_FIELD);
+        names.truncate(UNKNOWN_DESTINATIONS);
+        Ok((has_sends, names))
+    }
+
+    /// One lane's share of a step: its messages, and its bytes.
+    fn lane_share(&self) -> (usize, usize) {
+        let lanes = self.state.host.register().ledger_count().max(2) - 1;
+        ((STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1), STEP_BYTES / lanes)
+    }
+
+    /// Chooses the submissions of the next step.
+    fn select(&self) -> Vec<Submission> {
+        let selected = self.ledger.with_pool(|pool| pool.select(|_| false, &[], STEP_BYTES));
+        // A limit order has a step to itself, since its effect depends on no refusal but its own.
+        if let Some(order @ Submission::LimitOrder(_)) = selected.first() {
+            return vec![order.clone()];
+        }
+        let (host, share) = (&self.state.host, self.lane_share().0 as u64);
+        let within_share = |submission| match submission {
+            Submission::Delivery(delivery) => {
+                let cursor = host.relay_state().light_client(delivery.lane().source)?.cursor();
+                shorten(delivery, cursor..Sequence(cursor.0 + share)).map(Submission::Delivery)
+            }
+            other => Some(other),
+        };
+        selected.into_iter().filter_map(within_share).collect()
+    }
+
+    fn input(
+        &self,
+        submissions: Vec<Submission>,
+        is_checkpoint: bool,
+        unknown: Vec<String>,
+    ) -> StepInput {
+        let (register, (max_sends, max_bytes)) = (self.state.host.register(), self.lane_share());
+        let is_open = |id: LedgerId| id != self.ledger.id() && self.state.queues.waiting(id) == 0;
+        let open = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| is_open(*id));
+        // A send gains nothing from leaving before the checkpoint that covers it.
+        let destinations =
+            open.map(|(_, it)| it.name.clone()).chain(unknown).filter(|_| is_checkpoint);
+        let (max_sends, max_bytes) = (max_sends as u32, max_bytes as u32);
+        StepInput {
+            parent: self.state.host.header().digest(),
+            time_ms: self.ledger.next_block_time_ms(),
+            is_first: false,
+            checkpoint_requested: is_checkpoint,
+            submissions,
+            takes: Takes { destinations: destinations.collect(), max_sends, max_bytes },
+        }
+    }
+
+    /// Commits a step, then executes it, and only then signs its header.
+    async fn step(
+        &mut self,
+        input: StepInput,
+        register: Option<&Register>,
+    ) -> Result<(), AgentError> {
+        let (agent, state) = (&self.ledger.agent, &mut self.state);
+        let mut verifier = PoolVerifier { ledger: &self.ledger, proven: HashMap::new() };
+        let (effects, planned) =
+            effects::plan(&state.host, input.time_ms, &input.submissions, &mut verifier);
+        let request = state.request(&input, &agent.records, self.config);
+        let mut request = CommitRequest { lease: self.lease, effects, ..request };
+        if let Some(register) = register {
+            describe(register, self.ledger.id(), &mut request);
+        }
+        agent.metrics.on_request(&request);
+        let started = Instant::now();
+        let result = with_timeout(agent.records.connector.commit(request)).await?;
+        let (commit_time, committed) = (started.elapsed(), self.ledger.runtime().now().as_micros());
+
+        let events = state.execute(&input, &planned, result, &agent.records, &mut verifier)?;
+        let header = self.ledger.sign(state.host.header().clone()).verify(self.ledger.genesis());
+        let header = header.map_err(|_| AgentError::ForeignKey(self.ledger.id()))?;
+        self.last_signed.set(&header)?;
+        agent.metrics.on_events(&events);
+        self.ledger.publish(state, header, input.submissions, events);
+        agent.metrics.on_step(&state.host, &state.queues, commit_time);
+        if let Some(mut file) = self.timings {
+            _ = file.write_all(format!("{} {committed} {committed}\n", state.step()).as_bytes());
+        }
+        Ok(())
+    }
+}
+
+/// Returns the part of a delivery that ends within `wanted`, with a new range proof if it is cut.
+fn shorten(delivery: Delivery, wanted: std::ops::Range<Sequence>) -> Option<Delivery> {
+    let range = delivery.range();
+    if range.end <= wanted.end {
+        return Some(delivery);
+    }
+    let part = Some(range.start.max(wanted.start)..wanted.end).filter(|it| !it.is_empty())?;
+    let head = *delivery.certificate.checkpoint.lane(delivery.lane().destination)?;
+    let batch = InclusionProver::new(&delivery.batch, head)?.prove_part(part)?;
+    Some(Delivery { batch, ..delivery })
+}
+
+/// Adds the other ledgers and the assets to a request.
+fn describe(register: &Register, own: LedgerId, request: &mut CommitRequest) {
+    let others = register.ledger_ids().zip(register.ledgers()).filter(|(id, _)| *id != own);
+    let others =
+        others.map(|(_, it)| LedgerInfo { name: it.name.clone(), max_data: it.max_payload });
+    request.ledgers = others.collect();
+    request.assets = Vec::from_iter(register.assets().iter().map(|asset| AssetInfo {
+        name: asset.name.clone(),
+        decimals: asset.decimals.into(),
+        home: register.ledgers()[asset.home.index()].name.clone(),
+    }));
+}
+
+/// Recalls the checks that the intake has made, so that a step repeats none. Every delivery of a
+/// step comes from the pool, so its id determines its messages.
+struct PoolVerifier<'a> {
+    ledger: &'a AgentLedger,
+    proven: HashMap<Digest, ProvenDelivery>,
+}
+
+impl Verifier for PoolVerifier<'_> {
+    fn verify_certificate(
+        &mut self,
+        certificate: &Certificate,
+        committee: &Committee,
+    ) -> Result<VerifiedCertificate, VerifyError> {
+        self.ledger.certificates().verify(certificate, committee)
+    }
+
+    fn verify_delivery(&mut self, delivery: &Delivery) -> Result<ProvenDelivery, VerifyError> {
+        let id = delivery.id();
+        let known =
+            self.proven.remove(&id).or_else(|| self.ledger.with_pool(|pool| pool.proven(&id)));
+        let proven = known.map_or_else(|| delivery.clone().prove(), Ok)?;
+        self.proven.insert(id, proven.clone());
+        Ok(proven)
+    }
+}

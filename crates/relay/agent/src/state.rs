@@ -1,0 +1,227 @@
+//! The agent's state machine. Its state is a function of the steps' inputs and results, and no more.
+//!
+//! Step n stores its own input, and everything that step n - 1 produced: that step's result, header
+//! and full pages, and the reports to the application. The connector keeps the last result. So the
+//! store always replays to the header of its last step, and no step has two different headers.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use tidewater_connector::api::{CommitRequest, StepResult};
+use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, Verifier};
+use tidewater_protocol::{
+    Digest, Encode, Frontier, Header, Lane, MessageId, Submission, canonical,
+};
+
+use crate::effects::{self, NoEvent};
+use crate::outbox::Outbox;
+use crate::records::{Log, Records};
+use crate::retention::Retention;
+use crate::sends::{SendQueues, Takes};
+use crate::{AgentError, Config};
+
+/// A snapshot is stored after this many steps, or after [`SNAPSHOT_BYTES`] of their records. That
+/// bounds both the time of a replay and the size of an idle ledger's store.
+const SNAPSHOT_STEPS: u64 = 512;
+const SNAPSHOT_BYTES: usize = 32 << 20;
+
+/// Everything that the agent decides about a step.
+#[derive(Clone, Debug, Default)]
+pub struct StepInput {
+    /// The digest of the previous header.
+    pub parent: Digest,
+    pub time_ms: u64,
+    /// Whether this is a session's first step, which is a checkpoint even if no lane has moved.
+    pub is_first: bool,
+    pub checkpoint_requested: bool,
+    pub submissions: Vec<Submission>,
+    pub takes: Takes,
+}
+
+canonical!(struct StepInput { parent, time_ms, is_first, checkpoint_requested, submissions, takes });
+
+type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, Retention);
+
+/// The state after some step. The step's number is the height of the host's header.
+pub struct State {
+    pub host: Host,
+    pub queues: SendQueues,
+    /// The outbound lanes, by destination.
+    pub outboxes: Vec<Outbox>,
+    retention: Retention,
+    /// The records and reports that the last step left for the next one.
+    next: CommitRequest,
+    /// The last step's encoded result.
+    result: Bytes,
+    /// The number of steps since the snapshot, and the size of their records.
+    since_snapshot: (u64, usize),
+}
+
+impl State {
+    /// Replays the store, whose `last` step is known. Returns the replayed headers too.
+    pub async fn load(
+        config: Arc<HostConfig>,
+        records: &Records,
+        last: StepResult,
+        verifier: &mut impl Verifier,
+    ) -> Result<(Self, VecDeque<Header>), AgentError> {
+        let (host, queues, outboxes, retention) =
+            match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
+                None => {
+                    (Host::new(config), SendQueues::default(), Vec::new(), Retention::default())
+                }
+                Some((step, (host, queues, outboxes, retention))) => {
+                    let invalid = |error| Log::Snapshots.error(step, format!("has an {error}"));
+                    (Host::restore(config, host).map_err(invalid)?, queues, outboxes, retention)
+                }
+            };
+        let (next, result, since_snapshot) = Default::default();
+        let mut state = Self { host, queues, outboxes, retention, next, result, since_snapshot };
+        state.open_new_lanes();
+        let mut headers = VecDeque::from([state.host.header().clone()]);
+        let mut replay = |state: &mut Self, input: StepInput, result| {
+            let (_, planned) =
+                effects::plan(&state.host, input.time_ms, &input.submissions, verifier);
+            state.execute(&input, &planned, result, records, verifier)?;
+            headers.push_back(state.host.header().clone());
+            Ok::<_, AgentError>(())
+        };
+
+        let (mut step, mut unexecuted) = (state.step() + 1, None);
+        loop {
+            let steps = records.load::<(Bytes, StepInput)>(Log::Steps, step, 64).await?;
+            if steps.is_empty() {
+                break;
+            }
+            for (position, (previous, input)) in steps {
+                if position != step {
+                    return Err(Log::Steps.error(step, "is missing"));
+                }
+                if let Some(unexecuted) = unexecuted.take() {
+                    let previous = StepResult::decode(previous);
+                    let previous = previous.map_err(|it| Log::Steps.error(step, it.to_string()))?;
+                    replay(&mut state, unexecuted, previous)?;
+                }
+                if input.parent != state.host.header().digest() {
+                    return Err(Log::Steps.error(step, "belongs to another history"));
+                }
+                (step, unexecuted) = (step + 1, Some(input));
+            }
+        }
+        match unexecuted {
+            Some(input) if step - 1 == last.step => replay(&mut state, input, last)?,
+            None if (step, last.step) == (1, 0) => {}
+            _ => {
+                let problem = format!("is its last, but its records end at step {}", step - 1);
+                return Err(AgentError::BadResult { step: last.step, problem });
+            }
+        }
+        Ok((state, headers))
+    }
+
+    /// The number of the last step.
+    pub fn step(&self) -> u64 {
+        self.host.header().height.0
+    }
+
+    /// Whether the application has yet to be told something that the last step found out.
+    pub fn has_reports(&self) -> bool {
+        let CommitRequest { numbered, returned, refused, .. } = &self.next;
+        !(numbered.is_empty() && returned.is_empty() && refused.is_empty())
+    }
+
+    /// Returns the request for the next step, without its lease and its effects.
+    pub fn request(
+        &mut self,
+        input: &StepInput,
+        records: &Records,
+        config: &Config,
+    ) -> CommitRequest {
+        let (step, takes) = (self.step() + 1, input.takes.to_request());
+        let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
+        if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
+            request.releases = self.retention.release(&self.host, config);
+            let snapshot = (self.host.snapshot(), &self.queues, &self.outboxes, &self.retention);
+            request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
+            request.deletions = vec![Log::Snapshots.before(step - 1), Log::Steps.before(step)];
+            (self.since_snapshot, self.result) = Default::default();
+        }
+        request.records.push(records.encode(Log::Steps, step, &(&self.result, input)));
+        request
+    }
+
+    /// Executes the next step, which the connector has committed with this `result`.
+    pub fn execute(
+        &mut self,
+        input: &StepInput,
+        planned: &[Option<MessageId>],
+        result: StepResult,
+        records: &Records,
+        verifier: &mut impl Verifier,
+    ) -> Result<Vec<Event<NoEvent>>, AgentError> {
+        let step = self.step() + 1;
+        self.check(step, input, planned.len(), &result)
+            .map_err(|problem| AgentError::BadResult { step, problem })?;
+        (self.next, self.result) = (CommitRequest::default(), result.encode_to_vec().into());
+        let ids = Vec::from_iter(input.submissions.iter().map(Submission::id));
+        let contents = (input.parent, input.time_ms, ids, Digest::of(&self.result));
+        let digest = Digest::tagged("tidewater/agent-block/1", &contents.to_bytes());
+
+        self.queues.enqueue(&self.host, result.sends, &mut self.next);
+        let register = self.host.register().clone();
+        let mut block = self.host.begin_block(input.time_ms);
+        effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
+        self.queues.send(&mut block, &register, &mut self.next);
+        if input.is_first {
+            block.mark_dirty();
+        }
+        let BlockOutput { header, events, sent, .. } =
+            block.finish(digest, input.checkpoint_requested);
+
+        self.open_new_lanes();
+        for batch in &sent {
+            let outbox = &mut self.outboxes[batch.lane().destination.index()];
+            self.next.records.extend(outbox.append(batch, records));
+        }
+        // The headers of an idle ledger's heartbeats are not stored.
+        if !events.is_empty() || !sent.is_empty() {
+            self.next.records.push(records.encode(Log::Headers, step, &header));
+        }
+        let delivered = input.submissions.iter().map(|submission| match submission {
+            Submission::Delivery(delivery) => delivery.batch.messages.packed().len(),
+            _ => 0,
+        });
+        self.since_snapshot.0 += 1;
+        self.since_snapshot.1 += self.result.len() + delivered.sum::<usize>();
+        Ok(events)
+    }
+
+    /// Checks a result against its request. The error completes a sentence.
+    fn check(
+        &self,
+        step: u64,
+        input: &StepInput,
+        effects: usize,
+        result: &StepResult,
+    ) -> Result<(), String> {
+        if result.step != step {
+            return Err(format!("has the number {}", result.step));
+        }
+        let indices = result.refusals.iter().map(|it| it.index as usize).chain([effects]);
+        if !indices.is_sorted_by(|a, b| a < b) {
+            return Err(format!(
+                "has refusals that are not ascending indices of its {effects} effects"
+            ));
+        }
+        self.queues.check(&input.takes, &result.sends)
+    }
+
+    fn open_new_lanes(&mut self) {
+        let source = self.host.config().ledger;
+        let new = self.host.register().ledger_ids().skip(self.outboxes.len());
+        let lanes = new.map(|destination| Lane { source, destination });
+        self.outboxes.extend(lanes.map(|lane| Outbox::new(lane, Frontier::new())));
+    }
+}
