@@ -132,8 +132,13 @@ begin
     from unnest(logs, positions, blobs) with ordinality r (log, position, data, place)
     order by log, position, place desc
     on conflict (log, position) do update set data = excluded.data, stored_at = excluded.stored_at;
+    -- A deletion starts where the last one ended, so that it does not read dead rows again.
+    select last.deleted || coalesce(jsonb_object_agg(log, 0), '{}') into last.deleted
+    from unnest(logs, positions) r (log, position) where position < (last.deleted ->> log::text)::bigint;
     for prefix in select * from jsonb_to_recordset(request -> 'deletions') d (log integer, before bigint) loop
-        delete from tidewater_private.records where log = prefix.log and position < prefix.before;
+        delete from tidewater_private.records
+        where log = prefix.log and position >= coalesce((last.deleted ->> prefix.log::text)::bigint, 0) and position < prefix.before;
+        last.deleted := last.deleted || jsonb_build_object(prefix.log, prefix.before);
     end loop;
     last.released := last.released || (request -> 'releases');
     return last;

@@ -2,15 +2,15 @@
 
 use std::{
     collections::BTreeSet,
-    fs,
     process::{Command, Stdio},
 };
 
 use tidewater_connector::api::{CommitRequest, ConnectorError, StepResult};
 use tidewater_postgres::{Database, LocalServer, Login, RunningServer, ServerPrograms};
 
+use crate::standby::{self, promote};
 use crate::fixture::{
-    Agent, Ledger, applying, free_address, pay, references, run, taking, transfer, try_run,
+    Agent, Ledger, applying, pay, references, run, taking, transfer, try_run,
     wait_until,
 };
 
@@ -18,38 +18,16 @@ use crate::fixture::{
 /// gets both hosts, the standby first.
 async fn add_standby(ledger: &mut Ledger) -> (LocalServer, RunningServer) {
     ledger.process.take().unwrap().stop();
-    let (from, to) = (ledger.directory.path(), ledger.directory.path().join("standby"));
-    fs::create_dir(&to).unwrap();
-    assert!(
-        Command::new("cp").arg("-a").arg(from.join("data")).arg(&to).status().unwrap().success()
-    );
-    let mut settings: serde_json::Value =
-        serde_json::from_slice(&fs::read(from.join("server.json")).unwrap()).unwrap();
-    let (primary, address) = (settings["address"].take(), free_address());
-    settings["address"] = address.to_string().into();
-    fs::write(to.join("server.json"), settings.to_string()).unwrap();
-    fs::write(to.join("data/standby.signal"), "").unwrap();
-    ServerPrograms::find().unwrap().give(&to.join("data/standby.signal")).unwrap();
-    let follow = format!("primary_conninfo = '{}'", ledger.server.url(Login::Superuser));
-    fs::write(to.join("data/postgresql.auto.conf"), follow).unwrap();
-    fs::write(from.join("data/postgresql.auto.conf"), "synchronous_standby_names = '*'").unwrap();
-
+    let standby = standby::create(&ledger.server, &ledger.directory.path().join("standby"));
     ledger.process = Some(ledger.server.start().unwrap());
     let superuser = ledger.connect(Login::Superuser).await;
-    let standby = LocalServer::open(&to).unwrap();
     let process = standby.start().unwrap();
     wait_until(&superuser, "select bool_or(sync_state = 'sync') from pg_stat_replication").await;
-    let primary = primary.as_str().unwrap();
-    let both = ledger.server.url(Login::Agent).replace(primary, &format!("{address},{primary}"));
+    let both = standby::url_of_both(&standby, &ledger.server, Login::Agent);
     ledger.agent = Agent::new(Database::new(&both).unwrap());
     ledger.agent.open().await.unwrap();
     ledger.app = ledger.connect(Login::App).await;
     (standby, process)
-}
-
-fn promote(standby: &LocalServer) {
-    let mut pg_ctl = ServerPrograms::find().unwrap().command("pg_ctl", &standby.data_directory());
-    assert!(pg_ctl.args(["promote", "--silent", "--timeout=120"]).status().unwrap().success());
 }
 
 /// Pays from four connections while the agent takes and credits, and calls `fail_over` in the middle.

@@ -1,7 +1,6 @@
 //! A server with the example ledger, and a driver that makes the agent's calls.
 
 use std::{
-    net::{SocketAddr, TcpListener},
     time::{Duration, Instant},
 };
 
@@ -14,6 +13,8 @@ use tidewater_postgres::{
     Database, LocalServer, Login, PostgresConnector, RunningServer,
     tokio_postgres::{Client, SimpleQueryMessage},
 };
+
+use crate::standby::free_address;
 
 /// The ledger `london`, in which `alice` and `bob` each have 1,000 EUR.
 pub struct Ledger {
@@ -54,13 +55,6 @@ impl Ledger {
         run(&self.app, &format!("select round(balance, 2) from ledger.balances where {filter}"))
             .await
     }
-}
-
-/// Returns an unused address. Each call uses another loopback address, so that no other test and no
-/// outgoing connection takes the port while its server is down.
-pub fn free_address() -> SocketAddr {
-    let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-    TcpListener::bind(SocketAddr::from(([127, a, b, c], 0))).unwrap().local_addr().unwrap()
 }
 
 /// A connector, with the lease and the step that an agent would remember.

@@ -3,6 +3,7 @@
 use std::process::Stdio;
 
 use serde_json::{Value, json};
+use tidewater_connector::api::{CommitRequest, LogPrefix, Record};
 use tidewater_postgres::{Login, ServerPrograms, tokio_postgres::Client};
 
 use crate::fixture::{
@@ -107,10 +108,15 @@ async fn pages_read_by_step(agent: &Client, lease: u64, step: u64) -> u64 {
         "effects": [], "returned": [], "releases": {},
         "takes": [{ "destination": "paris", "max_sends": 100, "max_bytes": 1000 }],
     });
-    let sql = format!(
-        "explain (analyze, buffers, format json) select tidewater_private.poll({lease}),
+    let calls = format!(
+        "tidewater_private.poll({lease}),
          tidewater_private.commit({lease}, {step}, '{request}', '{{}}', '{{}}', '{{}}')"
     );
+    pages_read(agent, &calls).await
+}
+
+async fn pages_read(agent: &Client, calls: &str) -> u64 {
+    let sql = format!("explain (analyze, buffers, format json) select {calls}");
     let plan: Value = serde_json::from_str(&run(agent, &sql).await).unwrap();
     plan[0]["Plan"]["Shared Hit Blocks"].as_u64().unwrap()
 }
@@ -146,4 +152,21 @@ async fn dead_rows_and_uncommitted_rows_add_no_work_to_a_step() {
     assert!(later_full < 2 * full, "{full} pages became {later_full}");
     assert!(later_idle < idle + 30, "{idle} pages became {later_idle}");
     assert_eq!(run(&ledger.owner, "select count(*) from tidewater_private.queue").await, "0");
+}
+
+#[tokio::test]
+async fn a_long_reader_adds_no_work_to_the_deletion_of_records() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, "begin isolation level repeatable read; select from tidewater.sends").await;
+    let record = |position| Record { log: 0, position, data: vec![0; 200].into() };
+    let deletions = vec![LogPrefix { log: 0, before: 30_000 }];
+    let records = (0..30_000).map(record).collect();
+    ledger.agent.step(CommitRequest { records, deletions, ..Default::default() }).await;
+
+    let (agent, lease) = (ledger.connect(Login::Agent).await, ledger.agent.lease);
+    let request = json!({ "releases": {}, "deletions": [{ "log": 0, "before": 30_001 }] });
+    let step = |step| format!("tidewater_private.commit({lease}, {step}, '{request}', '{{}}', '{{}}', '{{}}')");
+    run(&agent, &format!("select {}", step(3))).await;
+    let pages = pages_read(&agent, &step(4)).await;
+    assert!(pages < 100, "{pages} pages");
 }

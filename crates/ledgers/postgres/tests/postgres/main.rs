@@ -7,3 +7,4 @@ mod hostile_application;
 mod operations;
 mod receiving;
 mod sending;
+mod standby;
