@@ -8,11 +8,10 @@ use std::{
 use tidewater_connector::api::{CommitRequest, ConnectorError, StepResult};
 use tidewater_postgres::{Database, LocalServer, Login, RunningServer, ServerPrograms};
 
-use crate::standby::{self, promote};
 use crate::fixture::{
-    Agent, Ledger, applying, pay, references, run, taking, transfer, try_run,
-    wait_until,
+    Agent, Ledger, applying, pay, references, run, taking, transfer, try_run, wait_until,
 };
+use crate::standby::{self, promote};
 
 /// Copies the stopped primary, and restarts it with the copy as its synchronous standby. The agent
 /// gets both hosts, the standby first.

@@ -1,8 +1,6 @@
 //! A server with the example ledger, and a driver that makes the agent's calls.
 
-use std::{
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tidewater_connector::api::{

@@ -165,7 +165,9 @@ async fn a_long_reader_adds_no_work_to_the_deletion_of_records() {
 
     let (agent, lease) = (ledger.connect(Login::Agent).await, ledger.agent.lease);
     let request = json!({ "releases": {}, "deletions": [{ "log": 0, "before": 30_001 }] });
-    let step = |step| format!("tidewater_private.commit({lease}, {step}, '{request}', '{{}}', '{{}}', '{{}}')");
+    let step = |step| {
+        format!("tidewater_private.commit({lease}, {step}, '{request}', '{{}}', '{{}}', '{{}}')")
+    };
     run(&agent, &format!("select {}", step(3))).await;
     let pages = pages_read(&agent, &step(4)).await;
     assert!(pages < 100, "{pages} pages");
