@@ -30,7 +30,7 @@ For the same reason each step inserts its own row and deletes its predecessor's 
 The ranges are over periods of 10 s. A step of 17 payments spends 1.9 ms in SQL: 0.65 on the credits, 0.5 on five lanes' queues, 0.4 on numbers and outcomes, and 0.2 on the lease and the records.
 One connection does all of that, which sets the ceiling. `ledger.pay` takes 0.17 ms.
 
-**Bloat.** With default autovacuum the queue stayed at 19 MB. Under the long reader it grew by 0.4 MB a second, and the step's time did not change.
+**Bloat.** With default autovacuum the queue had 19 MB after 130 s and two vacuums. Under the long reader it grew by 0.4 MB a second, and the step's time did not change.
 History costs about 470 bytes for a payment out and one in, besides the agent's records and the owner's books, until it is pruned.
 
 ## One message's failure

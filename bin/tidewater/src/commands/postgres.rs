@@ -30,10 +30,10 @@ enum Subcommand {
         #[arg(long)]
         example_ledger: bool,
 
-        /// Forbid DDL statements to the applications' roles, since some can lock any table that
-        /// they name. This needs a superuser
+        /// Forbid DDL statements to the applications' roles, and advisory locks to all but the
+        /// owner, since either can block the whole database. This needs a superuser
         #[arg(long)]
-        forbid_app_ddl: bool,
+        confine_apps: bool,
 
         /// The start of the three roles' names. Each ledger on one server needs its own
         #[arg(long, value_name = "PREFIX", default_value = DEFAULT_ROLE_PREFIX)]
@@ -89,10 +89,10 @@ impl DatabaseArgs {
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     block_on(async {
         match args.subcommand {
-            Subcommand::Install { database, example_ledger, forbid_app_ddl, role_prefix } => {
+            Subcommand::Install { database, example_ledger, confine_apps, role_prefix } => {
                 let database = database.parse()?;
                 let options =
-                    InstallOptions { role_prefix: &role_prefix, example_ledger, forbid_app_ddl };
+                    InstallOptions { role_prefix: &role_prefix, example_ledger, confine_apps };
                 let found = tidewater_postgres::install(&database, options).await?;
                 let verb = if found == SCHEMA_VERSION { "Found" } else { "Installed" };
                 out.result(

@@ -185,7 +185,7 @@ impl LocalServer {
             .await?;
         let options = InstallOptions { example_ledger: true, ..Default::default() };
         install(&self.database(Login::Owner)?, options).await?;
-        let options = InstallOptions { forbid_app_ddl: true, ..Default::default() };
+        let options = InstallOptions { confine_apps: true, ..Default::default() };
         let as_superuser = Database::new(&self.url_of(Login::Superuser, "ledger"))?;
         install(&as_superuser, options).await.map(drop)
     }

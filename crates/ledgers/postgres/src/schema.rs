@@ -29,13 +29,13 @@ pub struct InstallOptions<'a> {
     pub role_prefix: &'a str,
     /// Whether to create the example double-entry ledger too.
     pub example_ledger: bool,
-    /// Whether to forbid DDL statements to the applications' roles. It needs a superuser.
-    pub forbid_app_ddl: bool,
+    /// Whether to forbid DDL statements and advisory locks to applications. It needs a superuser.
+    pub confine_apps: bool,
 }
 
 impl Default for InstallOptions<'_> {
     fn default() -> Self {
-        Self { role_prefix: DEFAULT_ROLE_PREFIX, example_ledger: false, forbid_app_ddl: false }
+        Self { role_prefix: DEFAULT_ROLE_PREFIX, example_ledger: false, confine_apps: false }
     }
 }
 
@@ -74,8 +74,8 @@ pub async fn install(database: &Database, options: InstallOptions<'_>) -> Result
         transaction.batch_execute(include_str!("../sql/example_ledger.sql")).await?;
     }
     transaction.batch_execute(include_str!("../sql/roles.sql")).await?;
-    if options.forbid_app_ddl {
-        transaction.batch_execute(include_str!("../sql/forbid_app_ddl.sql")).await?;
+    if options.confine_apps {
+        transaction.batch_execute(include_str!("../sql/confine_apps.sql")).await?;
     }
     transaction.commit().await?;
     Ok(found)

@@ -28,6 +28,8 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         "select; lock tidewater.outcomes",
         "select from ledger.accounts for update",
         "set role tidewater_agent",
+        "select pg_advisory_lock(1)",
+        "select pg_try_advisory_xact_lock_shared(1, 2)",
         "create temp table sends (id int)",
         "create rule r as on insert to tidewater_private.queue do nothing",
         "create rule r as on insert to pg_class do nothing",
@@ -74,7 +76,7 @@ async fn concurrent_payments_cannot_overdraw_an_account_at_any_isolation_level()
 }
 
 #[tokio::test]
-async fn row_locks_open_transactions_a_deaf_listener_and_pg_dump_hold_up_no_step() {
+async fn row_locks_open_transactions_and_pg_dump_hold_up_no_step() {
     let mut ledger = Ledger::start().await;
     run(
         &ledger.owner,
