@@ -171,11 +171,20 @@ class Reader:
         return self.message_proof()
 
     def committee(self):
-        return self.many(lambda: Member(self.take(48), self.hash(), self.take(96), self.hash()))
+        """The members. No play has a join, so a committee that adds to the register is an error."""
+        members = self.many(lambda: Member(self.take(48), self.hash(), self.take(96), self.hash()))
+        self.empty_lists(2, "a ledger or an asset that nobody added")
+        return members
+
+    def empty_lists(self, count, complaint):
+        if any(self.take(4 * count)):
+            raise ValueError(complaint)
 
     def addresses(self):
         """Each member's number, and where it listens."""
-        return self.many(lambda: (self.u16(), self.blob()))
+        validators = self.many(lambda: (self.u16(), self.blob()))
+        self.empty_lists(1, "the addresses of a ledger that nobody added")
+        return validators
 
     def committee_change(self):
         proposal = self.u64(), self.hash(), self.committee(), self.addresses()
@@ -191,6 +200,7 @@ class Reader:
         return RecoveryProof(self.recovery(), self.finality())
 
     def chain(self):
+        self.empty_lists(1, "an admission for a ledger of genesis")
         return Chain(self.maybe(self.recovery_proof), self.many(self.handover))
 
     def rotation_reply(self):
@@ -407,7 +417,11 @@ def delivery_id(certificate, e):
 
 
 def committee_bytes(committee):
-    return listed(m.key + m.batch_key + m.possession + m.identity for m in committee)
+    return listed(m.key + m.batch_key + m.possession + m.identity for m in committee) + listed([]) + listed([])
+
+
+def addresses_bytes(addresses):
+    return listed(pack(">H", number) + blob(endpoint) for number, endpoint in addresses) + listed([])
 
 
 def same_height_submission(first, second, committee):

@@ -4,7 +4,7 @@ import tomllib
 from collections import namedtuple
 from struct import pack
 
-from .formats import Member, listed, tagged
+from .formats import Member, committee_bytes, listed, tagged
 
 Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee limits")
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
@@ -38,7 +38,7 @@ def load(path):
         ledgers.append(Ledger(keys, [*map(unhex, ledger["governors"])], ledger["governor_quorum"], ledger["accounts"]))
     rules = file["parameters"]
     minimum = rules.get("min_committee", (len(committee) - 1) // 3 * 3 + 1)
-    named = listed(m.key + m.batch_key + m.possession + m.identity for m in committee)
+    named = committee_bytes(committee)
     named += listed(ledger_info(*pair, rules) for pair in zip(ledgers, file["ledgers"]))
     named += listed(text(it["name"]) + pack(">HB", it["home"], it["decimals"]) for it in file["assets"])
     named += pack(">HQQ", minimum, rules["handover_deadline_ms"], rules["recovery_delay_ms"])

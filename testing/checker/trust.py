@@ -14,13 +14,12 @@ from .formats import (
     Certificate,
     Finality,
     Vote,
-    blob,
+    addresses_bytes,
     bodies,
     checkpoint_bytes,
     checkpoint_of,
     committee_bytes,
     digest,
-    listed,
     tagged,
 )
 
@@ -122,7 +121,7 @@ def check_finality(finality, genesis):
 
 @cache
 def committee_digest(committee):
-    return tagged("committee", committee_bytes(committee))
+    return tagged("committee", committee_bytes(committee), version="/2")
 
 
 point = cache(G1Element.from_bytes)
@@ -183,8 +182,8 @@ def check_recovery(proof, source, genesis):
     require(order.source == source and order.era > 0, "no recovery of this source")
     require((header.ledger, header.era, header.epoch, header.committee) == term, "a header of another term")
     check_finality(proof.finality, genesis)
-    addresses = listed(pack(">H", number) + blob(endpoint) for number, endpoint in order.addresses)
-    signed = tagged("recovery", genesis.network + pack(">HQQ32s", *term) + addresses)
+    addresses = addresses_bytes(order.addresses)
+    signed = tagged("recovery", genesis.network + pack(">HQQ32s", *term) + addresses, version="/2")
     check_approvals(order.approvals, ledger.governors, max(2, ledger.governor_quorum), signed)
     require(len(order.committee) >= genesis.min_committee, "the recovery's committee is too small")
     check_committee(order.committee)

@@ -23,8 +23,9 @@ from tidewater import (
     encode,
 )
 from tidewater.checkpoint import Certificate
+from tidewater.committee_change import ApprovedProposal, CommitteeChange
 from tidewater.delivery import Delivery
-from tidewater.governance import ApprovedProposal, CommitteeChange, LimitOrder
+from tidewater.governance import LimitOrder
 from tidewater.handover import Handover, RecoveryProof
 from tidewater.light_client import Adoption
 from tidewater.tree import RangeProof, TreeHead, verify_consistency

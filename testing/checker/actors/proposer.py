@@ -11,7 +11,7 @@ from blspy import PopSchemeMPL
 
 from .. import forgery, genesis
 from ..api import Link
-from ..formats import blob, committee_bytes, listed, optional, tagged
+from ..formats import addresses_bytes, blob, committee_bytes, optional, tagged
 from ..trust import committee_digest, quorum
 
 
@@ -20,9 +20,9 @@ def approved_proposal(network, keys, shift, expires_ms):
     sitting = network.committee
     members = sitting[shift:] + sitting[:shift]
     peers = [network.peers[genesis.name_of(network, member)] for member in members]
-    addresses = listed(pack(">H", int(peer.name.split("/")[1])) + blob(peer.address.encode()) for peer in peers)
+    addresses = addresses_bytes((int(peer.name.split("/")[1]), peer.address.encode()) for peer in peers)
     start, expiry = pack(">Q", 0) + committee_digest(sitting), pack(">Q", expires_ms)
-    digest = tagged("proposal", network.network + start + committee_digest(members) + addresses)
+    digest = tagged("proposal", network.network + start + committee_digest(members) + addresses, version="/2")
     signature = PopSchemeMPL.aggregate([PopSchemeMPL.sign(key, tagged("approval", digest + expiry)) for key in keys])
     approvals = blob(forgery.bitmap(len(keys), len(sitting))) + bytes(signature)
     return digest, start + committee_bytes(members) + addresses + expiry + approvals

@@ -8,9 +8,10 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .checkpoint import Certificate, Checkpoint, Vote
+from .committee_change import verify_admission
 from .encoding import U16, U64, Digest
 from .genesis import Committee, Genesis, faulty
-from .handover import EMPTY, Chain, EpochState
+from .handover import Chain, EpochState
 from .header import SignedHeader
 from .tree import Consistency, TreeHead, verify_consistency
 from .verify_error import VerifyError, require
@@ -130,9 +131,9 @@ class _Accusation:
     def _verify_conflict(self, genesis: Genesis) -> None:
         a, b = self.first.checkpoint, self.second.checkpoint
         genesis.verify_network(a.network)
-        genesis.verify_lane_count(
-            a.outbound, a.applied, a.adopted, b.outbound, b.applied, b.adopted
-        )
+        genesis.ledger(a.source)
+        for it in (a, b):
+            genesis.verify_plausible_lane_count(a.source, it.outbound, it.applied, it.adopted)
         require((a.network, a.source) == (b.network, b.source), "NoClash", "two sources")
         require(a.era == b.era, "NoClash", "two eras")
         require(self.conflict.holds(a, b), "NoClash", type(self.conflict).__name__)
@@ -153,6 +154,7 @@ class _Accusation:
 
         signed = [it for it in both if not isinstance(it, SignedHeader)]
         signers = tuple(sorted(set.intersection(*(it.verify(committee) for it in signed))))
+        genesis.verify_lane_count(committee, *(it.checkpoint.outbound for it in signed))
         for signed_header in both:
             if isinstance(signed_header, SignedHeader):
                 signed_header.verify(genesis)
@@ -187,9 +189,11 @@ class OfflineEvidence(_Accusation):
     chain: Chain
 
     def verify(self, genesis: Genesis) -> VerifiedEvidence:
+        admission, source = self.chain.admission, self.first.checkpoint.source
+        genesis = genesis.at(verify_admission(admission, genesis, source))
         self._verify_conflict(genesis)
         if (subject := self.subject) is None:
-            require(self.chain == EMPTY, "Malformed", "replicas have no handovers")
+            require(self.chain == Chain(admission), "Malformed", "replicas have no handovers")
             return self._find_offenders(genesis, None)
         epoch_state = EpochState.from_chain(genesis, subject.source, self.chain)
         require(epoch_state.era == subject.era, "Malformed", f"a chain of era {epoch_state.era}")

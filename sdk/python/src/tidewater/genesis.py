@@ -6,13 +6,15 @@ can deceive you.
 
 import re
 from collections.abc import Sized
+from copy import copy
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 from . import bls
 from .bls import BlsCompact, BlsKey
-from .ed25519 import Approvals, EdKey, approvers, is_valid
-from .encoding import U8, U16, U32, U64, AtMost, Digest, encode, tagged
+from .ed25519 import EdKey, is_valid
+from .encoding import U16, U64, AtMost, Digest, encode, tagged
+from .register import AssetInfo, Entries, LedgerInfo
 from .verify_error import require
 
 
@@ -22,7 +24,12 @@ class Address:
     endpoint: str
 
 
-Addresses = Annotated[tuple[Address, ...], AtMost(1024)]
+@dataclass(frozen=True)
+class Addresses:
+    """Where a committee's members listen, and the replicas of each ledger that it has added."""
+
+    validators: Annotated[tuple[Address, ...], AtMost(1024)]
+    replicas: Annotated[tuple[Annotated[tuple[str, ...], AtMost()], ...], AtMost(1024)]
 
 
 def faulty(signers: int) -> int:
@@ -47,23 +54,29 @@ class ValidatorInfo:
 @dataclass(frozen=True)
 class Committee:
     members: Annotated[tuple[ValidatorInfo, ...], AtMost(1024)]
+    added: Entries
+    """The register's entries after those of genesis."""
 
     def __post_init__(self) -> None:
         keys = {bls.unsigned(member.key) for member in self.members}
         batch_keys = {member.batch_key for member in self.members}
         is_distinct = len(self) == len(keys) == len(batch_keys)
         require(len(self) > 0 and is_distinct, "Malformed", "no member, or one twice")
+        require(len(encode(self.added)) <= 65_536, "Malformed", "too many added entries")
 
     def __len__(self) -> int:
         return len(self.members)
 
     def digest(self) -> bytes:
-        return tagged("tidewater/committee/1", encode(self))
+        return tagged("tidewater/committee/2", encode(self))
 
     def verify_addresses(self, addresses: Addresses) -> None:
-        printable = all(re.fullmatch("[ -~]{0,255}", address.endpoint) for address in addresses)
-        numbers = {address.number for address in addresses}
-        fits = len(addresses) == len(numbers) == len(self)
+        endpoints = [address.endpoint for address in addresses.validators]
+        endpoints += [endpoint for ledger in addresses.replicas for endpoint in ledger]
+        printable = all(re.fullmatch("[ -~]{0,255}", endpoint) for endpoint in endpoints)
+        numbers = {address.number for address in addresses.validators}
+        fits = len(addresses.validators) == len(numbers) == len(self)
+        fits &= [*map(len, addresses.replicas)] == [len(it.replicas) for it in self.added.ledgers]
         require(printable and fits, "BadAddresses", addresses)
 
     def verify_possession(self) -> None:
@@ -91,39 +104,34 @@ class Committee:
 
 
 @dataclass(frozen=True)
-class LedgerInfo:
-    name: str
-    kind: U8
-    replicas: Annotated[tuple[EdKey, ...], AtMost()]
-    governors: Annotated[tuple[EdKey, ...], AtMost()]
-    governor_quorum: U16
-    max_clock_skew_ms: U64
-    max_payload: U32
-
-    def __post_init__(self) -> None:
-        require(self.kind < 2, "Malformed", f"a ledger of kind {self.kind}")
-
-    def verify_governed(self, approvals: Approvals, digest: bytes) -> None:
-        approvers(approvals, max(2, self.governor_quorum), self.governors, digest)
-
-
-@dataclass(frozen=True)
-class AssetInfo:
-    name: str
-    home: U16
-    decimals: U8
-
-
-@dataclass(frozen=True)
 class Genesis:
     network: Digest
     committee: Committee
     addresses: Addresses
-    ledgers: Annotated[tuple[LedgerInfo, ...], AtMost(1024)]
-    assets: Annotated[tuple[AssetInfo, ...], AtMost(1024)]
+    register: Entries
     min_committee: U16
     handover_deadline_ms: U64
     recovery_delay_ms: U64
+
+    _added: ClassVar[Entries] = Entries()
+
+    def at(self, committee: Committee) -> "Genesis":
+        """A copy that also knows the ledgers and assets of `committee`, which you must trust."""
+        later = copy(self)
+        object.__setattr__(later, "_added", committee.added)
+        return later
+
+    @property
+    def entries(self) -> Entries:
+        return self.register + self._added
+
+    @property
+    def ledgers(self) -> tuple[LedgerInfo, ...]:
+        return self.entries.ledgers
+
+    @property
+    def assets(self) -> tuple[AssetInfo, ...]:
+        return self.entries.assets
 
     def ledger(self, ledger: int) -> LedgerInfo:
         require(ledger < len(self.ledgers), "UnknownLedger", ledger)
@@ -132,14 +140,23 @@ class Genesis:
     def verify_network(self, network: bytes) -> None:
         require(network == self.network, "WrongNetwork", network.hex())
 
-    def verify_lane_count(self, *lists: Sized) -> None:
-        """Each list of a header or a checkpoint has one entry for each ledger."""
+    def verify_lane_count(self, committee: Committee, *lists: Sized) -> None:
+        """Each list of a header or a checkpoint has one entry for each ledger of its epoch."""
+        expected = len(self.register.ledgers) + len(committee.added.ledgers)
         for entries in lists:
-            require(len(entries) == len(self.ledgers), "LaneCount", len(entries))
+            require(len(entries) == expected, "LaneCount", len(entries))
+
+    def verify_plausible_lane_count(self, source: int, *lists: Sized) -> None:
+        """For lists whose epoch's register is not known, and may be a later one."""
+        expected = max(len(lists[0]), len(self.register.ledgers), source + 1)
+        for entries in lists:
+            require(len(entries) == expected, "LaneCount", len(entries))
 
     def name_of(self, member: ValidatorInfo) -> str:
         """A founder's name, or else the start of the key. No later committee can choose it."""
-        for founder, address in zip(self.committee.members, self.addresses, strict=False):
+        for founder, address in zip(
+            self.committee.members, self.addresses.validators, strict=False
+        ):
             if founder.key == member.key:
                 return f"validator/{address.number}"
         return f"key/{member.key.hex()[:16]}"

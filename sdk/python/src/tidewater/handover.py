@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from typing import Annotated
 
 from .checkpoint import Aggregate, Certificate, Checkpoint
+from .committee_change import Admission, verify_admission, verify_eligible
 from .ed25519 import Approvals
 from .encoding import U16, U64, U64_MAX, AtMost, encode, tagged
 from .genesis import Addresses, Committee, Genesis
@@ -27,11 +28,18 @@ class Recovery:
 
     def verify(self, genesis: Genesis) -> None:
         self.verify_order(genesis)
+        self.verify_committee(genesis)
+
+    def verify_committee(self, genesis: Genesis) -> None:
+        recovered = genesis.at(self.committee)
+        recovered.entries.verify_agrees(genesis.entries)
+        recovered.entries.verify_sound()
+        recovered.ledger(self.source)
         self.committee.verify_possession()
 
     def verify_order(self, genesis: Genesis) -> None:
         digest = tagged(
-            "tidewater/recovery/1",
+            "tidewater/recovery/2",
             genesis.network,
             encode(self.source, U16),
             encode(self.era, U64),
@@ -53,14 +61,15 @@ class RecoveryProof:
 
     def verify(self, genesis: Genesis) -> None:
         self.verify_began(genesis)
-        self.recovery.committee.verify_possession()
+        self.recovery.verify_committee(genesis)
 
     def verify_began(self, genesis: Genesis) -> None:
-        """All but the proofs of possession, which shows that earlier eras are over."""
+        """All but the register and the proofs of possession. Earlier eras are then over."""
         order, header = self.recovery, self.signed_header.header
         ordered = order.source, order.era, order.epoch, order.committee.digest()
         found = header.ledger, header.era, header.epoch, header.committee
         require(found == ordered, "NotARecovery", f"the header at height {header.height}")
+        genesis.verify_lane_count(order.committee, header.outbound)
         self.signed_header.verify(genesis)
         order.verify_order(genesis)
 
@@ -75,13 +84,9 @@ class Handover:
 class Chain:
     """With a recovery, whatever the chain leads to rests on the word of the source's governors."""
 
+    admission: Admission = ()
     recovery: RecoveryProof | None = None
     handovers: Annotated[tuple[Handover, ...], AtMost()] = ()
-
-
-def verify_eligible(committee: Committee, genesis: Genesis) -> None:
-    require(len(committee) >= genesis.min_committee, "CommitteeTooSmall", len(committee))
-    committee.verify_possession()
 
 
 EMPTY = Chain()
@@ -103,8 +108,8 @@ class EpochState:
 
     @staticmethod
     def from_chain(genesis: Genesis, source: int, chain: Chain = EMPTY) -> "EpochState":
-        genesis.ledger(source)
-        epoch_state = EpochState(genesis, source, 0, genesis.committee)
+        first = verify_admission(chain.admission, genesis, source)
+        epoch_state = EpochState(genesis.at(first), source, len(chain.admission), first)
         if chain.recovery:
             epoch_state = epoch_state.recover(chain.recovery)
         for handover in chain.handovers:
@@ -119,6 +124,8 @@ class EpochState:
         require(checkpoint.epoch >= self.epoch, "EpochOver", checkpoint.epoch)
         require(checkpoint.epoch <= self.epoch, "EpochAhead", checkpoint.epoch)
         checkpoint.verify_committee(self.committee)
+        lists = checkpoint.outbound, checkpoint.applied, checkpoint.adopted
+        self.genesis.verify_lane_count(self.committee, *lists)
         require(checkpoint.height > self.began, "BeforeHandover", checkpoint.height)
         certificate.verify(self.committee)
 
@@ -129,6 +136,7 @@ class EpochState:
         is_aggregate = isinstance(handover.certificate.signature, Aggregate)
         require(is_aggregate, "NotAHandover", "its certificate is not an aggregate")
         require(names_it and last.epoch < U64_MAX, "NotAHandover", f"at height {last.height}")
+        handover.next.added.verify_extends(self.committee.added)
         verify_eligible(handover.next, self.genesis)
         return replace(self, epoch=last.epoch + 1, committee=handover.next, began=last.height)
 
@@ -141,5 +149,4 @@ class EpochState:
 
     def _verify_source(self, checkpoint: Checkpoint) -> None:
         self.genesis.verify_network(checkpoint.network)
-        self.genesis.verify_lane_count(checkpoint.outbound, checkpoint.applied, checkpoint.adopted)
         require(checkpoint.source == self.source, "WrongLedger", checkpoint.source)

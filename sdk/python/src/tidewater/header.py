@@ -62,6 +62,8 @@ class SignedHeader:
         """The replicas that signed, which are a quorum."""
         genesis.verify_network(self.header.network)
         header = self.header
-        genesis.verify_lane_count(header.outbound, header.applied, header.adopted, header.settled)
         replicas = genesis.ledger(self.header.ledger).replicas
+        genesis.verify_plausible_lane_count(
+            self.header.ledger, header.outbound, header.applied, header.adopted, header.settled
+        )
         return approvers(self.signatures, quorum(len(replicas)), replicas, self.header.digest())

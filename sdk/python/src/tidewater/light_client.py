@@ -16,6 +16,8 @@ from .handover import EpochState, Handover, RecoveryProof
 from .tree import Consistency, RangeProof, TreeHead, verify_consistency
 from .verify_error import require
 
+EMPTY_TREE = TreeHead(0, sha256(b""))
+
 
 @dataclass(frozen=True)
 class Resumption:
@@ -62,7 +64,7 @@ class LightClient:
     def __init__(self, genesis: Genesis, source: int, destination: int) -> None:
         self.epoch_state = EpochState.from_chain(genesis, source)
         self.destination = destination
-        self.applied = TreeHead(0, sha256(b""))
+        self.applied = EMPTY_TREE
         self.acknowledged = 0
         self.frozen = False
         self.newest_era = 0
@@ -150,9 +152,9 @@ class LightClient:
         epoch_state = self.epoch_state.recover(adoption.proof)
         require(epoch_state.era >= self.newest_era, "EraReached", self.newest_era)
         lanes, resumption = adoption.proof.signed_header.header.outbound, adoption.resumption
-        require(self.destination < len(lanes), "WrongLane", self.destination)
+        sent = lanes[self.destination] if self.destination < len(lanes) else EMPTY_TREE
         listed = self.cursor if self._listed is None else self._listed
-        resumption.verify(self.applied, lanes[self.destination], listed)
+        resumption.verify(self.applied, sent, listed)
         self._reopened.update(resumption.reopened)
         self.newest_era = epoch_state.era
         if resumption.first > resumption.list_from:

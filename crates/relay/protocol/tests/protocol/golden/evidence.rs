@@ -251,5 +251,6 @@ fn evidence_keeps_its_bytes_and_verdicts() {
         "WrongNetwork",
         &accuse(low(&abroad), high(&elsewhere), SameHeight),
     );
+    super::joins::evidence(&mut cases);
     pin("evidence.json", cases.cases.into());
 }

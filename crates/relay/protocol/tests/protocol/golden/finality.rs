@@ -42,8 +42,9 @@ fn signed_headers_keep_their_bytes_and_verdicts() {
     let elsewhere = changed(&header, |header| header.network = NetworkId::default());
     cases.refused("another network", "WrongNetwork", &finalize(&elsewhere));
     let long = changed(&header, |header| header.outbound.push(header.outbound[0]));
-    cases.refused("more lanes than ledgers", "LaneCount", &finalize(&long));
+    cases.refused("more lanes than applied heads", "LaneCount", &finalize(&long));
     let short = changed(&header, |header| _ = header.applied.pop());
     cases.refused("fewer applied counts than ledgers", "LaneCount", &finalize(&short));
+    super::joins::signed_headers(&mut cases);
     pin("finality.json", cases.cases.into());
 }

@@ -90,6 +90,7 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
         &net.change(Epoch(0), current, &committee(0..3)),
     );
     cases.refused("a member without an address", "BadAddresses", &decide(id, unreachable, current));
+    super::joins::committee_changes(&mut cases);
     pin("committee_changes.json", cases.cases.into());
 }
 

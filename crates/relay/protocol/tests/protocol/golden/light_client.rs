@@ -1,4 +1,4 @@
-//! `vectors/light_client.json`: three sequences of submissions, each to a new light client.
+//! `vectors/light_client.json`: four sequences of submissions, each to a new light client.
 
 use serde_json::{Value, json};
 use tidewater_protocol::testing::fuzz::{LANE, SENT, network};
@@ -36,8 +36,12 @@ fn story(net: &Testnet) -> Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>
 #[test]
 fn the_light_client_keeps_its_verdicts() {
     let net = network();
-    let stories =
-        [("in order", in_order(&net)), ("handover", handover(&net)), ("recovery", recovery(&net))];
+    let stories = [
+        ("in order", in_order(&net)),
+        ("handover", handover(&net)),
+        ("recovery", recovery(&net)),
+        ("join", super::joins::light_client(story(&net))),
+    ];
     let story = |(about, steps)| json!({ "about": about, "lane": LANE, "sent": SENT, "now_ms": NOW_MS, "steps": steps });
     pin("light_client.json", stories.map(story).to_vec().into());
 }

@@ -273,5 +273,6 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
         "NotAHandover",
         &handed(good.certificate.clone()),
     );
+    super::joins::message_proofs(&mut cases);
     pin("message_proofs.json", cases.cases.into());
 }

@@ -4,6 +4,7 @@
 mod evidence;
 mod finality;
 mod governance;
+mod joins;
 mod light_client;
 mod message_proofs;
 mod tree;

@@ -1,0 +1,85 @@
+"""Section 6: the validators' decisions on the next committee, and on who joins.
+
+Checks who signed them. Cannot tell whether a ledger has carried them out.
+"""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+from .bls import BlsCompact
+from .encoding import U8, U32, U64, AtMost, Digest, encode, tagged
+from .genesis import Addresses, Committee, Genesis
+from .verify_error import require
+
+
+def verify_eligible(committee: Committee, genesis: Genesis) -> None:
+    require(len(committee) >= genesis.min_committee, "CommitteeTooSmall", len(committee))
+    committee.verify_possession()
+
+
+@dataclass(frozen=True)
+class Proposal:
+    epoch: U64
+    current: Digest
+    next: Committee
+    addresses: Addresses
+
+    def digest(self, genesis: Genesis) -> bytes:
+        names = encode(self.epoch, U64), self.current, self.next.digest()
+        addresses = encode(self.addresses, Addresses)
+        return tagged("tidewater/proposal/2", genesis.network, *names, addresses)
+
+    def verify_sound(self, genesis: Genesis, current: Committee) -> None:
+        self.next.added.verify_extends(current.added)
+        genesis.at(self.next).entries.verify_sound()
+        self.next.verify_addresses(self.addresses)
+        verify_eligible(self.next, genesis)
+
+
+@dataclass(frozen=True)
+class ApprovedProposal:
+    proposal: Proposal
+    expires_ms: U64
+    signers: Annotated[tuple[U8, ...], AtMost(128)]
+    signature: BlsCompact
+
+    def verify(self, genesis: Genesis, current: Committee) -> None:
+        """That a quorum of `current` approved it until `expires_ms`, which may have passed."""
+        proposal = self.proposal
+        expiry = encode(self.expires_ms, U64)
+        digest = tagged("tidewater/approval/1", proposal.digest(genesis), expiry)
+        current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
+        require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
+        proposal.verify_sound(genesis, current)
+
+
+@dataclass(frozen=True)
+class CommitteeChange:
+    proposal: Proposal
+    attempt: U32
+    signers: Annotated[tuple[U8, ...], AtMost(128)]
+    signature: BlsCompact
+
+    def verify(self, genesis: Genesis, current: Committee) -> None:
+        """That a quorum of `current`, the committee of the proposal's epoch, committed to it."""
+        proposal = self.proposal
+        require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
+        digest = tagged("tidewater/commit/1", proposal.digest(genesis), encode(self.attempt, U32))
+        current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
+        proposal.verify_sound(genesis, current)
+
+
+Admission = Annotated[tuple[CommitteeChange, ...], AtMost()]
+"""The changes from genesis to the one that added a ledger. A ledger of genesis has none."""
+
+
+def verify_admission(admission: Admission, genesis: Genesis, ledger: int) -> Committee:
+    """The committee of the ledger's first epoch, whose number is the admission's length."""
+    committee = genesis.committee
+    for epoch, change in enumerate(admission):
+        is_next = change.proposal.epoch == epoch and ledger >= len(genesis.at(committee).ledgers)
+        require(is_next, "NotAnAdmission", f"the change of epoch {change.proposal.epoch}")
+        change.verify(genesis, committee)
+        committee = change.proposal.next
+    genesis.at(committee).ledger(ledger)
+    return committee
