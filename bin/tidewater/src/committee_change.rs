@@ -89,7 +89,10 @@ impl fmt::Display for CommitteeDiff {
                 table.row([verb, &name.to_string(), address, &key.to_string()]);
             }
         }
-        write!(f, "{table}\nThe new committee has {members} members, of whom {quorum} must sign")?;
+        if !leave.is_empty() || !join.is_empty() {
+ writeln!(f, "{table}")?;
+ }
+ write!(f, "The new committee has {members} members, of whom {quorum} must sign")?;
         match before == after {
             true => write!(f, " and {after} may be faulty."),
             false => write!(f, " and {after} may be faulty (currently {before})."),

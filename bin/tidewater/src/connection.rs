@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use tidewater_aggregator::discover;
 use tidewater_cli::block_on;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
@@ -16,15 +17,15 @@ use crate::network_dir::NetworkDirArg;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";
 
-/// Runs `work` with a client of the network in `--dir`.
+/// Runs `work` with a client of the network in `--dir`, including the ledgers that have joined it.
 pub fn with_client<T>(
     dir_arg: &NetworkDirArg,
     work: impl AsyncFnOnce(&NetworkDir, &Client) -> Result<T>,
 ) -> Result<T> {
     let dir = dir_arg.open()?;
     block_on(async {
-        let client = Client::new(dir.network(), dir.dialer());
-        work(&dir, &client).await.map_err(add_hint)
+        let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
+ work(&dir.latest(), &client).await.map_err(add_hint)
     })
 }
 
@@ -33,9 +34,8 @@ pub fn with_observer<T>(
     dir_arg: &NetworkDirArg,
     work: impl AsyncFnOnce(&Network, &Observer) -> Result<T>,
 ) -> Result<T> {
-    let dir = dir_arg.open()?;
-    block_on(async {
-        work(dir.network(), &Observer::new(dir.network(), dir.dialer())).await.map_err(add_hint)
+    with_client(dir_arg, async |dir, _| {
+        work(dir.network(), &Observer::new(dir.network(), dir.dialer())).await
     })
 }
 

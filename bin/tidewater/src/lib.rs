@@ -14,7 +14,9 @@ mod lane_tables;
 mod message_outcome;
 mod message_text;
 mod network_dir;
+mod placement;
 mod query_target;
+mod register_change;
 mod sender;
 mod table;
 

@@ -137,7 +137,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     // A new listener is sent the highest vote, so one on any of the lies would show, however late.
     tokio::select! {
         _ = serve(listener, own, routes) => unreachable!(),
-        stopped = tidewater_validator::run(config, sources) => panic!("{stopped:?}"),
+        stopped = tidewater_validator::run(config, |_, ledger| sources[ledger.index()].clone()) => panic!("{stopped:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the final block got no vote"),
         vote = first_vote => assert_eq!(vote.checkpoint, truth.header.checkpoint()),
     }

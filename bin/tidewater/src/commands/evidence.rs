@@ -8,11 +8,12 @@ use anyhow::{Context, Result, bail};
 use futures::future::{join, join_all};
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_deploy::NetworkDir;
 use tidewater_gateway::{EvidenceSummary, Observer};
 use tidewater_net::Network;
 use tidewater_protocol::{Decode, Offence, OfflineEvidence};
 
-use crate::connection::with_observer;
+use crate::connection::{with_client, with_observer};
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
 use crate::table::{Table, comma_separated};
@@ -55,7 +56,7 @@ enum Subcommand {
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     match subcommand {
         Subcommand::List => {
-            with_observer(&dir_arg, async |_, observer| list(observer, &dir_arg, out).await)
+            with_client(&dir_arg, async |dir, _| list(dir, &dir_arg, out).await)
         }
         Subcommand::Export { id, out: file } => with_observer(&dir_arg, async |_, observer| {
             export(observer, &id, file, &dir_arg, out).await
@@ -67,8 +68,8 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
     Ok(ExitCode::SUCCESS)
 }
 
-async fn list(observer: &Observer, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
-    let ledgers = GovernanceClient::of(&dir_arg.open()?);
+async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
+    let (ledgers, observer) = (GovernanceClient::of(dir), Observer::new(dir.network(), dir.dialer()));
     let histories =
         ledgers.genesis.ledger_ids().map(async |ledger| ledgers.history(ledger).await.ok());
     let (record, histories) = join(observer.evidence(), join_all(histories)).await;

@@ -12,6 +12,7 @@ mod health;
 mod init;
 mod keys;
 mod lanes;
+mod ledger;
 mod limits;
 mod nodes;
 mod notices;
@@ -63,8 +64,10 @@ pub enum Command {
     Keys(keys::Args),
     /// List, stop and start the nodes that `up` runs
     Nodes(nodes::Args),
-    /// Show the committee, and change its members
+    /// Show the committee. Change its members, and add ledgers and assets
     Committee(committee::Args),
+    /// Prepare a ledger that is to join the network
+    Ledger(ledger::Args),
     /// List, export and verify evidence against validators and replicas
     Evidence(evidence::Args),
     /// As governors, recover from a Byzantine committee or a fork, and unfreeze the lanes
@@ -110,7 +113,8 @@ impl Command {
             Self::Keys(args) => keys::run(args, out),
             Self::Nodes(args) => nodes::run(args, out),
             Self::Committee(args) => committee::run(args, out),
-            Self::Evidence(args) => evidence::run(args, out),
+            Self::Ledger(args) => ledger::run(args, out),
+ Self::Evidence(args) => evidence::run(args, out),
             Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),

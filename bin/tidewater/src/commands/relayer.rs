@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use tidewater_cli::block_on_threads;
-use tidewater_net::Network;
+use tidewater_connector::connect_all;
 use tidewater_relayer::Config;
 
 /// Enough threads to verify six sources' certificates in parallel while clearing a backlog.
@@ -29,12 +29,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(file) => Config::load(file)?,
         None => Config::new(args.network.unwrap_or_default()),
     };
-    let network = Network::load(&config.network)?;
     block_on_threads(THREADS, async {
         let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
-        let (sources, destinations) =
-            tidewater_connector::connect_all(&network, &dialer, rand::random());
-        tidewater_relayer::run(config, sources, destinations).await?;
+        tidewater_relayer::run(config, |network| connect_all(network, &dialer, rand::random())).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

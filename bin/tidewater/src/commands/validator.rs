@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use tidewater_cli::block_on;
-use tidewater_net::Network;
+use tidewater_connector::{GrpcLedger, replicas::Replicas};
 use tidewater_validator::Config;
 
 /// The CPU limit for the connections to one ledger, whatever its replicas send.
@@ -19,11 +20,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
-    let (network, dialer) = (Network::load(&config.network)?, config.dialer()?);
-    let dialer = dialer.with_cores_per_ledger(CORES_PER_LEDGER);
+    let (dialer, salt) = (config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER), rand::random());
     block_on(async {
-        let (sources, _) = tidewater_connector::connect_all(&network, &dialer, rand::random());
-        tidewater_validator::run(config, sources).await?;
+        tidewater_validator::run(config, |network, ledger| {
+            Arc::new(GrpcLedger::new(Replicas::of(network, ledger, &dialer, salt)))
+        }).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -10,7 +10,7 @@ use std::path::Path;
 use tidewater_net::{
     LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry, keyfile,
 };
-use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
+use tidewater_protocol::{Digest, LedgerId, MAX_LEDGERS, VerifyingKey};
 
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
@@ -88,8 +88,9 @@ impl NetworkDir {
         // Mark the network as unfinished first, in one atomic step.
         fs::rename(&network_file, folder.join(UNFINISHED_FILE)).at(&network_file)?;
         let _lock = clear(folder)?;
-        let mut keys = self.network().ledgers().map(|it| Network::keys_path(&network_file, it));
-        keys.try_for_each(|file| fs::remove_file(&file).at(&file))
+        // Ledgers that joined have files of keys too.
+        let keys = (0..=u16::MAX).map(|it| Network::keys_path(&network_file, LedgerId(it)));
+        keys.take(MAX_LEDGERS).filter(|file| file.exists()).try_for_each(|file| fs::remove_file(&file).at(&file))
     }
 }
 

@@ -62,6 +62,11 @@ impl NetworkDir {
         &self.network
     }
 
+    /// This directory with the ledgers and assets that this process has learned of since.
+    pub fn latest(&self) -> Self {
+        Self { network: self.network.latest(), ..self.clone() }
+    }
+
     /// The path of the network file.
     pub fn network_path(&self) -> PathBuf {
         self.folder.join(NETWORK_FILE)

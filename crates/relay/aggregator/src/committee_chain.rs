@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use tidewater_net::ValidatorEntry;
+use tidewater_net::{Network, ValidatorEntry};
 use tidewater_protocol::{
-    Addresses, Committee, CommitteeChange, Digest, Epoch, Genesis, PublicKey, VerifyError,
+    Addresses, Admission, Committee, CommitteeChange, Digest, Epoch, Genesis, LedgerId, PublicKey, VerifyError,
     canonical,
 };
 
@@ -140,12 +140,34 @@ impl CommitteeChain {
         (last < self.epoch()).then_some(last)
     }
 
+    /// The changes up to the one that admitted `ledger`, if that one is on this chain.
+    pub fn admission(&self, ledger: LedgerId) -> Option<Admission> {
+        let is_later = ledger.index() >= self.genesis.lane_count(&self.anchor.committee);
+        is_later.then(|| Admission::of(&self.genesis, ledger, self.changes())).flatten()
+    }
+
+    /// The addresses that came with the newest committee.
+    pub fn addresses(&self) -> &Addresses {
+        self.changes.last().map_or(&self.anchor.addresses, |change| &change.proposal.addresses)
+    }
+
+    /// Tells this process's other tasks about the ledgers and assets of the newest epoch.
+    pub fn publish_to(&self, network: &Network) {
+        network.extend(self.current(), self.addresses(), self.changes());
+    }
+
+    /// The network's genesis, with the register of the newest epoch.
+    pub fn current_genesis(&self) -> Genesis {
+        self.genesis.at(self.current())
+    }
+
     /// The network's genesis.
     pub fn genesis(&self) -> &Arc<Genesis> {
         &self.genesis
     }
 
-    fn entry(&self, epoch: Epoch) -> Option<(&Committee, &Addresses)> {
+    /// The committee of `epoch`, and the addresses that came with it.
+ pub fn entry(&self, epoch: Epoch) -> Option<(&Committee, &Addresses)> {
         if epoch == self.anchor.epoch {
             return Some((&self.anchor.committee, &self.anchor.addresses));
         }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_connector::{AwaitedHandover, EPOCHS_PER_READ, Handovers};
 use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{
-    Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover, LedgerId,
+    Admission, Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover, LedgerId,
     PublicKey, RecoveryProof, VerifiedHeader,
 };
 
@@ -30,6 +30,8 @@ enum EpochEnd {
 pub struct CommitteeHistory {
     chain: CommitteeChain,
     source: LedgerId,
+    /// For a ledger that joined, the changes up to the one that admitted it, once they are known.
+    admission: Admission,
     /// The recovery that began the era, or `None` in era 0.
     recovery: Option<RecoveryProof>,
     /// The era's handovers, oldest first. At most [`EPOCHS_PER_READ`] follow the unbroken run of
@@ -41,28 +43,29 @@ impl CommitteeHistory {
     /// Starts with only the genesis committee.
     pub fn new(genesis: Arc<Genesis>, source: LedgerId) -> Self {
         let chain = CommitteeChain::from_genesis(&genesis);
-        Self { chain, source, recovery: None, epoch_ends: Vec::new() }
+        Self { chain, source, admission: Admission::NONE, recovery: None, epoch_ends: Vec::new() }
     }
 
     /// Adopts this node's chain, and drops the handovers that are not on it.
     pub fn on_chain(&mut self, chain: &CommitteeChain) {
         let own = std::mem::replace(&mut self.chain, chain.clone());
         self.chain.merge(&own);
+ self.note_admission();
         let kept = self.epochs().take_while(|(epoch, it)| self.may_keep(*epoch, it)).count();
         self.epoch_ends.truncate(kept.saturating_sub(1));
     }
 
     /// Verifies what a source reported, keeps whatever continues the history, and ignores the rest.
     pub fn update(&mut self, Handovers { certified, awaited, changes, recoveries }: Handovers) {
-        let genesis = self.chain.genesis().clone();
+        self.chain.extend_with(&changes);
+        self.note_admission();
         for proof in recoveries {
             let is_newer = proof.recovery.source == self.source && proof.recovery.era > self.era();
-            if is_newer && proof.verify_began(&genesis).is_ok() {
+            if is_newer && proof.verify_began(&self.chain.current_genesis()).is_ok() {
                 (self.recovery, self.epoch_ends) = (Some(proof), Vec::new());
             }
         }
-        self.chain.extend_with(&changes);
-        let complete = self.complete();
+ let complete = self.complete();
         for index in complete..complete + EPOCHS_PER_READ {
             let (epoch, known) = (self.epoch_at(index), self.epoch_ends.get(index));
             if matches!(known, Some(EpochEnd::Complete(_))) {
@@ -105,6 +108,11 @@ impl CommitteeHistory {
         self.recovery.as_ref()
     }
 
+    /// The epoch with which the era began.
+    pub fn first_epoch(&self) -> Epoch {
+        self.start().0
+    }
+
     /// The newest epoch.
     pub fn epoch(&self) -> Epoch {
         self.epoch_at(self.epoch_ends.len())
@@ -124,6 +132,7 @@ impl CommitteeHistory {
     /// delivers for the source.
     pub fn is_on_chain(&self) -> bool {
         self.chain.contains(self.epoch(), self.current().digest())
+            && self.source.index() < self.chain.genesis().lane_count(self.current())
     }
 
     /// This node's chain, extended by the changes that the source has reported.
@@ -208,6 +217,14 @@ impl CommitteeHistory {
             && self.chain.contains(epoch, committee)
     }
 
+    /// Begins a joined ledger's history at the epoch that admitted it.
+    fn note_admission(&mut self) {
+        if self.admission.0.is_empty() && let Some(admission) = self.chain.admission(self.source) {
+ self.admission = admission;
+            self.epoch_ends.retain(|_| self.recovery.is_some());
+        }
+    }
+
     /// Whether handovers from and to this committee are kept. Those below the trust anchor lead up
     /// to it, and the anchor's epoch bounds their number.
     fn may_keep(&self, epoch: Epoch, committee: &Committee) -> bool {
@@ -252,12 +269,18 @@ impl CommitteeHistory {
     }
 
     fn first_committee(&self) -> &Committee {
-        self.recovery().map_or(&self.chain.genesis().committee, |proof| &proof.recovery.committee)
+        self.start().1
+    }
+
+    /// The epoch and the committee with which the era began.
+    fn start(&self) -> (Epoch, &Committee) {
+        let admitted = self.admission.start(self.chain.genesis());
+ self.recovery().map_or(admitted, |proof| (proof.recovery.epoch, &proof.recovery.committee))
     }
 
     /// The epoch that the handover with this index ends.
     fn epoch_at(&self, index: usize) -> Epoch {
-        Epoch(self.recovery().map_or(0, |proof| proof.recovery.epoch.0) + index as u64)
+        Epoch(self.start().0.0 + index as u64)
     }
 
     /// How many handovers come before the first that awaits its certificate.

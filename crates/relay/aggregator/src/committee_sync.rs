@@ -1,7 +1,7 @@
 //! Fetches handovers from the sources and committee changes from the validators. Verification runs
 //! on blocking threads.
 
-use std::{io, path::PathBuf, sync::Arc, time::SystemTime};
+use std::{io,  sync::Arc, time::SystemTime};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -56,8 +56,8 @@ pub async fn read_committees(
 #[derive(Clone, Debug)]
 pub struct SharedChain {
     chain: watch::Sender<CommitteeChain>,
-    /// The file in which the operator may put a trust anchor.
-    anchor_path: Option<PathBuf>,
+    /// The network that grows with the chain. The operator may put a trust anchor beside its file.
+    network: Option<Network>,
     /// The modification time of that file when it was last read.
     anchor_written: Arc<Mutex<Option<SystemTime>>>,
 }
@@ -66,7 +66,7 @@ impl From<Arc<Genesis>> for SharedChain {
     /// A chain that always begins with the genesis committee.
     fn from(genesis: Arc<Genesis>) -> Self {
         let chain = watch::Sender::new(CommitteeChain::from_genesis(&genesis));
-        Self { chain, anchor_path: None, anchor_written: Arc::default() }
+        Self { chain, network: None, anchor_written: Arc::default() }
     }
 }
 
@@ -74,7 +74,7 @@ impl SharedChain {
     /// A chain that begins with the genesis committee, or with the trust anchor beside the network
     /// file.
     pub fn of(network: &Network) -> Self {
-        Self { anchor_path: network.anchor_path(), ..network.genesis().clone().into() }
+        Self { network: Some(network.clone()), ..network.genesis().clone().into() }
     }
 
     /// A snapshot of the chain.
@@ -84,12 +84,18 @@ impl SharedChain {
 
     /// Extends the chain to `other`, if it is a prefix of `other`.
     pub fn merge(&self, other: &CommitteeChain) {
-        self.chain.send_if_modified(|chain| chain.merge(other));
+        if self.chain.send_if_modified(|chain| chain.merge(other)) {
+            self.publish();
+        }
+    }
+
+    fn publish(&self) {
+        self.network.iter().for_each(|network| self.get().publish_to(network));
     }
 
     /// Starts again from the operator's trust anchor, if there is a new one that is not on the chain.
     pub fn load_anchor(&self) -> io::Result<()> {
-        let Some(path) = &self.anchor_path else { return Ok(()) };
+        let Some(path) = &self.network.as_ref().and_then(Network::anchor_path) else { return Ok(()) };
         let written = std::fs::metadata(path).and_then(|it| it.modified()).ok();
         let (mut known, chain) = (self.anchor_written.lock(), self.get());
         if *known != written
@@ -100,6 +106,7 @@ impl SharedChain {
             && !chain.contains(anchor.epoch, anchor.committee.digest())
         {
             self.chain.send_replace(CommitteeChain::new(chain.genesis().clone(), anchor));
+ self.publish();
         }
         *known = written;
         Ok(())

@@ -13,11 +13,13 @@
 //! - [`subscribe`] reads every validator's vote stream, and yields certificates and evidence.
 //! - [`request_aggregate`] asks for BLS votes, and makes one aggregate certificate.
 //! - [`SharedChain`] keeps a chain up to date from the sources and the validators.
+//! - [`discover`] and [`follow_register`] find the ledgers and assets that were added since genesis.
 
 mod bls_certificate;
 mod committee_chain;
 mod committee_history;
 mod committee_sync;
+mod discovery;
 mod frame_limits;
 pub mod rotation_client;
 pub mod rotation_file;
@@ -32,6 +34,7 @@ pub use bls_certificate::request_aggregate;
 pub use committee_chain::{CommitteeChain, TrustAnchor};
 pub use committee_history::CommitteeHistory;
 pub use committee_sync::{SharedChain, read_committees};
+pub use discovery::{await_admission, discover, follow_register};
 pub use frame_limits::{MAX_VOTES_PER_FRAME, largest_checkpoint};
 pub use rotation_client::{ask_for_change, largest_proposal};
 pub use rotation_messages::{

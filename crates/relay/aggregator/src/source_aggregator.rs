@@ -51,7 +51,9 @@ impl SourceAggregator {
     /// Buffers a vote from the authenticated identity `from`, without verifying it.
     pub fn on_vote(&mut self, from: VerifyingKey, vote: Vote) {
         let checkpoint = &vote.checkpoint;
-        let has_valid_size = checkpoint.check_lane_count(self.genesis.ledger_count()).is_ok();
+        // An early vote may be for a longer register. The frame's limit bounds its size.
+        let lanes = checkpoint.outbound.len().max(self.genesis.founding_ledgers());
+        let has_valid_size = checkpoint.check_lane_count(lanes).is_ok();
         if !has_valid_size || checkpoint.era < self.committees.era() {
             return;
         }

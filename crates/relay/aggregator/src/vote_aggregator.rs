@@ -70,7 +70,7 @@ impl VoteAggregator {
     pub fn new(genesis: &Genesis, source: LedgerId, epoch: Epoch, committee: Committee) -> Self {
         Self {
             network: genesis.network,
-            ledgers: genesis.ledger_count(),
+            ledgers: genesis.lane_count(&committee),
             source,
             epoch,
             validators: committee

@@ -9,8 +9,8 @@ use std::ops::Range;
 use futures::stream::BoxStream;
 use tidewater_net::async_trait;
 use tidewater_protocol::{
-    BatchWithProof, Committee, CommitteeChange, ConsistencyProof, Epoch, Genesis, Handover, Height,
-    LedgerId, RecoveryProof, Sequence, TreeHead, VerifiedHeader,
+    BatchWithProof, Committee, CommitteeChange, ConsistencyProof, Epoch, Handover, Height,
+    LedgerId, MAX_LEDGERS, RecoveryProof, Sequence, TreeHead, VerifiedHeader,
 };
 
 /// Why a ledger gave no answer. Every call gives up within seconds.
@@ -111,8 +111,10 @@ pub trait Source: Send + Sync {
     async fn handovers(&self, from: Epoch) -> Result<Handovers, LedgerError>;
 }
 
-/// Returns the ledgers that a request's `sources` field names, or all ledgers if it is empty.
-pub fn chosen_sources(genesis: &Genesis, named: &[u32]) -> BTreeSet<LedgerId> {
-    let is_named = |ledger: &LedgerId| named.is_empty() || named.contains(&ledger.0.into());
-    genesis.ledger_ids().filter(is_named).collect()
+/// Returns the ledgers that a request's `sources` field names, or all ledgers if it is empty. This
+/// includes ledgers that have yet to join, because a stream outlasts a join.
+pub fn chosen_sources(named: &[u32]) -> BTreeSet<LedgerId> {
+    let all = 0..MAX_LEDGERS as u32;
+    let chosen = if named.is_empty() { all.clone().collect() } else { named.to_vec() };
+    chosen.into_iter().filter(|it| all.contains(it)).map(|it| LedgerId(it as u16)).collect()
 }

@@ -61,16 +61,11 @@ impl Config {
         Ok(key.as_ref().map(Dialer::new).unwrap_or_default().through(self.proxy.clone()))
     }
 
-    /// The sources that the relayer serves, in order.
-    pub(crate) fn served(&self, genesis: &Genesis) -> Result<Vec<LedgerId>, Error> {
-        let Some(named) = &self.sources else { return Ok(genesis.ledger_ids().collect()) };
-        let ledgers = genesis.ledger_count();
-        match named.last() {
-            Some(&last) if usize::from(last) < ledgers => {
-                Ok(named.iter().copied().map(LedgerId).collect())
-            }
-            _ => Err(Error::Sources(ledgers)),
-        }
+    /// The sources that the relayer serves, in order. `sources` may name a ledger that has yet to
+    /// join.
+    pub(crate) fn served(&self, genesis: &Genesis) -> Vec<LedgerId> {
+        let is_named = |id: &LedgerId| self.sources.as_ref().is_none_or(|it| it.contains(&id.0));
+        genesis.ledger_ids().filter(is_named).collect()
     }
 
     fn default_data() -> PathBuf {
@@ -84,9 +79,6 @@ pub enum Error {
     /// The network file is unusable.
     #[error(transparent)]
     Network(#[from] NetworkError),
-    /// `sources` is empty, or names an unknown ledger. The value is the number of ledgers.
-    #[error("`sources` must name one or more ledgers, each below {0}")]
-    Sources(usize),
     /// The identity key is unusable.
     #[error(transparent)]
     Key(#[from] keyfile::KeyError),

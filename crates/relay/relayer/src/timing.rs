@@ -66,6 +66,9 @@ pub struct Timers {
     /// How long a destination must be silent to count as an outage, and the pause after a failed
     /// check of its recent certificates.
     pub outage: Duration,
+    /// How long the tasks for the old set of ledgers keep delivering after a ledger has joined,
+    /// while the new tasks connect.
+    pub join_overlap: Duration,
 }
 
 /// The values that every relayer uses.
@@ -94,5 +97,6 @@ pub const TIMERS: Timers = Timers {
     destination_poll: Duration::from_secs(1),
     recent_certificates_poll: Duration::from_secs(60),
     outage: Duration::from_secs(3),
+ join_overlap: Duration::from_secs(2),
     new_key_pause: Duration::from_millis(10),
 };

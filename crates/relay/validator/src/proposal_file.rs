@@ -10,10 +10,11 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewater_net::{ValidatorEntry, versioned_toml};
+use tidewater_aggregator::CommitteeChain;
+use tidewater_net::{LedgerEntry, Parameters, ValidatorEntry, versioned_toml};
 use tidewater_protocol::{
-    ApprovedProposal, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
-    QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
+    ApprovedProposal, AssetInfo, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
+    QuorumSignature, RegisterEntries, ValidatorIndex, VerifyError, VoteKey,
 };
 
 /// Why a proposal cannot be used.
@@ -53,6 +54,12 @@ pub struct ProposalFile {
     pub expires_ms: u64,
     /// The proposed members, in order.
     pub members: Vec<ValidatorEntry>,
+    /// Every ledger that is not in genesis: those that have joined, and then the proposed ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ledgers: Vec<LedgerEntry>,
+    /// Every asset that is not in genesis, likewise.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub assets: Vec<AssetInfo>,
     #[serde(default)]
     approvals: Vec<Approval>,
 }
@@ -67,13 +74,26 @@ struct Approval {
 
 impl ProposalFile {
     /// Proposes that `members` succeed the committee of `epoch`, if that is agreed before `expires_ms`.
+    /// The register is that of genesis.
     pub fn new(
         network: NetworkId,
         epoch: Epoch,
         expires_ms: u64,
         members: Vec<ValidatorEntry>,
     ) -> Self {
-        Self { network, epoch, expires_ms, members, approvals: Vec::new() }
+        let (ledgers, assets, approvals) = Default::default();
+        Self { network, epoch, expires_ms, members, ledgers, assets, approvals }
+    }
+
+    /// A proposal that repeats the members, ledgers and assets of `epoch`, for the caller to edit.
+    pub fn unchanged(chain: &CommitteeChain, epoch: Epoch, expires_ms: u64) -> Self {
+        let mut file = Self::new(chain.genesis().network, epoch, expires_ms, chain.validators(epoch));
+        if let Some((committee, addresses)) = chain.entry(epoch) {
+            let ledgers = committee.added().ledgers.iter().zip(addresses.replicas.clone());
+            file.ledgers = ledgers.map(|(info, at)| LedgerEntry::new(info, at)).collect();
+            file.assets = committee.added().assets.clone();
+        }
+        file
     }
 
     /// Reads a proposal's file.
@@ -130,7 +150,11 @@ impl ProposalFile {
         genesis: &Genesis,
         current: &Committee,
     ) -> Result<Proposal, VerifyError> {
-        let (next, addresses) = ValidatorEntry::split(&self.members)?;
+        let (next, mut addresses) = ValidatorEntry::split(&self.members)?;
+        let ledgers = self.ledgers.iter().map(|it| it.info(&Parameters::default())).collect();
+        let next = next.with_added(RegisterEntries { ledgers, assets: self.assets.clone() })?;
+        let endpoints = |it: &LedgerEntry| it.replicas.iter().map(|it| it.address.clone()).collect();
+        addresses.replicas = self.ledgers.iter().map(endpoints).collect();
         let proposal = Proposal { epoch: self.epoch, current: current.digest(), next, addresses };
         proposal.check(genesis, current).map(|()| proposal)
     }

@@ -43,6 +43,13 @@ struct SourceState {
     ready: BTreeMap<Height, (Checkpoint, ValidatorIndex)>,
 }
 
+impl SourceState {
+    fn new(genesis: &Arc<Genesis>, source: LedgerId, signed: SigningHistory) -> Self {
+        let committees = CommitteeHistory::new(genesis.clone(), source);
+        Self { committees, signed, ready: BTreeMap::new() }
+    }
+}
+
 impl Signer {
     /// A signer that is bound by everything that was `signed` before, as the write-ahead log
     /// recorded it.
@@ -51,12 +58,11 @@ impl Signer {
         key: VoteKey,
         signed: &BTreeMap<LedgerId, SigningHistory>,
     ) -> Self {
-        let watch = |source| SourceState {
-            committees: CommitteeHistory::new(genesis.clone(), source),
-            signed: signed.get(&source).cloned().unwrap_or_default(),
-            ready: BTreeMap::new(),
+        let watch = |source| {
+            (source, SourceState::new(genesis, source, signed.get(&source).cloned().unwrap_or_default()))
         };
-        let sources = genesis.ledger_ids().map(|source| (source, watch(source))).collect();
+        // The log may hold votes on a ledger that joined, and they bind before the chain is read.
+        let sources = genesis.ledger_ids().chain(signed.keys().copied()).map(watch).collect();
         Self {
             public: key.public_key(),
             key: Arc::new(key),
@@ -170,7 +176,12 @@ impl Signer {
         }
     }
 
+    /// Passes the chain to each source's history, and adds the ledgers that it has admitted.
     fn share_chain(&mut self) {
+        for source in self.chain.current_genesis().ledger_ids() {
+            let joined = || SourceState::new(self.chain.genesis(), source, SigningHistory::default());
+            self.sources.entry(source).or_insert_with(joined);
+        }
         self.sources.values_mut().for_each(|source| source.committees.on_chain(&self.chain));
     }
 

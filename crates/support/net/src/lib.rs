@@ -20,6 +20,7 @@ mod idle_timeout;
 pub mod keyfile;
 mod metrics;
 mod network_file;
+mod network_growth;
 mod node_name;
 mod queue_limit;
 mod reconnect;

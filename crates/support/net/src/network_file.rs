@@ -17,10 +17,12 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    AccountAddress, Address, Addresses, AssetInfo, Budget, Committee, Digest, Genesis, LedgerId,
+    AccountAddress, Address, Addresses, AssetInfo, Budget, Committee, CommitteeChange, Digest, Genesis, LedgerId,
     LedgerInfo, LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo, VerifyError,
     VerifyingKey, faults,
 };
+
+use tokio::sync::watch;
 
 use crate::{Contact, Listing, NodeName};
 
@@ -280,13 +282,27 @@ pub enum NetworkError {
     Foreign(PathBuf, String),
 }
 
+/// The longest register that a process has verified.
+#[derive(Debug)]
+pub(crate) struct Latest {
+    pub network_file: Arc<NetworkFile>,
+    pub genesis: Arc<Genesis>,
+    /// The committee changes that led to it.
+    pub changes: Vec<CommitteeChange>,
+}
+
 /// A validated network file, with its genesis. Cloning is cheap.
+///
+/// A value never changes. [`latest`](Self::latest) returns one with the ledgers and assets that
+/// have been added since.
 #[derive(Clone, Debug)]
 pub struct Network {
-    network_file: Arc<NetworkFile>,
-    genesis: Arc<Genesis>,
+    pub(crate) network_file: Arc<NetworkFile>,
+    pub(crate) genesis: Arc<Genesis>,
     /// The file that it was read from, if any.
-    path: Option<Arc<Path>>,
+    pub(crate) path: Option<Arc<Path>>,
+    /// The state that all clones share.
+    pub(crate) latest: watch::Sender<Latest>,
 }
 
 impl Network {
@@ -333,7 +349,9 @@ impl Network {
         };
         genesis.network = genesis.derive_id();
         genesis.check().map_err(invalid)?;
-        Ok(Self { network_file: Arc::new(network_file), genesis: Arc::new(genesis), path: None })
+        let (network_file, genesis) = (Arc::new(network_file), Arc::new(genesis));
+        let latest = watch::Sender::new(Latest { network_file: network_file.clone(), genesis: genesis.clone(), changes: Vec::new() });
+        Ok(Self { network_file, genesis, path: None, latest })
     }
 
     /// The number of genesis accounts on the founding ledgers other than `ledger`. Their opening
@@ -395,6 +413,8 @@ impl Network {
         let keys = fs::read(&path).map_err(|error| NetworkError::File(path.clone(), error))?;
         match self.ledger(ledger) {
             Some(info) if info.keys_digest == Digest::of(&keys) => Ok(keys.into()),
+            // The network file has no digest for a ledger that joined. Its genesis block binds the keys.
+            Some(_) if self.has_joined(ledger) => Ok(keys.into()),
             _ => Err(NetworkError::ForeignKeys(path)),
         }
     }

@@ -63,6 +63,8 @@ pub struct Wal<S> {
     /// Where the current segment ends.
     segment_end: usize,
     has_header: bool,
+    /// The length of the file's whole blocks after the header.
+    allocated: usize,
     /// The offsets of the blocks that lacked their marker when the log was opened.
     unmarked: Vec<usize>,
 }
@@ -105,6 +107,7 @@ impl<S: WalStorage> Wal<S> {
             },
             live: extent,
             has_header: version.is_some(),
+ allocated: segments.len() - segments.len() % format.block_len,
             unmarked: format.unmarked(segments),
         };
         let payloads = live.into_iter().map(|record| record.payload).collect();
@@ -139,6 +142,12 @@ impl<S: WalStorage> Wal<S> {
         let after = self.live.end.next_multiple_of(self.format.segment_len);
         let start = if len <= self.live.start { 0 } else { after };
         (self.live, self.segment_end) = (start..start, start + len);
+        // The file grows by marked blocks, so that no unused block looks damaged.
+        if self.segment_end > self.allocated {
+            let blank = self.format.blank(self.segment_end - self.allocated);
+            self.storage.write(self.format.block_len + self.allocated, &blank)?;
+            self.allocated = self.segment_end;
+        }
         self.write(&frame)
     }
 

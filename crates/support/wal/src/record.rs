@@ -32,8 +32,13 @@ impl Format {
     /// The contents of a new log whose only record is `snapshot`.
     pub fn new_file(&self, snapshot: &[u8]) -> Vec<u8> {
         let mut image = [self.header(), self.frame(0, true, snapshot)].concat();
-        image.extend(self.block(&[]).repeat((self.file_len() - image.len()) / self.block_len));
+        image.extend(self.blank(self.file_len() - image.len()));
         image
+    }
+
+    /// Unused blocks of `len` bytes in all.
+    pub(crate) fn blank(&self, len: usize) -> Vec<u8> {
+        self.block(&[]).repeat(len / self.block_len)
     }
 
     /// The bytes of a block before its marker.

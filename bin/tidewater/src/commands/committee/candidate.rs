@@ -1,7 +1,6 @@
 //! `tidewater committee candidate`: creates the keys and configuration of a new validator, on its
 //! own host.
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
@@ -9,6 +8,8 @@ use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::{NetworkDir, Placement};
 use tidewater_net::{NodeName, versioned_toml};
+
+use crate::placement::placement;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,16 +24,6 @@ pub struct Args {
     /// The public file to write [default: validator-NUMBER.member]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
-}
-
-fn placement(address: &str) -> Result<Placement, &'static str> {
-    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
-    let port = port.filter(|port| (1..u16::MAX).contains(port));
-    let port = port.ok_or("expected a host and a port, like north.example.org:7100")?;
-    let is_loopback = address.parse().is_ok_and(|it: SocketAddr| it.ip() == Ipv4Addr::LOCALHOST);
-    let listen = if is_loopback { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-    let metrics = (Ipv4Addr::LOCALHOST, port + 1).into();
-    Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics })
 }
 
 pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {

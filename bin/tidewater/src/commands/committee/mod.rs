@@ -1,5 +1,5 @@
-//! `tidewater committee`: shows the committee, and changes its members with the approval of a
-//! quorum (protocol.md, section 6).
+//! `tidewater committee`: shows the committee, and changes its members or its register with the
+//! approval of a quorum (protocol.md, section 6).
 //!
 //! A proposal is a file that operators pass to each other. The operator whose approval completes
 //! the quorum submits it to their own validator. The validators decide on one proposal in each
@@ -26,6 +26,7 @@ use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::{seconds, with_client};
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
+use crate::register_change::{RegisterArgs, RegisterDiff};
 
 /// How often the validators are polled for their decision, and the timeout of each poll.
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
@@ -50,12 +51,14 @@ enum Subcommand {
     },
     /// Create a new validator's keys and configuration, and the public file for `propose --add`
     Candidate(candidate::Args),
-    /// Write a proposal to change the committee's members
+    /// Write a proposal to change the committee's members, or to add ledgers and assets
     Propose {
         /// The file to create
         proposal: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
+ #[command(flatten)]
+ register_args: RegisterArgs,
         /// How long the proposal's approvals stay valid [default: a week]
         #[arg(long, value_name = "SECONDS", default_value = "604800", hide_default_value = true)]
         expires_in: u32,
@@ -88,20 +91,22 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Show { proposal: Some(file) } => {
                 let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
+ proposal.proposal(genesis, chain.current())?;
                 print_pending(&proposal, &file, &chain, &dir_arg, out)
             }
-            Subcommand::Propose { proposal: file, change_args, expires_in } => {
+            Subcommand::Propose { proposal: file, change_args, register_args, expires_in } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
                 let chain = chain.await?;
-                let sitting = chain.validators(chain.epoch());
-                let (next, most) = (change_args.apply_to(&sitting)?, largest_proposal(genesis));
-                ensure!(
-                    next != sitting,
-                    "the proposal changes nothing: name validators with --remove or --add"
-                );
-                ensure!(next.len() <= most, "a proposal may have at most {most} members");
                 let expires_ms = now_ms() + 1000 * u64::from(expires_in);
-                let proposal = ProposalFile::new(genesis.network, chain.epoch(), expires_ms, next);
+                let unchanged = ProposalFile::unchanged(&chain, chain.epoch(), expires_ms);
+                let (mut proposal, most) = (unchanged.clone(), largest_proposal(genesis));
+                proposal.members = change_args.apply_to(&unchanged.members)?;
+                register_args.apply_to(&mut proposal, genesis)?;
+                ensure!(
+                    proposal != unchanged,
+                    "the proposal changes nothing: use --remove, --add, --add-ledger or --add-asset"
+                );
+                ensure!(proposal.members.len() <= most, "a proposal may have at most {most} members");
                 proposal.proposal(genesis, chain.current())?;
                 proposal.save(&file)?;
                 print_pending(&proposal, &file, &chain, &dir_arg, out)
@@ -164,10 +169,11 @@ fn print_pending(
     let sitting = chain.current();
     let members = chain.validators(chain.epoch());
     let change = CommitteeDiff::between(&members, &proposal.members);
-    let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
+    let added = RegisterDiff::of(proposal, chain, chain.epoch());
+ let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
-        "{} would end epoch {}:\n\n{change}\nIt has {} of the {needed} approvals that it needs, and they expire in {}. A member adds one with\n  {}",
+        "{} would end epoch {}:\n\n{added}{change}\nIt has {} of the {needed} approvals that it needs, and they expire in {}. A member adds one with\n  {}",
         file.display(),
         proposal.epoch,
         approvers.len(),
@@ -175,7 +181,7 @@ fn print_pending(
         dir_arg.suggest(&format!("committee approve {} --key VOTE_KEY", file.display())),
     );
     let result = json!({
-        "file": file, "change": change, "approved_by": approvers, "needed": needed,
+        "file": file, "change": change, "added": added, "approved_by": approvers, "needed": needed,
         "expires_ms": proposal.expires_ms, "in_effect": false,
     });
     out.result(&result, text)
@@ -223,15 +229,17 @@ async fn submit_and_wait(
             sleep(POLL_INTERVAL).await;
         }
     }
-    ensure!(
-        chain.validators(epoch) == proposal.members,
+    let proposed = chain.committee(ended).map(|it| proposal.proposal(genesis, it)).transpose()?;
+ ensure!(
+ chain.change(ended).map(|change| &change.proposal) == proposed.as_ref(),
         "another proposal ended epoch {ended} first, so this one cannot take effect: make a new one"
     );
     let change = CommitteeDiff::between(&chain.validators(ended), &proposal.members);
-    let text = format!(
-        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{change}\n\
+    let added = RegisterDiff::of(proposal, &chain, ended);
+ let text = format!(
+ "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{added}{change}\n\
          Removed validators must keep running until every ledger has handed over. To check:\n  {}",
         dir_arg.suggest("committee show"),
     );
-    out.result(&json!({ "change": change, "epoch": epoch, "in_effect": true }), text)
+    out.result(&json!({ "change": change, "added": added, "epoch": epoch, "in_effect": true }), text)
 }

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
-use tidewater_net::{Network, keyfile};
+use tidewater_deploy::NetworkDir;
+use tidewater_net::keyfile;
 use tidewater_protocol::{Decode, Encode, Genesis, LimitChange, LimitOrder, Share, Submission};
 
 use super::Target;
@@ -42,7 +43,7 @@ pub(super) fn create(
         let lanes = retry(signing.wait.timeout, is_transient, ask).await?;
         let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
         let order = LimitOrder::new(lane, now.next_order, change);
-        sign(order, file.as_deref(), &signing, dir.network(), dir_arg, out).await
+        sign(order, file.as_deref(), &signing, dir, dir_arg, out).await
     })
 }
 
@@ -55,7 +56,7 @@ pub fn approve(
     let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
     let order = read().with_context(|| format!("cannot read an order from {}", file.display()))?;
     with_client(dir_arg, async |dir, _| {
-        sign(order, Some(file), signing, dir.network(), dir_arg, out).await
+        sign(order, Some(file), signing, dir, dir_arg, out).await
     })
 }
 
@@ -63,11 +64,11 @@ async fn sign(
     mut order: LimitOrder,
     file: Option<&Path>,
     signing: &SigningArgs,
-    network: &Network,
+    dir: &NetworkDir,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
-    let (genesis, ledger) = (network.genesis(), order.lane.destination);
+    let (genesis, ledger) = (dir.network().genesis(), order.lane.destination);
     signing.keys.iter().try_for_each(|key| add_approval(&mut order, key, genesis))?;
     let signed = order.approvals.len();
     let needed = usize::from(genesis.ledger(ledger)?.governor_quorum);
@@ -87,7 +88,7 @@ async fn sign(
             "It has {signed} of the {needed} signatures that it needs. Another governor runs:\n  {next}"
         );
     } else {
-        GovernanceClient::of(&dir_arg.open()?)
+        GovernanceClient::of(dir)
             .submit_until_executed(ledger, Submission::LimitOrder(order), signing.wait)
             .await?;
         text += &format!("Ledger {ledger} has executed it.");

@@ -132,7 +132,7 @@ impl Up {
                 bail!("{exit}\nThe whole log is {}", log.display());
             }
             let reachable_ledgers = reachable_ledgers(&lanes.borrow());
-            if reachable_ledgers == ledgers {
+            if reachable_ledgers >= ledgers {
                 return Ok(());
             }
             self.display.progress(format!(
@@ -178,9 +178,15 @@ impl Up {
 fn poll_lanes(dir: NetworkDir) -> watch::Receiver<Lanes> {
     let (latest, lanes) = watch::channel(Lanes::default());
     tokio::spawn(async move {
-        let observer = Observer::new(dir.network(), dir.dialer());
+        let mut network = dir.network().clone();
+        let mut observer = Observer::new(&network, dir.dialer());
         let mut pause = STARTUP_POLL_INTERVAL;
         loop {
+            // The gateway, which runs in this process, learns of the ledgers that join.
+            if !network.is_latest() {
+                network = network.latest();
+                observer = Observer::new(&network, dir.dialer());
+            }
             let lanes = observer.lanes().await;
             if reachable_ledgers(&lanes) > 0 {
                 pause = POLL_INTERVAL;

@@ -83,8 +83,9 @@ impl Connections {
     fn gateway(self: &Arc<Self>, class: Class) -> Arc<Gateway> {
         self.was_used[class as usize].store(true, Relaxed);
         let mut current = self.gateways[class as usize].lock();
-        current.upgrade().unwrap_or_else(|| {
-            let gateway = Arc::new(Gateway::new(&self.network, &self.dialer, self.faucet.clone()));
+        // After the register has grown, new requests get a new state, and open ones keep theirs.
+        current.upgrade().filter(|it| it.observer.network.is_latest()).unwrap_or_else(|| {
+            let gateway = Arc::new(Gateway::new(&self.network.latest(), &self.dialer, self.faucet.clone()));
             *current = Arc::downgrade(&gateway);
             tokio::spawn(self.clone().keep(class, gateway.clone()));
             gateway
@@ -92,8 +93,8 @@ impl Connections {
     }
 
     async fn keep(self: Arc<Self>, class: Class, gateway: Arc<Gateway>) {
-        while self.was_used[class as usize].swap(false, Relaxed) || Arc::strong_count(&gateway) > 1
-        {
+        let was_used = || self.was_used[class as usize].swap(false, Relaxed);
+        while gateway.observer.network.is_latest() && (was_used() || Arc::strong_count(&gateway) > 1) {
             sleep(IDLE_TIMEOUT).await;
         }
     }
@@ -129,7 +130,7 @@ async fn respond(
             let body = receive(body, &gateway.bulkheads).await?;
             return Ok(next.run(Request::from_parts(parts, body.into())).await);
         }
-        let bulkhead = Bulkhead::of_path(request.uri().path(), connections.network.ledgers().len());
+        let bulkhead = Bulkhead::of_path(request.uri().path(), gateway.observer.network.ledgers().len());
         let _permit = bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, 1)).transpose()?;
         Ok(next.run(request).await)
     };

@@ -26,6 +26,7 @@ use axum::{
     Extension, Json, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get,
     serve::ListenerExt,
 };
+use tidewater_aggregator::{discover, follow_register};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_state::MAX_TRANSACTION;
 use tidewater_net::{Dialer, Network, RuntimeThread};
@@ -89,7 +90,8 @@ pub async fn serve(
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
     let (faucet, downloads) = (faucet.filter(|_| is_private), RuntimeThread::start("downloads")?);
-    let connections = Connections::new(network, dialer, faucet, downloads.runtime().clone());
+    let network = discover(&network, &dialer).await;
+ let connections = Connections::new(network.clone(), dialer.clone(), faucet, downloads.runtime().clone());
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api
@@ -102,7 +104,10 @@ pub async fn serve(
         .layer(from_fn_with_state(connections, admit));
     let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
     // Served directly, a router would be rebuilt for each connection, at a megabyte each.
-    axum::serve(listener, routes.into_make_service()).await
+    tokio::select! {
+        served = axum::serve(listener, routes.into_make_service()) => served,
+        never = follow_register(&network, &dialer) => match never {},
+    }
 }
 
 fn api() -> OpenApiRouter {

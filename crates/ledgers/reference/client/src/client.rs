@@ -2,7 +2,7 @@
 //!
 //! Calls that wait have no deadline, because an outage can last any time. Wrap them in a timeout.
 
-use std::{slice, sync::Arc, time::Duration};
+use std::{slice, sync::{Arc, OnceLock}, time::Duration};
 
 use futures::stream::BoxStream;
 use tidewater_connector::{LedgerError, replicas::Replicas};
@@ -10,7 +10,7 @@ use tidewater_ledger_state::{
     AccountId, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
 };
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Encode, Height, LedgerId, Message, SigningKey};
+use tidewater_protocol::{Encode, Height, LedgerId, MAX_LEDGERS, Message, SigningKey};
 use tokio::sync::mpsc::Receiver;
 
 use crate::{
@@ -33,19 +33,33 @@ pub struct Accepted {
 }
 
 /// A client of all the ledgers in a network. It is cheap to clone.
+///
+/// It reaches a ledger that joined once that ledger is in [`Network::latest`]. For that, call
+/// `tidewater_aggregator::discover` once, or run `follow_register` beside it.
 #[derive(Clone)]
 pub struct Client {
-    ledgers: Arc<[Arc<Replicas>]>,
+    pub(crate) network: Network,
+    dialer: Dialer,
+    salt: u64,
+    /// The connections by ledger id, with a place for every ledger that may ever join.
+    ledgers: Arc<[OnceLock<Arc<Replicas>>]>,
 }
 
 impl Client {
     /// Creates a client. It connects to each replica on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
-        Self { ledgers: Replicas::of_all(network, dialer, rand::random()).into() }
+        let ledgers = vec![OnceLock::new(); MAX_LEDGERS].into();
+        Self { network: network.clone(), dialer: dialer.clone(), salt: rand::random(), ledgers }
     }
 
     pub(crate) fn ledger(&self, ledger: LedgerId) -> Result<&Arc<Replicas>, Error> {
-        self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))
+        let place = self.ledgers.get(ledger.index()).ok_or(Error::UnknownLedger(ledger))?;
+        if let Some(replicas) = place.get() {
+            return Ok(replicas);
+        }
+        let network = self.network.latest();
+        network.ledger(ledger).ok_or(Error::UnknownLedger(ledger))?;
+        Ok(place.get_or_init(|| Replicas::of(&network, ledger, &self.dialer, self.salt)))
     }
 
     /// Returns a wallet that starts at the account's next nonce, as of a quorum's newest block.

@@ -94,11 +94,11 @@ impl Client {
             Ok((certified, bound)) if is_the_same(&bound.batch) => {
                 let refund = self.refund(&bound).await;
                 let receipt = bound.receipt;
-                let genesis = &self.ledger(id.lane.source)?.genesis;
+                
                 let mut proof = OutcomeProof::Settled { certified, receipt, refund };
                 // Other bytes may have been applied under the refund's sequence number, or the
                 // refund may have failed.
-                if proof.verify(genesis).is_err()
+                if proof.verify(self.network.latest().genesis()).is_err()
                     && let OutcomeProof::Settled { refund, .. } = &mut proof
                 {
                     *refund = None;

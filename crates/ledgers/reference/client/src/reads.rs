@@ -84,7 +84,12 @@ impl Client {
         let (mut updates, mut lanes) =
             (GrpcLedger::new(replicas.clone()).inbound(&[]), BTreeMap::new());
         let deadline = Instant::now() + DEADLINE;
-        while lanes.len() + 1 < replicas.genesis.ledger_count() {
+        let mut ledgers = replicas.ledger_count();
+        if self.network.has_joined(LedgerId(ledgers as u16 - 1)) {
+            // The ledger has no lane from a newcomer until it has handed over.
+            ledgers = ledgers.min(replicas.tip().await?.header().outbound.len());
+        }
+        while lanes.len() + 1 < ledgers {
             match timeout_at(deadline, updates.next()).await {
                 Ok(Some(InboundEvent::Lane(lane))) if lane.source != ledger => {
                     _ = lanes.insert(lane.source, lane)

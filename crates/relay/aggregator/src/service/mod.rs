@@ -65,7 +65,7 @@ pub fn subscribe(
     sources: Vec<Arc<dyn Source>>,
 ) -> Subscription {
     let chain = chain.into();
-    let genesis = chain.get().genesis().clone();
+    let genesis = Arc::new(chain.get().current_genesis());
     let (sender, events) = mpsc::channel(256);
     let (streams, inboxes) = VoteStreams::new(&genesis, dialer, &sources);
     let (streams, evidence_builder) =

@@ -88,7 +88,7 @@ impl Feed for Checkpoints {
 
     fn open(&mut self, _: usize, stub: Stub) -> Opening<pb::CheckpointUpdate> {
         let request = pb::CheckpointsRequest { with_messages: self.with_messages };
-        let lanes = if self.with_messages { self.replicas.genesis.ledger_count() } else { 0 };
+        let lanes = if self.with_messages { self.replicas.ledger_count() } else { 0 };
         let largest = self.replicas.largest_checkpoint_reply() + lanes * MAX_BATCH_BYTES;
         let stub = stub.max_decoding_message_size(largest);
         Box::pin(async move { stub.relay().checkpoints(request).await })

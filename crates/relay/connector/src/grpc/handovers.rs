@@ -35,8 +35,9 @@ impl GrpcLedger {
         replicas: &Arc<Replicas>,
         checkpoint: &Checkpoint,
     ) -> Result<Chain, LedgerError> {
-        let (ledger, mut chain, mut from) = (Self::new(replicas.clone()), Chain::EMPTY, Epoch(0));
-        while from < checkpoint.epoch || checkpoint.era > Era(0) && chain.recovery.is_none() {
+        let mut chain = Chain::from(replicas.network.admission(replicas.ledger).unwrap_or_default());
+        let (ledger, mut from) = (Self::new(replicas.clone()), Epoch(0));
+        while from.max(chain.admission.epoch()) < checkpoint.epoch || checkpoint.era > Era(0) && chain.recovery.is_none() {
             let mut page = ledger.handovers_in(Some(checkpoint.era), from).await?;
             chain.recovery = page.recoveries.pop();
             let last = page.certified.last().filter(|it| it.epoch().next() > from);

@@ -39,7 +39,7 @@ pub fn inbound(
         };
         reconnect(open).map(move |event| (replica, event))
     };
-    let mut tracker = LaneTracker::new(replicas.genesis.ledger_count(), replicas.len());
+    let mut tracker = LaneTracker::new(replicas.ledger_count(), replicas.len());
     stream::select_all((0..replicas.len()).map(reports))
         .flat_map(move |(replica, event)| stream::iter(tracker.on_event(replica, event)))
         .boxed()

@@ -80,7 +80,8 @@ pub struct Replicas {
     pub rtt: RttProbe,
     /// The ledger's thresholds.
     pub quorums: Quorums,
-    small: Vec<Stub>,
+    pub(crate) network: Network,
+ small: Vec<Stub>,
     bulk: Vec<Stub>,
     /// By replica, a token of which each open bulk request holds a copy.
     bulk_requests: Vec<Arc<()>>,
@@ -95,32 +96,38 @@ impl Replicas {
     /// Returns the replicas of every ledger, indexed by ledger id. Connections are opened on first
     /// use.
     pub fn of_all(network: &Network, dialer: &Dialer, salt: u64) -> Vec<Arc<Self>> {
-        let of_one = |ledger| {
-            let contacts = network.replica_contacts(ledger);
-            let [small, bulk] = [SMALL_CORES, f64::INFINITY].map(|it| dialer.for_one_ledger(it));
-            let stubs = |dialer: &Dialer, largest| -> Vec<_> {
-                let stub = |it| Stub::new(dialer.channel(it)).max_decoding_message_size(largest);
-                contacts.iter().map(stub).collect()
-            };
-            Arc::new(Self {
-                ledger,
-                genesis: network.genesis().clone(),
-                checkpoint_interval: Duration::from_millis(
-                    network.file().parameters.checkpoint_ms.get(),
-                ),
-                salt: (salt % contacts.len() as u64) as usize,
-                rtt: RttProbe::new(stubs(&small, SMALL_REPLY)),
-                quorums: Quorums::of(contacts.len()),
-                small: stubs(&small, SMALL_REPLY),
-                bulk: stubs(&bulk, MAX_FRAME),
-                bulk_requests: contacts.iter().map(|_| Arc::default()).collect(),
-                rotation: AtomicUsize::new(0),
-                demoted_until: Mutex::new(vec![Instant::now(); contacts.len()]),
-                average_latency: Mutex::default(),
-                newest: Mutex::default(),
-            })
+        network.ledgers().map(|ledger| Self::of(network, ledger, dialer, salt)).collect()
+    }
+
+    /// Returns the replicas of `ledger`, which must be in `network`.
+    pub fn of(network: &Network, ledger: LedgerId, dialer: &Dialer, salt: u64) -> Arc<Self> {
+        let contacts = network.replica_contacts(ledger);
+        let [small, bulk] = [SMALL_CORES, f64::INFINITY].map(|it| dialer.for_one_ledger(it));
+        let stubs = |dialer: &Dialer, largest| -> Vec<_> {
+            let stub = |it| Stub::new(dialer.channel(it)).max_decoding_message_size(largest);
+            contacts.iter().map(stub).collect()
         };
-        network.ledgers().map(of_one).collect()
+        Arc::new(Self {
+            ledger,
+            genesis: network.genesis().clone(),
+            network: network.clone(),
+            checkpoint_interval: Duration::from_millis(network.file().parameters.checkpoint_ms.get()),
+            salt: (salt % contacts.len() as u64) as usize,
+            rtt: RttProbe::new(stubs(&small, SMALL_REPLY)),
+            quorums: Quorums::of(contacts.len()),
+            small: stubs(&small, SMALL_REPLY),
+            bulk: stubs(&bulk, MAX_FRAME),
+ bulk_requests: contacts.iter().map(|_| Arc::default()).collect(),
+            rotation: AtomicUsize::new(0),
+            demoted_until: Mutex::new(vec![Instant::now(); contacts.len()]),
+            average_latency: Mutex::default(),
+            newest: Mutex::default(),
+        })
+    }
+
+    /// The number of ledgers that this process knows of now.
+    pub fn ledger_count(&self) -> usize {
+        self.network.latest().ledgers().len()
     }
 
     /// The number of replicas.
@@ -132,7 +139,7 @@ impl Replicas {
     /// The most bytes in a reply that holds a finality proof and a consistency proof for each lane.
     pub fn largest_checkpoint_reply(&self) -> usize {
         // A consistency proof has up to 65 hashes, and a signature with its index takes 66 bytes.
-        1024 + 2304 * self.genesis.ledger_count() + 66 * self.len()
+        1024 + 2304 * self.ledger_count() + 66 * self.len()
     }
 
     /// The connection to a replica for small messages.

@@ -211,8 +211,10 @@ impl Monitor {
             key_of(&queue.suspects, digest).is_some()
                 || queue.convicted.contains(&signing_committee(checkpoint))
         };
+        // A destination may have followed a handover to a register that this relayer does not know.
+        let lanes = checkpoint.outbound.len().max(self.genesis.founding_ledgers());
         (checkpoint.network, checkpoint.source) == (self.genesis.network, self.history.source())
-            && checkpoint.check_lane_count(self.genesis.ledger_count()).is_ok()
+            && checkpoint.check_lane_count(lanes).is_ok()
             && (self.checkpoint_cache.confirms(checkpoint) != Some(true)
                 || self.could_name_signers(checkpoint))
             && !self.cleared.contains(&digest)
@@ -390,7 +392,7 @@ impl Monitor {
 
     /// The true handover that ended the epoch of `checkpoint`, if it is known.
     fn ending(&self, checkpoint: &Checkpoint) -> Option<&Attestation> {
-        let first = self.history.recovery().map_or(0, |it| it.recovery.epoch.0);
+        let first = self.history.first_epoch().0;
         self.endings.get(usize::try_from(checkpoint.epoch.0.checked_sub(first)?).ok()?)
     }
 

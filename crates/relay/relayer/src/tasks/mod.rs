@@ -2,6 +2,9 @@
 //!
 //! The scheduler shares one task with the vote aggregator. Each monitor, each subscription and the
 //! evidence store have their own, so none of them can delay a delivery.
+//!
+//! The tasks are sized for one set of ledgers. When the register grows, the relayer starts a new
+//! set of tasks, and stops the old set a moment later. That is as safe as running two relayers.
 
 mod committee_changes;
 mod context;
@@ -22,39 +25,70 @@ use metrics::RelayerMetrics;
 use parking_lot::Mutex;
 use storage::Storage;
 use tidewater_aggregator::{CommitteeHistory, SharedChain};
-use tidewater_connector::{Destination, Source};
+use tidewater_connector::Ledgers;
 use tidewater_net::{CpuShare, Network, listen};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
+ time::sleep,
 };
 
 use crate::config::{Config, Error};
 use crate::monitor::Monitor;
+use crate::timing::TIMERS;
 
 /// The share of a core for reading one destination's cursors and evidence, which it can send at any
 /// rate.
 const CORES_PER_DESTINATION: f64 = 0.2;
 
-/// Runs a relayer until its disk fails. It needs a multi-threaded runtime.
-///
-/// # Panics
-///
-/// Panics unless `sources` and `destinations` each hold every ledger of the network, in order.
-pub async fn run(
-    config: Config,
-    sources: Vec<Arc<dyn Source>>,
-    destinations: Vec<Arc<dyn Destination>>,
-) -> Result<(), Error> {
+/// Runs a relayer until its disk fails. It needs a multi-threaded runtime. `connect` must return
+/// every ledger of the network that it is given, in order.
+pub async fn run(config: Config, connect: impl Fn(&Network) -> Ledgers) -> Result<(), Error> {
     let network = Network::load(&config.network)?;
+    let chain = SharedChain::of(&network);
+    let (storage, metrics) = (Storage::open(&config.data)?, RelayerMetrics::new());
+    let mut serving = JoinSet::new();
+    if let Some(address) = config.metrics {
+        serving.spawn(metrics.all.clone().serve(listen(address).map_err(Error::Metrics)?));
+    }
+    let mut old_tasks = JoinSet::new();
+    loop {
+        let network = network.latest();
+        let shared = (chain.clone(), storage.clone(), metrics.clone());
+        let mut tasks = start(&config, &network, connect(&network), shared)?;
+        tokio::select! {
+            _ = network.await_growth() => {}
+            Some(Ok(Err(error))) = serving.join_next() => return Err(Error::Metrics(error)),
+            ended = tasks.join_next() => return match ended {
+                Some(Ok(Err(error))) => Err(error),
+                _ => Err(Error::Ended),
+            },
+        }
+        old_tasks.spawn(sleep(TIMERS.join_overlap).map(move |()| drop(tasks)));
+    }
+}
+
+/// Starts the tasks that relay among the ledgers of `network`.
+fn start(
+    config: &Config,
+    network: &Network,
+    (sources, destinations): Ledgers,
+    (chain, storage, metrics): (SharedChain, Storage, RelayerMetrics),
+) -> Result<JoinSet<Result<(), Error>>, Error> {
     let genesis = network.genesis().clone();
     assert!(sources.iter().map(|source| source.ledger()).eq(genesis.ledger_ids()));
     assert!(destinations.iter().map(|destination| destination.ledger()).eq(genesis.ledger_ids()));
-    let served = config.served(&genesis)?;
-    let (storage, metrics) = (Storage::open(&config.data)?, RelayerMetrics::new());
-    let view = |source| SourceView {
-        history: watch::Sender::new(CommitteeHistory::new(genesis.clone(), source)),
-        monitor: Mutex::new(Monitor::new(genesis.clone(), source)),
+    let served = config.served(&genesis);
+    if served.is_empty() {
+        tracing::warn!("`sources` names no ledger that has joined, so nothing is delivered yet");
+    }
+    // The stored evidence is about to be counted again.
+    metrics.evidence.set(0);
+    let view = |source| {
+        let mut history = CommitteeHistory::new(genesis.clone(), source);
+        history.on_chain(&chain.get());
+        let monitor = Mutex::new(Monitor::new(genesis.clone(), source));
+        SourceView { history: watch::Sender::new(history), monitor }
     };
     let views = genesis.ledger_ids().map(view).collect();
     let (scheduler, scheduler_events) = mpsc::channel(1024);
@@ -65,7 +99,7 @@ pub async fn run(
     // by only a piece or two.
     let (evidence, evidence_arrivals) = mpsc::channel(1);
     let context = Context {
-        chain: SharedChain::of(&network),
+        chain,
         genesis,
         sources,
         served,
@@ -80,10 +114,6 @@ pub async fn run(
     let context = Arc::new(context);
 
     let mut tasks = JoinSet::new();
-    if let Some(address) = config.metrics {
-        let serving = context.metrics.all.clone().serve(listen(address).map_err(Error::Metrics)?);
-        tasks.spawn(serving.map(|result| result.map_err(Error::Metrics)));
-    }
     // These share a task, so that the scheduler has all of a round's certificates before it makes
     // its bundles.
     let aggregation = subscriptions::to_committee(context.clone(), config.dialer()?);
@@ -105,9 +135,6 @@ pub async fn run(
         let subscriptions = subscriptions::to_destination(context.clone(), ledger);
         tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(subscriptions).map(Ok));
     }
-    tracing::info!(network = %context.genesis.network, "relaying");
-    match tasks.join_next().await {
-        Some(Ok(Err(error))) => Err(error),
-        _ => Err(Error::Ended),
-    }
+    tracing::info!(network = %network.id(), ledgers = network.ledgers().len(), "relaying");
+    Ok(tasks)
 }

@@ -4,8 +4,10 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+ sync::Arc,
 };
 
+use parking_lot::Mutex;
 use tidewater_net::{checksummed_file, durable_file};
 use tidewater_protocol::Evidence;
 use tokio::task::spawn_blocking;
@@ -15,12 +17,14 @@ use crate::config::Error;
 const VERSION: u16 = 2;
 const EXTENSION: &str = "evidence";
 
-pub(super) struct Storage(PathBuf);
+/// The directory, and a lock that lets one clone write at a time.
+#[derive(Clone)]
+pub(super) struct Storage(PathBuf, Arc<Mutex<()>>);
 
 impl Storage {
     pub fn open(path: &Path) -> Result<Self, Error> {
         fs::create_dir_all(path).map_err(Error::file(path))?;
-        Ok(Self(path.into()))
+        Ok(Self(path.into(), Arc::default()))
     }
 
     /// Reads all stored evidence. A damaged file is skipped, because the ledgers have the piece or
@@ -42,7 +46,11 @@ impl Storage {
     pub async fn insert(&self, evidence: &Evidence) -> Result<(), Error> {
         let bytes = checksummed_file::encode(VERSION, evidence);
         let path = self.0.join(format!("{}.{EXTENSION}", evidence.id()));
-        let write = move || durable_file::create(&path, &bytes);
+        let lock = self.1.clone();
+        let write = move || {
+            let _writing = lock.lock();
+            durable_file::create(&path, &bytes)
+        };
         spawn_blocking(write).await.map_err(|_| Error::Ended)?.map_err(Error::file(&self.0))
     }
 }

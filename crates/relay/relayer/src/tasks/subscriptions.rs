@@ -37,7 +37,9 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
             Some(AggregatorEvent::Evidence(it)) => {
                 sends.push(context.evidence.send(it).map(drop).boxed())
             }
-            None => return,
+            // There is nothing to aggregate until one of the relayer's sources has joined.
+ None if context.served.is_empty() => std::future::pending().await,
+ None => return,
         }
     }
 }

@@ -1,9 +1,9 @@
 //! The validator's process: it reads the sources, votes, serves its votes, and erases its key when
 //! it retires.
 //!
-//! It needs one runtime thread, and one more for the write-ahead log's syncs. `sources` must hold
-//! one entry for each ledger, in order. The process stops at the first failed write, before any
-//! vote that depended on it leaves.
+//! It needs one runtime thread, and one more for the write-ahead log's syncs. It watches a ledger
+//! as soon as its own chain of committees has admitted it. The process stops at the first failed
+//! write, before any vote that depended on it leaves.
 
 mod broadcast;
 mod config;
@@ -37,14 +37,14 @@ use tidewater_net::{
     listen, serve_on,
     tonic::service::Routes,
 };
-use tidewater_protocol::{Epoch, Genesis, Height, LedgerId, VerifyingKey};
+use tidewater_protocol::{Epoch, Genesis, Height, LedgerId, MAX_LEDGERS, VerifyingKey};
 use tokio::{sync::Semaphore, task::JoinSet};
 use voter::Voter;
 
 use crate::{Signer, VoteLog, VoteLogError, VoteLogFile, VotingOutcome};
 
-/// The longest request in bytes. A request holds little more than a ledger's id and a height.
-const LARGEST_REQUEST: usize = 1024;
+/// The longest request in bytes, which fits the ids of all ledgers.
+const LARGEST_REQUEST: usize = 2 * MAX_LEDGERS;
 /// The CPU quota for reading and verifying one source's answers. An honest source needs a tenth of
 /// it.
 const CORES_PER_SOURCE: f64 = 0.15;
@@ -81,26 +81,32 @@ impl Error {
 /// The state that a validator's tasks share.
 struct Node {
     genesis: Arc<Genesis>,
-    sources: Vec<Arc<dyn Source>>,
-    voter: Voter,
+    network: Network,
+ /// The sources, by ledger id.
+ sources: Mutex<Vec<WatchedSource>>,
+ voter: Voter,
     rotation: RotationHandle,
     latest: LatestHeaders,
-    /// For each source, a semaphore that allows one `Sign` look-up at a time.
-    signing: Vec<Arc<Semaphore>>,
-    /// Each source's CPU quota.
-    cpu: Vec<CpuShare>,
+    }
+
+/// The connections to one source, and its limits.
+#[derive(Clone)]
+struct WatchedSource {
+    source: Arc<dyn Source>,
+    /// A semaphore that allows one `Sign` look-up at a time.
+    signing: Arc<Semaphore>,
+    cpu: CpuShare,
 }
 
-/// Runs a validator until something fails. Dropping the future stops it.
-pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Error> {
+/// Runs a validator until something fails. Dropping the future stops it. It calls `connect` once for
+/// each ledger, including those that join later.
+pub async fn run(config: Config, connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>) -> Result<(), Error> {
     let network = Network::load(&config.network)?;
     let genesis = network.genesis().clone();
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     std::fs::create_dir_all(data).map_err(Error::file(data))?;
-    let latest_path = data.join("latest");
-    let latest =
-        LatestHeaders::open(latest_path.clone(), &genesis).map_err(Error::file(&latest_path))?;
+    
     let log_path = data.join("journal");
     let log = open_log(&log_path, &genesis)?;
     let mut signer = match key_erasure::has_happened(&config)
@@ -113,16 +119,20 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
     };
     let open_rotation = |signer| RotationTask::open(&genesis, &config.vote_key, signer);
     let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
+    signer.iter().for_each(|signer| signer.chain().publish_to(&network));
+    let latest_path = data.join("latest");
+    let latest = LatestHeaders::open(latest_path.clone(), network.latest().genesis())
+        .map_err(Error::file(&latest_path))?;
     let (rotation, offers) = RotationHandle::new();
     let node = Arc::new(Node {
-        signing: sources.iter().map(|_| Arc::new(Semaphore::new(1))).collect(),
-        cpu: sources.iter().map(|_| CpuShare::of_cores(CORES_PER_SOURCE)).collect(),
+        
         voter: Voter::new(signer),
         rotation,
         latest,
         genesis,
-        sources,
-    });
+ network: network.clone(),
+ sources: Mutex::default(),
+ });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
     let (dialer, metrics) = (config.dialer()?, Metrics::new());
@@ -143,7 +153,7 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
     let member = node.clone();
     let batch_window = voter::batch_window(network.file().parameters.checkpoint_ms.get());
     let listing =
-        move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.listing(it));
+        move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.latest().listing(it));
     let access = Access { listing, public: config.public, limits: limits() };
     let serving = serve_on(listener, &identity, routes, access, Runtimes::current());
     let publisher = node.clone();
@@ -171,18 +181,20 @@ pub async fn run(config: Config, sources: Vec<Arc<dyn Source>>) -> Result<(), Er
             },
         )
     };
-    let working = node.clone().watch_sources(&metrics);
+    let working = node.clone().watch_sources(connect, &metrics);
     tokio::select! {
+        // The sources come first, so that they are connected before the first request is served.
+        biased;
+        () = working => Ok(()),
         failure = failure => failure.map(drop),
         Err(error) = serving => Err(Error::Listen(error)),
-        () = working => Ok(()),
     }
 }
 
 impl Node {
     /// Watches each source in its own task, so that one source's wake-ups do not poll the others'
     /// streams.
-    async fn watch_sources(self: Arc<Self>, metrics: &Metrics) {
+    async fn watch_sources(self: Arc<Self>, connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>, metrics: &Metrics) {
         let signed = metrics.labelled::<tidewater_net::Gauge>(
             "validator_height",
             "The newest checkpoint that the validator has dealt with",
@@ -191,9 +203,12 @@ impl Node {
             "validator_abstaining",
             "Whether it cannot sign for a source that has forked, has pruned the proofs or has a committee that is not on its chain",
         );
+        // A ledger that has joined may never start, so readiness does not wait for it.
         let behind = Arc::new(Mutex::new(BTreeSet::from_iter(self.genesis.ledger_ids())));
-        let watches = self.sources.iter().cloned().map(|source| {
-            let ledger = source.ledger();
+        let watch = |network: &Network, ledger: LedgerId| {
+            let (source, cpu) = (connect(network, ledger), CpuShare::of_cores(CORES_PER_SOURCE));
+            let signing = Arc::new(Semaphore::new(1));
+            self.sources.lock().push(WatchedSource { source: source.clone(), signing, cpu: cpu.clone() });
             let labels = vec![("source", ledger.to_string())];
             let gauge = signed.get_or_create(&labels).clone();
             let abstaining = abstentions.get_or_create(&labels).clone();
@@ -205,12 +220,21 @@ impl Node {
                 behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
             };
-            let cpu = self.cpu[ledger.index()].clone();
+            
             cpu.run(async move {
-                    node.voter.watch(&node.genesis, &*source, &node.latest, report).await
+                    node.voter.watch(&*source, &node.latest, report).await
                 })
-        });
-        JoinSet::from_iter(watches).join_all().await;
+        };
+        let (mut network, mut watches) = (self.network.latest(), JoinSet::new());
+        loop {
+            for ledger in network.ledgers().skip(watches.len()) {
+                watches.spawn(watch(&network, ledger));
+            }
+            network = tokio::select! {
+                grown = network.await_growth() => grown,
+                _ = watches.join_next() => panic!("a source's task has failed"),
+            };
+        }
     }
 
     fn is_member(&self, identity: &VerifyingKey) -> bool {

@@ -16,7 +16,7 @@ use tidewater_net::{
 };
 use tidewater_protocol::{Encode, Height, LedgerId};
 
-use super::Node;
+use super::{Node, WatchedSource};
 use crate::Voting;
 use crate::timing::TIMERS;
 use tidewater_aggregator::CommitteeHistory;
@@ -28,6 +28,13 @@ const PAUSES_FOR_THE_STREAM: usize = 3;
 pub(super) struct Service(pub Arc<Node>);
 
 type Reply<T> = Result<Response<T>, Status>;
+
+impl Service {
+    fn source(&self, ledger: u32) -> Result<WatchedSource, Status> {
+        let source = self.0.sources.lock().get(ledger as usize).cloned();
+        source.ok_or_else(|| Status::invalid_argument("no such ledger"))
+    }
+}
 
 fn connection<T>(request: &Request<T>) -> u64 {
     Caller::of(request).map_or(0, |caller| caller.connection)
@@ -42,7 +49,7 @@ impl Validator for Service {
     type VotesStream = BoxStream<'static, Result<pb::VoteBatch, Status>>;
 
     async fn votes(&self, request: Request<pb::VotesRequest>) -> Reply<Self::VotesStream> {
-        let sources = chosen_sources(&self.0.genesis, &request.get_ref().sources);
+        let sources = chosen_sources(&request.get_ref().sources);
         let frames =
             self.0.voter.votes.read(connection(&request), request.get_ref().paced, sources);
         let frames = frames.ok_or_else(one_stream)?;
@@ -51,8 +58,7 @@ impl Validator for Service {
 
     async fn sign(&self, request: Request<pb::SignRequest>) -> Reply<pb::VoteBatch> {
         let pb::SignRequest { source, height, bls } = request.into_inner();
-        let place = self.0.sources.iter().zip(&self.0.signing).nth(source as usize);
-        let (source, place) = place.ok_or_else(|| Status::invalid_argument("no such ledger"))?;
+        let WatchedSource { source, signing: place, cpu } = self.source(source)?;
         let (voter, ledger, height) = (&self.0.voter, source.ledger(), Height(height));
         let answer = async || {
             let vote = match voter.votes.find(ledger, height) {
@@ -74,10 +80,10 @@ impl Validator for Service {
         let place = (!is_coming).then(|| place.clone().try_acquire_owned());
         let is_busy = matches!(place, Some(Err(_)));
         if let Some(Ok(place)) = place {
-            let (node, source) = (self.0.clone(), source.clone());
+            let node = self.0.clone();
             // This runs in its own task, so that a caller that disconnects does not release the
             // permit early.
-            tokio::spawn(self.0.cpu[ledger.index()].clone().run(async move {
+            tokio::spawn(cpu.run(async move {
                 if let Ok(block) = source.header_at(height).await {
                     node.voter.vote(&*source, Voting::requested(block)).await;
                 }
@@ -97,14 +103,14 @@ impl Validator for Service {
         &self,
         request: Request<pb::ValidatorStatusRequest>,
     ) -> Reply<pb::ValidatorStatus> {
-        let Node { genesis, voter, .. } = &*self.0;
+        let Node { network, voter, .. } = &*self.0;
         let progress = |source: LedgerId| pb::SourceProgress {
             source: source.0.into(),
             signed: voter.votes.height(source).unwrap_or_default().0,
             epoch: voter.with_committees(source, CommitteeHistory::epoch).unwrap_or_default().0,
         };
         let retired = voter.with_signer(|_| Some(())).is_none();
-        let sources = genesis.ledger_ids().map(progress).collect();
+        let sources = network.latest().ledgers().map(progress).collect();
         let voted_ms =
             request.into_inner().block.and_then(|pb::SignRequest { source, height, .. }| {
                 voter.timestamps.lock().voted_ms(LedgerId(source.try_into().ok()?), Height(height))
@@ -113,8 +119,7 @@ impl Validator for Service {
     }
 
     async fn latest(&self, request: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
-        let source = self.0.sources.get(request.get_ref().source as usize);
-        let source = source.ok_or_else(|| Status::invalid_argument("no such ledger"))?.ledger();
+        let source = self.source(request.get_ref().source)?.source.ledger();
         let signed = self.0.voter.with_signer(|it| Some(it.newest(source).map(Encode::to_bytes)));
         Ok(Response::new(pb::LatestReply {
             retired: signed.is_none(),

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::try_join_all};
 use parking_lot::Mutex;
 use tidewater_connector::{CheckpointUpdate, Source};
-use tidewater_protocol::{Encode, Epoch, Genesis, Header, Height, LedgerId, Vote};
+use tidewater_protocol::{Encode, Epoch, Header, Height, LedgerId, Vote};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout, timeout_at},
@@ -144,9 +144,7 @@ impl Voter {
     /// Votes on one source's checkpoints for ever, and calls `report` with the outcome of each.
     pub async fn watch(
         &self,
-        genesis: &Genesis,
-        source: &dyn Source,
-        latest: &LatestHeaders,
+        source: &dyn Source, latest: &LatestHeaders,
         mut report: impl FnMut(Height, VotingOutcome),
     ) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
@@ -157,7 +155,7 @@ impl Voter {
             while let Some(CheckpointUpdate { finality, consistency_proofs: growth, .. }) =
                 next.take()
             {
-                let proofs = genesis.ledger_ids().zip(growth.unwrap_or_default()).collect();
+                let proofs = (0..=u16::MAX).map(LedgerId).zip(growth.unwrap_or_default()).collect();
                 let header = finality.header();
                 self.heard.lock().insert(header.ledger, Instant::now());
                 let outcome = self.vote(source, Voting::streamed(finality.clone(), proofs)).await;

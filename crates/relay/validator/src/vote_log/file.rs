@@ -25,7 +25,7 @@ impl VoteLog<VoteLogFile> {
     /// name. The validator then goes on with the records before the damage if they are complete,
     /// and otherwise with an empty log. An error leaves the file unchanged.
     pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, VoteLogError> {
-        let open = || VoteLogFile::open(path, genesis.ledger_count());
+        let open = || VoteLogFile::open(path, genesis.founding_ledgers());
         let file = open()?;
         // The lock lasts until the damaged file has been replaced.
         let _lock = file.0.try_clone()?;

@@ -1,7 +1,7 @@
 //! The validator's write-ahead log of signed checkpoints (protocol.md, section 5).
 //!
 //! A checkpoint for which [`VoteLog::record`] has returned is remembered after any crash. Every
-//! source has the same bounded share of the log, so the file never grows. Damage that may have
+//! source has the same bounded share of the log, so the file grows only if many ledgers join. Damage that may have
 //! lost a checkpoint is an error.
 
 mod file;
@@ -17,7 +17,7 @@ use crate::signer::Batch;
 
 const SECTOR: usize = 512;
 
-/// The log's format in a network of so many ledgers. A segment has room for four snapshots.
+/// The log's format in a network that began with so many ledgers. A segment has room for four snapshots.
 /// Raise the version whenever the encoding of a checkpoint changes.
 fn format(ledgers: usize) -> Format {
     let remembered = ledgers * (SigningHistory::HEIGHTS + SigningHistory::EPOCHS);
@@ -62,7 +62,7 @@ pub struct VoteLog<S> {
 impl<S: WalStorage> VoteLog<S> {
     /// Reads the log in `storage`, and changes none of it.
     pub fn open(storage: S, genesis: &Genesis) -> Result<Self, VoteLogError> {
-        let format = format(genesis.ledger_count());
+        let format = format(genesis.founding_ledgers());
         let (wal, contents) = Wal::open(storage, format).map_err(|error| match error {
             WalError::Io(error) => VoteLogError::Io(error),
             error => VoteLogError::Format(error),
@@ -82,7 +82,7 @@ impl<S: WalStorage> VoteLog<S> {
             log.remember(decode(payload)?);
         }
         let (found, expected) = (contents.file_len, format.file_len());
-        let wrong_length = (found != expected).then_some(Damage::Length { found, expected });
+        let wrong_length = (found < expected).then_some(Damage::Length { found, expected });
         wrong_length.or(contents.damage).map_or(Ok(log), |damage| Err(damage.into()))
     }
 

@@ -81,7 +81,7 @@ impl NetworkDir {
     }
 
     fn start_on(&self, number: u16, sources: Vec<Arc<dyn Source>>) -> JoinHandle<()> {
-        let running = run(self.config(number), sources);
+        let running = run(self.config(number), move |_, ledger| sources[ledger.index()].clone());
         tokio::spawn(async { running.await.unwrap() })
     }
 

@@ -52,7 +52,8 @@ fn a_torn_write_loses_nothing_synced_even_when_snapshots_outgrow_a_segment() {
             assert!((found == state || found == later) && damage.is_none(), "{byte}, {tear}");
         }
         append(&mut wal, &mut state, byte).unwrap();
-        assert_eq!(open(&wal.storage.bytes, None).1, state);
+        let (reopened, found, _) = open(&wal.storage.bytes, None);
+        assert_eq!((&found, reopened.damaged_blocks()), (&state, 0));
     }
     assert!(state.len() > 4 * FORMAT.segment_len && wal.storage.bytes.len() < 5 * state.len());
 }

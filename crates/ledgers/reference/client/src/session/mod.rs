@@ -89,7 +89,8 @@ pub struct Session {
 }
 
 impl Session {
-    /// Starts a session with every ledger. Call this inside a Tokio runtime, and keep reading the
+    /// Starts a session with every ledger of `network`, but none that joins later.
+    /// Call this inside a Tokio runtime, and keep reading the
     /// events.
     pub fn start(
         network: &Network,

@@ -1,0 +1,105 @@
+//! `tidewater ledger candidate`: creates the keys and configuration of a ledger that is to join, on
+//! its operator's host.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tidewater_cli::Output;
+use tidewater_deploy::{JoiningLedger, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
+use tidewater_net::{NodeName, versioned_toml};
+use tidewater_protocol::{LedgerId, VerifyingKey};
+
+use crate::connection::with_client;
+use crate::network_dir::NetworkDirArg;
+use crate::placement::placement;
+use crate::register_change::LedgerCandidate;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    subcommand: Subcommand,
+
+    #[command(flatten)]
+    dir_arg: NetworkDirArg,
+}
+
+#[derive(clap::Subcommand)]
+enum Subcommand {
+    /// Create a new reference ledger's keys and configuration, and the public file for `committee
+    /// propose --add-ledger`
+    Candidate(CandidateArgs),
+}
+
+#[derive(clap::Args)]
+struct CandidateArgs {
+    /// A ledger name that has never been used, like madrid
+    name: String,
+    /// The number that it will have [default: the next free one]
+    #[arg(long)]
+    number: Option<u16>,
+    /// The address at which other nodes reach a replica. Give one for each. Its metrics use the
+    /// next port [default: four free ports on loopback]
+    #[arg(long, value_name = "HOST:PORT", value_parser = placement, num_args = 1..)]
+    address: Vec<Placement>,
+    /// The public keys of its governors [default: three from the faucet]
+    #[arg(long, value_name = "KEY", num_args = 2..)]
+    governors: Option<Vec<VerifyingKey>>,
+    /// How many governors must sign an order [default: a majority]
+    #[arg(long, value_name = "NUMBER")]
+    governor_quorum: Option<u16>,
+    /// A file of its genesis accounts' public keys, 32 bytes each [default: from the faucet]
+    #[arg(long, value_name = "FILE")]
+    account_keys: Option<PathBuf>,
+    /// How many genesis accounts the faucet creates
+    #[arg(long, value_name = "NUMBER", default_value_t = 1000, conflicts_with = "account_keys")]
+    accounts: u64,
+    /// The public file to write [default: NAME.ledger]
+    #[arg(long, short, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+const DEFAULT_REPLICAS: u16 = 4;
+
+pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
+    let Subcommand::Candidate(args) = subcommand;
+    with_client(&dir_arg, async |dir, _| candidate(args, dir, out))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
+    let CandidateArgs { name, governors, governor_quorum, account_keys, accounts, .. } = args;
+    let (host, register) = (dir.own_host_or_new()?, dir.network().register());
+    ensure!(register.find_ledger(&name).is_none(), "there is a ledger {name} already");
+    let is_free = |id: &LedgerId| !host.config(NodeName::Replica(*id, 0)).exists();
+    let next = (register.ledger_count() as u16..=u16::MAX).map(LedgerId).find(is_free);
+    let id = args.number.map(LedgerId).or(next).context("no number is free")?;
+    let placements = match args.address.is_empty() {
+        true => JoiningLedger::local_placements(DEFAULT_REPLICAS)?,
+        false => args.address,
+    };
+    let plan = LedgerPlan { governors, governor_quorum, account_keys, ..LedgerPlan::default() };
+    let settings = ReplicaSettings::default();
+    let joining = JoiningLedger { id, name: name.clone(), plan, accounts, placements, settings };
+    let candidate = LedgerCandidate { number: id, ledger: joining.create(dir)? };
+
+    let path = args.out.unwrap_or_else(|| format!("{name}.ledger").into());
+    let file = path.display();
+    std::fs::write(&path, versioned_toml::to_string(&candidate)?)
+        .with_context(|| format!("cannot write {file}"))?;
+    let replicas = 0..candidate.ledger.replicas.len() as u16;
+    let configs = Vec::from_iter(replicas.map(|index| host.config(NodeName::Replica(id, index))));
+    let start = match host.is_running() {
+        true => "`tidewater up` starts its replicas in a moment.".to_owned(),
+        false => configs.iter().fold("Start its replicas now:".to_owned(), |text, config| {
+            format!("{text}\n  tidewater replica --config {}", config.display())
+        }),
+    };
+    let text = format!(
+        "Created {name}, which will be ledger {id}. Its secret keys are in {}.\n{start}\n\
+         They wait until the committee has admitted it. Give {file} to whoever proposes that, for `--add-ledger`.",
+        host.folder().join("keys").display(),
+    );
+    out.result(&json!({ "candidate": candidate, "file": path, "configs": configs }), text)
+}

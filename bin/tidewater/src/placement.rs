@@ -1,0 +1,16 @@
+//! Parses the address of a node that is to be created.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tidewater_deploy::Placement;
+
+/// Places a node at `HOST:PORT`. Its metrics use the next port, on loopback.
+pub fn placement(address: &str) -> Result<Placement, &'static str> {
+    let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    let port = port.filter(|port| (1..u16::MAX).contains(port));
+    let port = port.ok_or("expected a host and a port, like north.example.org:7100")?;
+    let is_loopback = address.parse().is_ok_and(|it: SocketAddr| it.ip() == Ipv4Addr::LOCALHOST);
+    let listen = if is_loopback { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    let metrics = (Ipv4Addr::LOCALHOST, port + 1).into();
+    Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics })
+}

@@ -1,0 +1,128 @@
+//! Finds the ledgers and assets that were added since genesis, for a process that follows no
+//! committee otherwise: a client, a gateway, a command, or a ledger that waits to be admitted.
+//!
+//! It asks the ledgers for the committee changes that they have carried out, and verifies each
+//! along its own chain. So a ledger can withhold a change but cannot invent one, and one honest
+//! ledger is enough. The result reaches the rest of the process through [`Network::latest`].
+
+use std::{convert::Infallible, io, path::Path, sync::Arc};
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use tidewater_connector::{LedgerError, Source, connect_all};
+use tidewater_net::{Dialer, Network};
+use tidewater_protocol::{Admission, Decode, Encode, LedgerId};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout_at},
+};
+
+use crate::{CommitteeChain, SharedChain, rotation_file, timing::TIMERS};
+
+/// Asks the ledgers once, and returns `network` with the ledgers and assets that they prove. It
+/// waits only briefly for the rest once half have answered, and never fails.
+pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
+    let (chain, sources) = (open_chain(network), sources(network, dialer));
+    let mut reads = FuturesUnordered::from_iter(sources.iter().map(|it| catch_up(&chain, &**it)));
+    let (mut deadline, mut answers) = (Instant::now() + TIMERS.rotation_request_timeout, 0);
+    while let Ok(Some(read)) = timeout_at(deadline, reads.next()).await {
+        answers += usize::from(read.is_ok());
+        if 2 * answers >= sources.len() {
+            deadline = deadline.min(Instant::now() + TIMERS.certificate_timeout);
+        }
+    }
+    network.latest()
+}
+
+/// Polls the ledgers for as long as it runs, which keeps [`Network::latest`] up to date.
+pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
+    let chain = &open_chain(network);
+    loop {
+        let latest = network.latest();
+        let polls = sources(&latest, dialer).into_iter().map(async |source| {
+            loop {
+                // A gateway's operator may adopt an anchor at any time.
+                chain.load_anchor().ok();
+                if let Err(error) = catch_up(chain, &*source).await {
+                    tracing::debug!(source = %source.ledger(), %error, "cannot read the changes");
+                }
+                sleep(TIMERS.change_poll).await;
+            }
+        });
+        tokio::select! {
+            _ = latest.await_growth() => {}
+            _ = join_all(polls) => {}
+        }
+    }
+}
+
+/// For a ledger that is not in the network file: waits until the committee has admitted it, and
+/// returns the changes up to that one. They are kept in `file`, so a restart does not wait again.
+/// For any other ledger it returns no changes, at once.
+pub async fn await_admission(
+    network: &Network,
+    dialer: &Dialer,
+    ledger: LedgerId,
+    file: &Path,
+) -> io::Result<Admission> {
+    if !network.has_joined(ledger) {
+        return Ok(Admission::NONE);
+    }
+    let stored = rotation_file::read(file, network.id()).unwrap_or_else(|error| {
+        tracing::warn!(%error, file = %file.display(), "the stored admission is ignored");
+        None
+    });
+    let mut known = CommitteeChain::from_genesis(network.genesis());
+    known.extend_with(&stored.and_then(|it| Admission::from_bytes(it).ok()).unwrap_or_default().0);
+    known.publish_to(network);
+    if let Some(admission) = network.admission(ledger) {
+        return Ok(admission);
+    }
+    tracing::info!(%ledger, "waiting for the committee to admit this ledger");
+    let admitted = async {
+        loop {
+            let latest = network.latest();
+            match latest.admission(ledger) {
+                Some(admission) => return admission,
+                None => latest.await_growth().await,
+            };
+        }
+    };
+    let admission = tokio::select! {
+        admission = admitted => admission,
+        never = follow_register(network, dialer) => match never {},
+    };
+    rotation_file::write(file, network.id(), &admission.to_bytes())?;
+    Ok(admission)
+}
+
+fn open_chain(network: &Network) -> SharedChain {
+    let chain = SharedChain::of(network);
+    if let Err(error) = chain.load_anchor() {
+        tracing::warn!(%error, "the trust anchor is ignored");
+    }
+    chain
+}
+
+fn sources(network: &Network, dialer: &Dialer) -> Vec<Arc<dyn Source>> {
+    connect_all(&network.latest(), dialer, 0).0
+}
+
+/// Extends `chain` by the changes that `source` has carried out. It reads a further page only after
+/// the chain has grown, so the source cannot prolong it.
+async fn catch_up(chain: &SharedChain, source: &dyn Source) -> Result<(), LedgerError> {
+    loop {
+        let mut known = chain.get();
+        let from = known.epoch();
+        let changes = source.handovers(from).await?.changes;
+        let extend = spawn_blocking(move || {
+            // Section 6: each change is verified against the committee that it ends.
+            known.extend_with(&changes);
+            known
+        });
+        let known = extend.await.map_err(|error| LedgerError::Unavailable(error.to_string()))?;
+        if known.epoch() == from {
+            return Ok(());
+        }
+        chain.merge(&known);
+    }
+}
