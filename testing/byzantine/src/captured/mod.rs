@@ -60,7 +60,8 @@ pub async fn run(file: &Path) -> Result<()> {
     let configs = replicas.iter().map(|it| Config::load(it)).collect::<Result<Vec<_>, _>>()?;
     let keys = configs.iter().map(|it| keyfile::read_signing_key(&it.key));
     let keys = keys.collect::<Result<Arc<[_]>, _>>()?;
-    let network = Network::load(&configs.first().context("the plan names no replica")?.network)?;
+    let first = configs.first().context("the plan names no replica")?.clone();
+    let network = tokio::task::spawn_blocking(move || first.await_admission()).await??;
 
     let (branches, (started, replicas)) = (Branches::default(), mpsc::channel());
     for (index, config) in configs.into_iter().enumerate() {

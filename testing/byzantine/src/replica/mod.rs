@@ -22,7 +22,7 @@ use lie::Falsifier;
 use starve::Starve;
 use tidewater_ledger_node::Config;
 use tidewater_ledger_node::hooks::run_with;
-use tidewater_net::{Network, keyfile};
+use tidewater_net::keyfile;
 
 use super::Counters;
 use crate::Behaviour;
@@ -30,7 +30,7 @@ use crate::Behaviour;
 /// Takes the place of the replica that `config` describes, until it fails.
 pub fn run(file: &Path, behaviour: Behaviour, counters: &Path) -> Result<()> {
     let (config, counters) = (Config::load(file)?, Counters::start(counters));
-    let (network, key) = (Network::load(&config.network)?, keyfile::read_signing_key(&config.key)?);
+    let (network, key) = (config.await_admission()?, keyfile::read_signing_key(&config.key)?);
     let genesis = network.genesis();
     let failure = match behaviour {
         Behaviour::Equivocate => {

@@ -144,7 +144,8 @@ fn check_asset(
     flows: &BTreeMap<Height, Flow>,
     findings: &mut Findings,
 ) -> i128 {
-    let mut cap = i128::from(case.network.file().parameters.limits.cap);
+    let is_new = case.network.has_joined(lane.source.max(lane.destination));
+    let mut cap = if is_new { 0 } else { i128::from(case.network.file().parameters.limits.cap) };
     let mut orders = case.contents.inbox(lane).orders.iter().peekable();
     let (mut position, mut highest) = (0, 0);
     for (&height, flow) in flows {

@@ -46,8 +46,6 @@ const RUN_UP: Duration = Duration::from_secs(1);
 /// How often the governors' order is handed in, and for how long.
 const ORDER_REPEAT: Duration = Duration::from_millis(100);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
-/// Unless a scenario sets the retention, the audit reads everything after the run, and has this long.
-const AUDIT_TIME: Duration = Duration::from_secs(3600);
 
 /// Plays `scenario` in `folder`, which must be empty, on a runtime with several threads.
 /// `say` is told how far it has come, about once a second.
@@ -62,7 +60,7 @@ pub async fn play(
     let auditor = SigningKey::from_seed(rand::random());
     let settings = GovernorSettings::of(scenario, &Options::new(seed));
     let dir = block_in_place(|| found(scenario, folder, &auditor, settings.budget))?;
-    let (network, host) = (dir.network(), dir.local()?);
+    let host = dir.local()?;
     let episodes = scenario.episodes(seed);
     let is_lasting_cut =
         |it: &Episode| it.end.is_none() && matches!(it.action, Action::Partition { .. });
@@ -71,6 +69,9 @@ pub async fn play(
     say(&format!("starting {} processes", injector.supervisor().pids().len()));
     watch::readiness(&dir, &injector).await?;
     set_shares(&dir, &settings.shares).await?;
+ // From here on, the network includes the ledgers that are to join.
+ let dir = dir.latest();
+ let network = dir.network();
 
     let start = Instant::now() + RUN_UP;
     let faucet = dir.faucet()?;
@@ -82,8 +83,8 @@ pub async fn play(
         network,
         Dialer::new(&auditor),
         injector.captured(),
-        scenario.hostile_accounts(),
-    );
+        scenario.unrecorded_accounts(),
+ );
     let mut following = JoinSet::new();
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));
@@ -122,7 +123,7 @@ pub async fn play(
     let was_captured =
         |name: &_| matches!(name, NodeName::Replica(it, _) if run_context.captured.contains(it));
     let timed = Vec::from_iter(host.nodes().into_iter().filter(was_captured).chain(honest));
-    let timings = timings(&host, &timed, scenario.network.ledgers);
+    let timings = timings(&host, &timed, scenario.ledgers());
     let journeys = record.journeys(&timings).filter(|journey| {
         let ends = [journey.lane.0, journey.lane.1].map(LedgerId);
         ends.iter().filter_map(|end| faults.captured_us.get(end)).all(|&us| journey.told_us < us)
@@ -157,15 +158,14 @@ fn found(
     budget: Budget,
 ) -> Result<NetworkDir> {
     let Size { ledgers, replicas, validators, relayers } = scenario.network;
-    let accounts = scenario.hostile_accounts().end * u64::from(ledgers);
+    let accounts = scenario.unrecorded_accounts().end * u64::from(ledgers);
     let shape = Shape { ledgers, replicas, validators, relayers, accounts };
     let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
     topology.timings = true;
     topology.parameters.checkpoint_ms =
         scenario.checkpoint_ms.unwrap_or(topology.parameters.checkpoint_ms);
     topology.listed.push(auditor.verifying_key());
-    let whole_run = scenario.length() + scenario.drain_timeout + AUDIT_TIME;
-    topology.retention_s = scenario.retention_s.or(Some(whole_run.as_secs()));
+    topology.retention_s = Some(scenario.retention_s());
     topology.proof_retention_s = scenario.proof_retention_s;
     topology.parameters.limits.bytes_per_s = budget.bytes_per_s;
     topology.parameters.limits.fuel_per_s = budget.fuel_per_s;

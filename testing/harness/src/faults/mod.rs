@@ -9,6 +9,7 @@ mod allowance;
 mod attackers;
 mod cluster;
 mod disk;
+mod join;
 mod links;
 mod node;
 mod proxy;
@@ -67,7 +68,7 @@ impl FaultInjector {
         let episodes = scenario.episodes(seed);
         let host = dir.local()?;
         let founders = host.nodes();
-        let rotations = rotation::plan(dir, &host, &episodes)?;
+        let rotations = rotation::plan(dir, &host, (scenario, seed), &episodes)?;
         let everyone = host.nodes();
 
         let proxy = Proxy::start(&links::affected(&episodes, &everyone), seed.0)?;
@@ -111,7 +112,7 @@ impl FaultInjector {
         });
         let dir = self.dir.clone();
         self.spawn(move |cluster| abuse::play(cluster, &dir, start));
-        let (dir, rotations) = (self.dir.clone(), self.rotations.clone());
+        let (dir, rotations) = (self.dir.latest(), self.rotations.clone());
         self.spawn(move |cluster| rotation::play(cluster, &dir, &rotations, start));
     }
 
@@ -136,9 +137,9 @@ impl FaultInjector {
         self.rotations.iter().flat_map(|rotation| rotation.members.clone()).collect()
     }
 
-    /// How many episodes have yet to end: those with an end, and the rotations.
+    /// How many episodes have yet to end: those with an end, the rotations and the joins.
     pub fn open_faults(&self) -> usize {
-        let ends = |episode: &Episode| episode.end.is_some() || episode.action == Action::Rotate;
+        let ends = |episode: &Episode| episode.end.is_some() || episode.action.is_committee_change();
         let times = self.cluster.times();
         let episodes = self.cluster.episodes.iter().zip(times);
         episodes.filter(|(episode, times)| ends(episode) && times.ended_us.is_none()).count()

@@ -25,7 +25,7 @@ pub struct PlayedEpisode {
     /// When it was applied to the first node.
     pub began_us: u64,
     /// When it ended for the last node. A rotation ends when every source holds its certified
-    /// handover.
+    /// handover, and a join when its lanes are open and its accounts are funded too.
     pub ended_us: Option<u64>,
 }
 
@@ -74,10 +74,11 @@ impl Report {
             .extend(cluster.supervisor.unexpected_exits().iter().map(ToString::to_string));
 
         let unfinished = cluster.episodes.iter().zip(&times).filter(|(episode, times)| {
-            episode.action == Action::Rotate && times.began_us.is_some() && times.ended_us.is_none()
+            episode.action.is_committee_change() && times.began_us.is_some() && times.ended_us.is_none()
         });
-        report.violations.extend(unfinished.map(|(Episode { start, .. }, _)| {
-            format!("the rotation at {start:?} has no certified handover on some ledger")
+        report.violations.extend(unfinished.map(|(Episode { start, action, .. }, _)| match action {
+            Action::Join(_) => format!("the join at {start:?} lacks a handover, an open lane or its funds"),
+            _ => format!("the rotation at {start:?} has no certified handover on some ledger"),
         }));
 
         for ((name, behaviour), counters) in cluster.attackers.counters() {
@@ -150,5 +151,6 @@ fn describe(action: &Action) -> String {
         Action::Abuse(_) => "abuse".into(),
         Action::Capture(_) => "capture".into(),
         Action::Rotate => "rotate".into(),
+ Action::Join(_) => "join".into(),
     }
 }

@@ -1,7 +1,8 @@
 //! Changes of committee, made as operators make them: new keys, new processes, a quorum's approvals.
 //!
 //! A newcomer takes the seat of the validator that it replaces, and one that has left cannot leave
-//! again. Those who leave keep running, to hand over and then to stand idle.
+//! again. Those who leave keep running, to hand over and then to stand idle. A ledger joins by
+//! such a change too.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,12 +12,14 @@ use futures::future::join_all;
 use tidewater_connector::Source;
 use tidewater_deploy::{Host, NetworkDir};
 use tidewater_net::{NodeName, ValidatorEntry, keyfile};
-use tidewater_protocol::{ApprovedProposal, Epoch};
+use tidewater_protocol::{ApprovedProposal, Epoch, LedgerId};
 use tidewater_validator::{Config, ProposalFile, ProposalInbox};
 use tokio::time::sleep;
 
 use super::cluster::Cluster;
-use crate::scenario::{Action, Episode};
+use super::join::Join;
+use crate::scenario::{Action, Episode, Scenario};
+use crate::seed::Seed;
 
 /// Operators approve a committee once its newcomers run, but do not wait for ever for a dead one.
 const NEWCOMERS_START: Duration = Duration::from_secs(2);
@@ -30,21 +33,28 @@ pub struct Rotation {
     episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
+ /// The ledger that this change admits, if any.
+ join: Option<Join>,
+ /// How many ledgers there are before the change, each of which hands over.
+ peers: u16,
     /// The change, and the inboxes of those who approved it. None if all who were to leave have left before.
     approved: Option<(ApprovedProposal, Vec<ProposalInbox>)>,
 }
 
-/// Makes every newcomer's keys and configuration, and has every change approved.
-pub fn plan(dir: &NetworkDir, host: &Host, episodes: &[Episode]) -> Result<Vec<Rotation>> {
-    let genesis = dir.network().genesis();
+/// Makes every newcomer's keys and configuration, and has every change approved. The ledgers that
+/// are to join appear in the [latest](NetworkDir::latest) network at once.
+pub fn plan(
+    dir: &NetworkDir,
+    host: &Host,
+    run: (&Scenario, Seed),
+    episodes: &[Episode],
+) -> Result<Vec<Rotation>> {
+    let (genesis, mut sitting) = (dir.network().genesis(), dir.network().genesis().committee.clone());
     let (mut members, mut epoch) = (dir.network().file().validators.clone(), Epoch(0));
     let mut number = u16::try_from(members.len())?;
-    let mut rotations = Vec::new();
-    for (place, episode) in
-        episodes.iter().enumerate().filter(|(_, it)| it.action == Action::Rotate)
-    {
-        let names = Vec::from_iter(members.iter().map(|it| it.name));
-        let ((sitting, _), mut swaps) = (ValidatorEntry::split(&members)?, Vec::new());
+    let (mut rotations, mut ledgers) = (Vec::new(), Vec::new());
+    for (place, episode) in episodes.iter().enumerate().filter(|it| it.1.action.is_committee_change()) {
+        let (names, mut swaps) = (Vec::from_iter(members.iter().map(|it| it.name)), Vec::new());
         for &leaver in &episode.who {
             if let Some(seat) = members.iter_mut().find(|it| it.name == leaver) {
                 *seat = host.add_validator(number)?;
@@ -52,23 +62,34 @@ pub fn plan(dir: &NetworkDir, host: &Host, episodes: &[Episode]) -> Result<Vec<R
                 number += 1;
             }
         }
+        let peers = genesis.lane_count(&sitting) as u16;
+        let join = match episode.action {
+            Action::Join(kind) => Some(Join::plan(dir, run, episodes, LedgerId(peers), kind)?),
+            _ => None,
+        };
+        ledgers.extend(join.iter().map(|it| it.entry.clone()));
         let mut approved = None;
-        if !swaps.is_empty() {
+        if !swaps.is_empty() || join.is_some() {
             let mut file = ProposalFile::new(genesis.network, epoch, u64::MAX, members.clone());
+            file.ledgers = ledgers.clone();
             let mut inboxes = Vec::new();
             for &name in &names[..sitting.quorum()] {
                 let config = Config::load(host.config(name))?;
                 file.approve(genesis, &sitting, &keyfile::read_vote_key(&config.vote_key)?)?;
                 inboxes.push(ProposalInbox::beside(&config.vote_key, genesis.network));
             }
-            approved = Some((file.approved(genesis, &sitting)?, inboxes));
-            epoch = epoch.next();
+            let change = file.approved(genesis, &sitting)?;
+            dir.network().extend(&change.proposal.next, &change.proposal.addresses, &[]);
+            (sitting, epoch) = (change.proposal.next.clone(), epoch.next());
+            approved = Some((change, inboxes));
         }
         rotations.push(Rotation {
             start: episode.start,
             members: members.clone(),
             episode: place,
             swaps,
+            join,
+            peers,
             approved,
         });
     }
@@ -92,7 +113,7 @@ pub fn play(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let (sources, _) = tidewater_connector::connect_all(dir.network(), dir.dialer(), 0);
-        let all = rotations.iter().map(|rotation| rotation.play(cluster, start, &sources));
+        let all = rotations.iter().map(|rotation| rotation.play(cluster, dir, start, &sources));
         let closed = async {
             while !cluster.is_closed() {
                 sleep(ASK_EVERY).await;
@@ -105,10 +126,11 @@ pub fn play(
 
 impl Rotation {
     pub fn brings(&self, name: NodeName) -> bool {
-        self.swaps.iter().any(|&(_, newcomer)| newcomer == name)
+        let is_replica = |it: &Join| matches!(name, NodeName::Replica(of, _) if of == it.ledger);
+        self.swaps.iter().any(|&(_, newcomer)| newcomer == name) || self.join.iter().any(is_replica)
     }
 
-    async fn play(&self, cluster: &Cluster, start: Instant, sources: &[Arc<dyn Source>]) {
+    async fn play(&self, cluster: &Cluster, dir: &NetworkDir, start: Instant, sources: &[Arc<dyn Source>]) {
         tokio::time::sleep_until((start + self.start).into()).await;
         cluster.began(self.episode);
         if let Some((approved, inboxes)) = &self.approved {
@@ -123,8 +145,19 @@ impl Rotation {
                     sleep(ASK_EVERY).await;
                 }
             };
-            let honest = sources.iter().filter(|it| !cluster.captured().contains(&it.ledger()));
-            join_all(honest.map(follow)).await;
+            let honest = (0..self.peers).map(LedgerId).filter(|it| !cluster.captured().contains(it));
+            let handovers = join_all(honest.clone().map(|it| follow(&sources[it.index()])));
+            let joining = async {
+                let Some(join) = &self.join else { return };
+                // Nothing more is expected of a newcomer once it has been captured.
+                let capture = cluster.episodes.iter().find(|it| it.captured().any(|it| it == join.ledger));
+                let captured_at = start + capture.map_or(Duration::ZERO, |it| it.start);
+                tokio::select! {
+                    completed = join.complete(dir, honest.clone()) => cluster.note(completed),
+                    () = tokio::time::sleep_until(captured_at.into()), if capture.is_some() => {}
+                }
+            };
+            tokio::join!(handovers, joining);
         }
         cluster.released(self.episode, cluster.episodes[self.episode].who.len());
     }

@@ -22,6 +22,8 @@ use crate::{
 
 /// Deriving a key costs as much as signing, so the busiest accounts' keys are kept.
 const KEPT_KEYS: usize = 1 << 16;
+/// The most that one transfer moves.
+pub(super) const LARGEST_AMOUNT: u64 = 1000;
 /// An account that no ledger has.
 const NOBODY: AccountId = AccountId(1 << 48);
 /// No less than an order takes besides its payload.
@@ -48,7 +50,9 @@ pub struct Composed {
 pub struct Composer {
     network: NetworkId,
     assets: u16,
-    /// By ledger: the example contract, which follows the funded accounts.
+    /// The number of ledgers in genesis.
+ founders: usize,
+ /// By ledger: the example contract, which follows the funded accounts.
     contracts: Vec<AccountId>,
     phases: Vec<(Traffic, TrafficMatrix)>,
     keyring: Keyring,
@@ -61,6 +65,11 @@ pub(super) fn batch(traffic: &Traffic) -> u32 {
     let by_fuel = (MAX_TRANSACTION_FUEL * 3 / 4) as f64 / mean_fuel(traffic);
     let by_size = (MAX_TRANSACTION * 3 / 4 / size).min(MAX_SEND_REQUESTS);
     traffic.batch.min(by_size as u32).min(by_fuel as u32)
+}
+
+/// The one asset that an account of a joined ledger is funded with, and sends.
+pub(super) fn funded_asset(account: u64, assets: usize) -> AssetId {
+    AssetId((account % assets as u64) as u32)
 }
 
 pub(super) fn mean_size(sizes: scenario::Payload) -> f64 {
@@ -88,6 +97,7 @@ impl Composer {
         Self {
             network: network.id(),
             assets: description.assets.len() as u16,
+ founders: network.genesis().founding_ledgers(),
             contracts: description.ledgers.iter().map(|it| AccountId(it.accounts)).collect(),
             phases: traffic.zip(TrafficMatrix::by_phase(scenario, options)).collect(),
             keyring,
@@ -133,8 +143,11 @@ impl Composer {
         let data = data(traffic.payload, room, draws);
         let refused = draws.random_bool(traffic.refused);
         let kind = draws.random::<f64>();
-        let asset = AssetId(draws.random_range(0..self.assets).into());
-        let amount: u64 = draws.random_range(1..=1000);
+        let asset = match usize::from(draft.source) < self.founders {
+            true => AssetId(draws.random_range(0..self.assets).into()),
+            false => funded_asset(draft.account, self.assets.into()),
+        };
+        let amount = draws.random_range(1..=LARGEST_AMOUNT);
         let person = if refused {
             (NOBODY, Some(MessageError::UnknownRecipient))
         } else {

@@ -7,6 +7,7 @@
 mod budget;
 mod compose;
 mod drain;
+mod funding;
 mod pacing;
 mod polls;
 mod recorder;
@@ -31,6 +32,7 @@ use tokio::task::JoinHandle;
 
 pub use budget::GovernorSettings;
 pub use compose::{Composed, Composer, Keyring};
+pub use funding::funding;
 pub use drain::drained;
 pub use recorder::Recorder;
 pub use schedule::{PlannedTransaction, Schedule};
@@ -224,7 +226,7 @@ impl Drop for Load {
 
 fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Result<()> {
     let ledgers = &network.file().ledgers;
-    let (wanted, accounts) = (scenario.network.ledgers, scenario.accounts_per_ledger());
+    let (wanted, accounts) = (scenario.ledgers(), scenario.accounts_per_ledger());
     let found = ledgers.len();
     ensure!(found >= wanted.into(), "the scenario needs {wanted} ledgers, and there are {found}");
     let funded = ledgers.iter().map(|ledger| ledger.accounts).min().unwrap_or(0);

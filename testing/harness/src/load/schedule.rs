@@ -70,7 +70,7 @@ impl Schedule {
             phase: 0,
             phase_start: Duration::ZERO,
             expected: 0.0,
-            nonces_used: (0..scenario.network.ledgers).map(|_| vec![0; accounts]).collect(),
+            nonces_used: (0..scenario.ledgers()).map(|_| vec![0; accounts]).collect(),
             spoiled: 0,
             extra: None,
         }

@@ -22,7 +22,7 @@ pub(super) struct TrafficMatrix {
 impl TrafficMatrix {
     /// One for each phase. The same lanes are busy in every phase and in every share.
     pub(super) fn by_phase(scenario: &Scenario, options: &Options) -> Vec<Self> {
-        let ledgers = scenario.network.ledgers;
+        let ledgers = scenario.ledgers();
         let mut ranked: Vec<_> = Traffic::ordinary(ledgers).lanes().collect();
         ranked.shuffle(&mut options.seed.stream("lanes", 0));
         let accounts = scenario.accounts_per_ledger();

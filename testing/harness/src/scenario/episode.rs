@@ -19,7 +19,8 @@ pub struct Episode {
     pub end: Option<Duration>,
     /// What happens.
     pub action: Action,
-    /// The nodes that are affected, in the order in which the file names them.
+    /// The nodes that are affected, in the order in which the file names them. For a join, they
+    /// are the new replicas.
     pub who: Vec<NodeName>,
 }
 
@@ -90,6 +91,10 @@ impl Scenario {
             }
         }
         episodes.sort_by_key(|episode| episode.start);
+        let joins = episodes.iter_mut().filter(|it| matches!(it.action, Action::Join(_)));
+        for (ledger, join) in (self.network.ledgers..).map(LedgerId).zip(joins) {
+            join.who = (0..self.network.replicas).map(|it| NodeName::Replica(ledger, it)).collect();
+        }
         episodes
     }
 }

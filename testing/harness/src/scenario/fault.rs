@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use tidewater_byzantine::Behaviour;
 use tidewater_net::NodeName;
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{LedgerId, LedgerKind};
 use toml::Spanned;
 
 use super::{
@@ -15,6 +15,8 @@ use super::{
 
 /// More repetitions than this are treated as a mistake in the file.
 const MAX_REPETITIONS: usize = 100_000;
+/// The most ledgers that may join in one scenario.
+const MAX_JOINS: usize = 64;
 
 /// A fault as written. [`Scenario::episodes`](super::Scenario::episodes) draws its occurrences.
 #[derive(Clone, Debug, PartialEq)]
@@ -66,6 +68,15 @@ pub enum Action {
     Capture(Vec<Behaviour>),
     /// The committee replaces the nodes with new validators, which take the next free numbers.
     Rotate,
+    /// A new ledger of this kind joins, and takes the next free number.
+    Join(LedgerKind),
+}
+
+impl Action {
+    /// Whether it is a decision of the committee, which ends when every ledger has carried it out.
+    pub fn is_committee_change(&self) -> bool {
+        matches!(self, Self::Rotate | Self::Join(_))
+    }
 }
 
 /// How slow a node is.
@@ -142,7 +153,8 @@ enum Verb {
     Byzantine,
     Abuse,
     Capture,
-    Rotate,
+ Rotate,
+ Join,
 }
 
 #[derive(Deserialize)]
@@ -162,8 +174,9 @@ pub(super) struct FaultKeys {
     every: Key<f64>,
     #[serde(rename = "do")]
     verb: Spanned<Verb>,
-    who: Spanned<Vec<Spanned<String>>>,
-    pick: Key<usize>,
+    who: Key<Vec<Spanned<String>>>,
+ kind: Key<LedgerKind>,
+ pick: Key<usize>,
     disk: Option<Spanned<DiskKey>>,
     stale_s: Key<f64>,
     from: Key<Vec<Spanned<String>>>,
@@ -179,34 +192,54 @@ pub(super) struct FaultKeys {
     to: Key<Vec<Spanned<u16>>>,
 }
 
-/// Checks the faults. They may name the validators that a rotation brings in.
+/// Checks the faults. They may name the validators that a rotation brings in, and the ledgers that join.
 pub(super) fn faults(
     keys: &[FaultKeys],
     size: Size,
     length: Duration,
 ) -> Result<Vec<Fault>, SpannedError> {
     let mut grown = size;
+    grown.ledgers += join_times(keys, size, length)?.len() as u16;
     for rotation in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Rotate) {
         let fault = rotation.check(Size { validators: u16::MAX, ..size }, length)?;
         let newcomers = u16::try_from(fault.pick * fault.starts(length).count());
         grown.validators = grown.validators.saturating_add(newcomers.unwrap_or(u16::MAX));
     }
-    keys.iter().map(|keys| keys.check(grown, length)).collect()
+    // Hostile users have funded accounts only on the ledgers of genesis.
+    let size_for = |keys: &FaultKeys| if *keys.verb.get_ref() == Verb::Abuse { size } else { grown };
+    keys.iter().map(|keys| keys.check(size_for(keys), length)).collect()
+}
+
+/// When each ledger joins, in order.
+pub(super) fn join_times(keys: &[FaultKeys], size: Size, length: Duration) -> Result<Vec<Duration>, SpannedError> {
+    let mut times = Vec::new();
+    for join in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Join) {
+        times.extend(join.check(size, length)?.starts(length));
+        if times.len() > MAX_JOINS {
+            return Err(SpannedError::at(join.verb.span(), format!("more than {MAX_JOINS} ledgers join")));
+        }
+    }
+    times.sort();
+    Ok(times)
 }
 
 impl FaultKeys {
     fn check(&self, size: Size, length: Duration) -> Result<Fault, SpannedError> {
         self.refuse_strays()?;
-        let who = size.resolve(&self.who)?;
+        let who = match (&self.who, self.verb.get_ref()) {
+            (Some(names), _) => size.resolve(names)?,
+            (None, Verb::Join) => Vec::new(),
+            (None, _) => return Err(SpannedError::at(self.verb.span(), "this fault needs `who`")),
+        };
         let whole_ledgers = matches!(self.verb.get_ref(), Verb::Capture | Verb::Abuse);
         let targets = targets(&who, whole_ledgers);
         let is_ledger = |nodes: &&[NodeName]| {
             matches!(nodes[0], NodeName::Replica(..)) && nodes.len() == usize::from(size.replicas)
         };
         if whole_ledgers && !targets.iter().all(is_ledger) {
-            return Err(SpannedError::at(self.who.span(), "this fault is aimed at whole ledgers"));
+            return Err(SpannedError::at(self.who_span(), "this fault is aimed at whole ledgers"));
         }
-        let pick = or(&self.pick, targets.len(), 1..=targets.len())?;
+        let pick = if who.is_empty() { 0 } else { or(&self.pick, targets.len(), 1..=targets.len())? };
         let fault = Fault {
             at: Duration::from_secs_f64(bounded(&self.at, 0.0..=length.as_secs_f64())?),
             lasts: seconds(&self.seconds)?,
@@ -223,6 +256,10 @@ impl FaultKeys {
         }
     }
 
+    fn who_span(&self) -> std::ops::Range<usize> {
+        self.who.as_ref().map_or(self.verb.span(), Spanned::span)
+    }
+
     /// A key that means nothing for this verb is a mistake, not something to ignore.
     fn refuse_strays(&self) -> Result<(), SpannedError> {
         fn stray<T>(key: &Key<T>, belongs: bool, home: &str) -> Result<(), SpannedError> {
@@ -235,6 +272,9 @@ impl FaultKeys {
         }
         let verb = *self.verb.get_ref();
         let stale = matches!(self.disk.as_ref().map(Spanned::get_ref), Some(DiskKey::Stale));
+        stray(&self.who, verb != Verb::Join, "a fault that is aimed at nodes")?;
+        stray(&self.pick, verb != Verb::Join, "a fault that is aimed at nodes")?;
+        stray(&self.kind, verb == Verb::Join, "`join`")?;
         stray(&self.disk, verb == Verb::Kill, "`kill`")?;
         stray(&self.stale_s, stale, "`disk = \"stale\"`")?;
         stray(&self.from, matches!(verb, Verb::Partition | Verb::Delay), "`partition` or `delay`")?;
@@ -252,7 +292,7 @@ impl FaultKeys {
             matches!(verb, Verb::Byzantine | Verb::Capture | Verb::Abuse),
             "`byzantine`, `capture` or `abuse`",
         )?;
-        stray(&self.seconds, !matches!(verb, Verb::Rotate | Verb::Capture), "a fault that can end")
+        stray(&self.seconds, !matches!(verb, Verb::Rotate | Verb::Capture | Verb::Join), "a fault that can end")
     }
 
     fn action(&self, size: Size, who: &[NodeName], pick: usize) -> Result<Action, SpannedError> {
@@ -261,6 +301,10 @@ impl FaultKeys {
         Ok(match self.verb.get_ref() {
             Verb::Kill => Action::Kill(self.disk()?),
             Verb::Pause => Action::Pause,
+            Verb::Join => match self.kind.as_ref().map(|it| (*it.get_ref(), it.span())) {
+                None | Some((LedgerKind::Reference, _)) => Action::Join(LedgerKind::Reference),
+                Some((_, span)) => return Err(SpannedError::at(span, "only a reference ledger can join")),
+            },
             Verb::Partition => {
                 let one_way = self.one_way.as_ref().is_some_and(|key| *key.get_ref());
                 Action::Partition { from, one_way }
@@ -294,7 +338,7 @@ impl FaultKeys {
                 Action::Rotate
             }
             Verb::Rotate => {
-                return Err(SpannedError::at(self.who.span(), "only validators rotate"));
+                return Err(SpannedError::at(self.who_span(), "only validators rotate"));
             }
         })
     }

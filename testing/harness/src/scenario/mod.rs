@@ -26,6 +26,9 @@ pub use traffic::{MAX_PAYLOAD, Mix, Payload, Phase, Traffic};
 
 use spanned::{Key, SpannedError, seconds};
 
+/// Unless a scenario sets the retention, the audit reads everything after the run, and has this long.
+const AUDIT_TIME: Duration = Duration::from_secs(3600);
+
 /// One file's content, with the defaults filled in.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -84,6 +87,24 @@ impl Scenario {
         self.accounts_per_ledger()..self.accounts_per_ledger() + needed.sum::<u64>()
     }
 
+    /// How long replicas keep their history. Unless the file sets that, it outlasts the run and its audit.
+    pub fn retention_s(&self) -> u64 {
+        self.retention_s.unwrap_or((self.length() + self.drain_timeout + AUDIT_TIME).as_secs())
+    }
+
+    /// How many ledgers there are once all have joined.
+    pub fn ledgers(&self) -> u16 {
+        let joins = self.faults.iter().filter(|it| matches!(it.action, Action::Join(_)));
+        self.network.ledgers + joins.flat_map(|it| it.starts(self.length())).count() as u16
+    }
+
+    /// The accounts that the load does not use: those of hostile users, and then one to fund each
+    /// ledger that joins.
+    pub fn unrecorded_accounts(&self) -> Range<u64> {
+        let hostile = self.hostile_accounts();
+        hostile.start..hostile.end + u64::from(self.ledgers() - self.network.ledgers)
+    }
+
     /// Whether the file asks for a conflict to be proven.
     pub fn expects_evidence(&self) -> bool {
         self.expect.iter().any(|it| it.key == "evidence" && it.bound != Bound::AtMost(0.0))
@@ -122,8 +143,9 @@ struct File {
 impl File {
     fn check(self) -> Result<Scenario, SpannedError> {
         let network = self.network.check()?;
-        let phases = traffic::phases(&self.traffic, &self.phase, network)?;
-        let length = phases.iter().map(|phase| phase.length).sum();
+        let length = traffic::length(&self.phase)?;
+        let joins = fault::join_times(&self.fault, network, length)?;
+        let phases = traffic::phases(&self.traffic, &self.phase, network, &joins)?;
         let retention = |it| spanned::bounded(it, 1..=1 << 32);
         Ok(Scenario {
             about: self.about,

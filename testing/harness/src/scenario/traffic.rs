@@ -184,10 +184,17 @@ impl TrafficKeys {
     }
 }
 
+/// How long the phases last together.
+pub(super) fn length(phases: &[Spanned<PhaseKeys>]) -> Result<Duration, SpannedError> {
+    phases.iter().map(|it| stretch(&it.get_ref().seconds)).sum()
+}
+
+/// Checks the phases. Each may name the ledgers whose time in `joins` is before its start.
 pub(super) fn phases(
     traffic: &TrafficKeys,
     phases: &[Spanned<PhaseKeys>],
     size: Size,
+    joins: &[Duration],
 ) -> Result<Vec<Phase>, SpannedError> {
     if phases.is_empty() {
         return Err(SpannedError::at(0..0, "a scenario needs at least one [[phase]]"));
@@ -195,6 +202,9 @@ pub(super) fn phases(
     let base = traffic.over(&Traffic::ordinary(size.ledgers), size)?;
     let check = |(index, table): (usize, &Spanned<PhaseKeys>)| {
         let keys = table.get_ref();
+        let start = length(&phases[..index])?;
+        let joined = joins.partition_point(|at| *at < start) as u16;
+        let size = Size { ledgers: size.ledgers + joined, ..size };
         let rate = bounded(&keys.rate, 0.0..=MAX_RATE)?;
         let phase = Phase {
             name: keys.name.clone().unwrap_or_else(|| format!("phase {index}")),

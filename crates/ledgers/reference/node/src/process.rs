@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_aggregator::await_admission;
 use tidewater_ledger_rpc::{Class, Mesh, pb::diagnostics_server::DiagnosticsServer};
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::{Directory, Disk, Options, Store};
@@ -90,6 +91,20 @@ impl Config {
         600
     }
 
+    /// Reads the network file. If this ledger is not in it, waits until the committee has admitted
+    /// the ledger, and returns the network with it.
+    pub fn await_admission(&self) -> Result<Network, FatalError> {
+        let (network, file) = (Network::load(&self.network)?, self.data.join("admission"));
+        if network.has_joined(self.ledger) {
+            let dialer = Dialer::new(&keyfile::read_signing_key(&self.key)?).through(self.proxy.clone());
+            let runtime = Builder::new_current_thread().enable_all().build();
+            let admitted = await_admission(&network, &dialer, self.ledger, &file);
+            std::fs::create_dir_all(&self.data).and_then(|()| runtime?.block_on(admitted))
+                .map_err(|error| FatalError::File(file, error))?;
+        }
+        Ok(network.latest())
+    }
+
     /// Reads the file, whose paths are relative to its own directory.
     pub fn load(file: &Path) -> Result<Self, FatalError> {
         versioned_toml::load_config(file, |it: &mut Self| {
@@ -152,8 +167,8 @@ struct Process<'a> {
 
 impl<'a> Process<'a> {
     fn prepare(config: &'a Config) -> Result<Self, FatalError> {
-        let network = Network::load(&config.network)?;
-        let key = keyfile::read_signing_key(&config.key)?;
+        let network = config.await_admission()?;
+ let key = keyfile::read_signing_key(&config.key)?;
         let ledger_config = config.ledger_config(&network)?;
         let disk = Arc::new(Directory::open(config.data.join("store"))?);
         Ok(Self { config, network, ledger_config, key, disk })
@@ -247,15 +262,13 @@ impl<'a> Process<'a> {
             let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
             // A validator that has left must still sign its handover, and see it final before it
             // erases its key.
-            let was_validator = || {
-                replica
-                    .state()
-                    .relay_state()
-                    .committees()
-                    .flat_map(|it| it.members())
-                    .any(is_theirs)
+            let has_joined = || {
+                let state = replica.state();
+                let ledgers = &state.relay_state().committee().added().ledgers;
+                ledgers.iter().any(|it| it.replicas.contains(identity))
+                    || state.relay_state().committees().flat_map(|it| it.members()).any(is_theirs)
             };
-            network.listing(identity).or_else(|| was_validator().then_some(Listing::Node))
+            network.listing(identity).or_else(|| has_joined().then_some(Listing::Node))
         };
         let access = Access { listing, public: config.public, limits: Limits::default() };
         let serving = async move { serve_on(listener, &key, routes, access, runtimes).await };
