@@ -90,9 +90,9 @@ impl fmt::Display for CommitteeDiff {
             }
         }
         if !leave.is_empty() || !join.is_empty() {
- writeln!(f, "{table}")?;
- }
- write!(f, "The new committee has {members} members, of whom {quorum} must sign")?;
+            writeln!(f, "{table}")?;
+        }
+        write!(f, "The new committee has {members} members, of whom {quorum} must sign")?;
         match before == after {
             true => write!(f, " and {after} may be faulty."),
             false => write!(f, " and {after} may be faulty (currently {before})."),

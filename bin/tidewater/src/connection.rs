@@ -25,7 +25,7 @@ pub fn with_client<T>(
     let dir = dir_arg.open()?;
     block_on(async {
         let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
- work(&dir.latest(), &client).await.map_err(add_hint)
+        work(&dir.latest(), &client).await.map_err(add_hint)
     })
 }
 

@@ -46,7 +46,8 @@ impl RegisterArgs {
             );
             proposal.ledgers.push(ledger);
         }
-        let names = founders.iter().map(|it| &it.name).chain(proposal.ledgers.iter().map(|it| &it.name));
+        let names =
+            founders.iter().map(|it| &it.name).chain(proposal.ledgers.iter().map(|it| &it.name));
         for text in &self.add_asset {
             let [name, home, decimals] = Vec::from_iter(text.split(':'))[..] else {
                 bail!("write an asset as NAME:HOME:DECIMALS, like CHF:zurich:2, not as {text}");
@@ -56,7 +57,9 @@ impl RegisterArgs {
             proposal.assets.push(AssetInfo {
                 name: name.into(),
                 home: LedgerId(number.with_context(|| format!("there is no ledger {home}"))?),
-                decimals: decimals.parse().with_context(|| format!("{decimals} is not a number of decimals"))?,
+                decimals: decimals
+                    .parse()
+                    .with_context(|| format!("{decimals} is not a number of decimals"))?,
             });
         }
         Ok(())
@@ -96,7 +99,11 @@ impl fmt::Display for RegisterDiff {
             writeln!(
                 f,
                 "Ledger {number} is {} (kind: {:?}). It accepts payloads of {} bytes, its clock may be {} ms ahead, and {} governors must sign an order.",
-                info.name, info.kind, info.max_payload, info.max_clock_skew_ms, info.governor_quorum
+                info.name,
+                info.kind,
+                info.max_payload,
+                info.max_clock_skew_ms,
+                info.governor_quorum
             )?;
             for replica in &ledger.replicas {
                 writeln!(f, "  replica   {}  {}", replica.identity, replica.address)?;
@@ -104,10 +111,16 @@ impl fmt::Display for RegisterDiff {
             ledger.governors.iter().try_for_each(|key| writeln!(f, "  governor  {key}"))?;
         }
         for AssetInfo { name, home, decimals } in &self.assets {
-            writeln!(f, "Asset {name} is added. Its home is ledger {home}, and it has {decimals} decimals.")?;
+            writeln!(
+                f,
+                "Asset {name} is added. Its home is ledger {home}, and it has {decimals} decimals."
+            )?;
         }
         if !self.is_empty() {
-            writeln!(f, "New lanes start paused and new caps are zero, until each ledger's governors set them.\n")?;
+            writeln!(
+                f,
+                "New lanes start paused and new caps are zero, until each ledger's governors set them.\n"
+            )?;
         }
         Ok(())
     }

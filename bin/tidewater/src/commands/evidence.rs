@@ -55,9 +55,7 @@ enum Subcommand {
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     match subcommand {
-        Subcommand::List => {
-            with_client(&dir_arg, async |dir, _| list(dir, &dir_arg, out).await)
-        }
+        Subcommand::List => with_client(&dir_arg, async |dir, _| list(dir, &dir_arg, out).await),
         Subcommand::Export { id, out: file } => with_observer(&dir_arg, async |_, observer| {
             export(observer, &id, file, &dir_arg, out).await
         }),
@@ -69,7 +67,8 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
 }
 
 async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
-    let (ledgers, observer) = (GovernanceClient::of(dir), Observer::new(dir.network(), dir.dialer()));
+    let (ledgers, observer) =
+        (GovernanceClient::of(dir), Observer::new(dir.network(), dir.dialer()));
     let histories =
         ledgers.genesis.ledger_ids().map(async |ledger| ledgers.history(ledger).await.ok());
     let (record, histories) = join(observer.evidence(), join_all(histories)).await;

@@ -114,7 +114,7 @@ impl Command {
             Self::Nodes(args) => nodes::run(args, out),
             Self::Committee(args) => committee::run(args, out),
             Self::Ledger(args) => ledger::run(args, out),
- Self::Evidence(args) => evidence::run(args, out),
+            Self::Evidence(args) => evidence::run(args, out),
             Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),

@@ -24,7 +24,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     block_on(async {
         tidewater_validator::run(config, |network, ledger| {
             Arc::new(GrpcLedger::new(Replicas::of(network, ledger, &dialer, salt)))
-        }).await?;
+        })
+        .await?;
         Ok(ExitCode::SUCCESS)
     })
 }

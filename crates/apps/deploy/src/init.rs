@@ -90,7 +90,9 @@ impl NetworkDir {
         let _lock = clear(folder)?;
         // Ledgers that joined have files of keys too.
         let keys = (0..=u16::MAX).map(|it| Network::keys_path(&network_file, LedgerId(it)));
-        keys.take(MAX_LEDGERS).filter(|file| file.exists()).try_for_each(|file| fs::remove_file(&file).at(&file))
+        keys.take(MAX_LEDGERS)
+            .filter(|file| file.exists())
+            .try_for_each(|file| fs::remove_file(&file).at(&file))
     }
 }
 

@@ -43,7 +43,8 @@ impl JoiningLedger {
     /// Writes its files to the host of `dir`, and returns its public entry.
     pub fn create(&self, dir: &NetworkDir) -> Result<LedgerEntry> {
         let (id, host) = (self.id, dir.own_host_or_new()?);
-        let names = Vec::from_iter((0..self.placements.len() as u16).map(|it| NodeName::Replica(id, it)));
+        let names =
+            Vec::from_iter((0..self.placements.len() as u16).map(|it| NodeName::Replica(id, it)));
         if !dir.network().has_joined(id) || names.iter().any(|&it| host.config(it).exists()) {
             return Err(Error::Invalid(format!("there is a ledger {id} already")));
         }
@@ -66,7 +67,7 @@ impl JoiningLedger {
         Ok(LedgerEntry {
             name: self.name.clone(),
             kind: self.plan.kind,
- addresses: Default::default(),
+            addresses: Default::default(),
             accounts: (account_keys.len() / size_of::<VerifyingKey>()) as u64,
             keys_digest: Digest::of(&account_keys),
             max_payload: self.plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
@@ -104,6 +105,8 @@ impl JoiningLedger {
 
 fn faucet(dir: &NetworkDir, owners: &str) -> Result<Faucet> {
     dir.faucet().map_err(|error| {
-        Error::Invalid(format!("give the public keys of {owners}, since there is no faucet: {error}"))
+        Error::Invalid(format!(
+            "give the public keys of {owners}, since there is no faucet: {error}"
+        ))
     })
 }

@@ -12,11 +12,11 @@ use crate::topology::Placement;
 #[derive(Clone, Copy, Default)]
 pub struct ReplicaSettings {
     /// How long replicas keep their history, if not for the default time.
- pub retention_s: Option<u64>,
+    pub retention_s: Option<u64>,
     /// How much longer they keep the nodes for consistency proofs.
- pub proof_retention_s: Option<u64>,
+    pub proof_retention_s: Option<u64>,
     /// Whether they record when each block was final and stored.
- pub timings: bool,
+    pub timings: bool,
 }
 
 pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) -> String {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use tidewater_net::{Network, ValidatorEntry};
 use tidewater_protocol::{
-    Addresses, Admission, Committee, CommitteeChange, Digest, Epoch, Genesis, LedgerId, PublicKey, VerifyError,
-    canonical,
+    Addresses, Admission, Committee, CommitteeChange, Digest, Epoch, Genesis, LedgerId, PublicKey,
+    VerifyError, canonical,
 };
 
 /// The committee that a chain starts from: the genesis committee, or one that this node's operator
@@ -167,7 +167,7 @@ impl CommitteeChain {
     }
 
     /// The committee of `epoch`, and the addresses that came with it.
- pub fn entry(&self, epoch: Epoch) -> Option<(&Committee, &Addresses)> {
+    pub fn entry(&self, epoch: Epoch) -> Option<(&Committee, &Addresses)> {
         if epoch == self.anchor.epoch {
             return Some((&self.anchor.committee, &self.anchor.addresses));
         }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use tidewater_connector::{AwaitedHandover, EPOCHS_PER_READ, Handovers};
 use tidewater_net::ValidatorEntry;
 use tidewater_protocol::{
-    Admission, Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover, LedgerId,
-    PublicKey, RecoveryProof, VerifiedHeader,
+    Admission, Chain, Checkpoint, Committee, CommitteeChange, Epoch, Era, Genesis, Handover,
+    LedgerId, PublicKey, RecoveryProof, VerifiedHeader,
 };
 
 use crate::CommitteeChain;
@@ -50,7 +50,7 @@ impl CommitteeHistory {
     pub fn on_chain(&mut self, chain: &CommitteeChain) {
         let own = std::mem::replace(&mut self.chain, chain.clone());
         self.chain.merge(&own);
- self.note_admission();
+        self.note_admission();
         let kept = self.epochs().take_while(|(epoch, it)| self.may_keep(*epoch, it)).count();
         self.epoch_ends.truncate(kept.saturating_sub(1));
     }
@@ -65,7 +65,7 @@ impl CommitteeHistory {
                 (self.recovery, self.epoch_ends) = (Some(proof), Vec::new());
             }
         }
- let complete = self.complete();
+        let complete = self.complete();
         for index in complete..complete + EPOCHS_PER_READ {
             let (epoch, known) = (self.epoch_at(index), self.epoch_ends.get(index));
             if matches!(known, Some(EpochEnd::Complete(_))) {
@@ -186,7 +186,8 @@ impl CommitteeHistory {
 
     /// The era's recovery and its complete handovers.
     pub fn chain(&self) -> Chain {
-        Chain { recovery: self.recovery.clone(), handovers: self.handovers(), ..Chain::EMPTY }
+        let (admission, recovery) = (self.admission.clone(), self.recovery.clone());
+        Chain { admission, recovery, handovers: self.handovers() }
     }
 
     /// The handovers that await their certificate, oldest first.
@@ -219,8 +220,10 @@ impl CommitteeHistory {
 
     /// Begins a joined ledger's history at the epoch that admitted it.
     fn note_admission(&mut self) {
-        if self.admission.0.is_empty() && let Some(admission) = self.chain.admission(self.source) {
- self.admission = admission;
+        if self.admission.0.is_empty()
+            && let Some(admission) = self.chain.admission(self.source)
+        {
+            self.admission = admission;
             self.epoch_ends.retain(|_| self.recovery.is_some());
         }
     }
@@ -275,7 +278,7 @@ impl CommitteeHistory {
     /// The epoch and the committee with which the era began.
     fn start(&self) -> (Epoch, &Committee) {
         let admitted = self.admission.start(self.chain.genesis());
- self.recovery().map_or(admitted, |proof| (proof.recovery.epoch, &proof.recovery.committee))
+        self.recovery().map_or(admitted, |proof| (proof.recovery.epoch, &proof.recovery.committee))
     }
 
     /// The epoch that the handover with this index ends.

@@ -1,7 +1,7 @@
 //! Fetches handovers from the sources and committee changes from the validators. Verification runs
 //! on blocking threads.
 
-use std::{io,  sync::Arc, time::SystemTime};
+use std::{io, sync::Arc, time::SystemTime};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -95,7 +95,9 @@ impl SharedChain {
 
     /// Starts again from the operator's trust anchor, if there is a new one that is not on the chain.
     pub fn load_anchor(&self) -> io::Result<()> {
-        let Some(path) = &self.network.as_ref().and_then(Network::anchor_path) else { return Ok(()) };
+        let Some(path) = &self.network.as_ref().and_then(Network::anchor_path) else {
+            return Ok(());
+        };
         let written = std::fs::metadata(path).and_then(|it| it.modified()).ok();
         let (mut known, chain) = (self.anchor_written.lock(), self.get());
         if *known != written
@@ -106,7 +108,7 @@ impl SharedChain {
             && !chain.contains(anchor.epoch, anchor.committee.digest())
         {
             self.chain.send_replace(CommitteeChain::new(chain.genesis().clone(), anchor));
- self.publish();
+            self.publish();
         }
         *known = written;
         Ok(())

@@ -97,6 +97,6 @@ pub const TIMERS: Timers = Timers {
     destination_poll: Duration::from_secs(1),
     recent_certificates_poll: Duration::from_secs(60),
     outage: Duration::from_secs(3),
- join_overlap: Duration::from_secs(2),
+    join_overlap: Duration::from_secs(2),
     new_key_pause: Duration::from_millis(10),
 };

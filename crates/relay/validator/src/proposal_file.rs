@@ -87,7 +87,8 @@ impl ProposalFile {
 
     /// A proposal that repeats the members, ledgers and assets of `epoch`, for the caller to edit.
     pub fn unchanged(chain: &CommitteeChain, epoch: Epoch, expires_ms: u64) -> Self {
-        let mut file = Self::new(chain.genesis().network, epoch, expires_ms, chain.validators(epoch));
+        let mut file =
+            Self::new(chain.genesis().network, epoch, expires_ms, chain.validators(epoch));
         if let Some((committee, addresses)) = chain.entry(epoch) {
             let ledgers = committee.added().ledgers.iter().zip(addresses.replicas.clone());
             file.ledgers = ledgers.map(|(info, at)| LedgerEntry::new(info, at)).collect();
@@ -153,7 +154,8 @@ impl ProposalFile {
         let (next, mut addresses) = ValidatorEntry::split(&self.members)?;
         let ledgers = self.ledgers.iter().map(|it| it.info(&Parameters::default())).collect();
         let next = next.with_added(RegisterEntries { ledgers, assets: self.assets.clone() })?;
-        let endpoints = |it: &LedgerEntry| it.replicas.iter().map(|it| it.address.clone()).collect();
+        let endpoints =
+            |it: &LedgerEntry| it.replicas.iter().map(|it| it.address.clone()).collect();
         addresses.replicas = self.ledgers.iter().map(endpoints).collect();
         let proposal = Proposal { epoch: self.epoch, current: current.digest(), next, addresses };
         proposal.check(genesis, current).map(|()| proposal)

@@ -59,7 +59,10 @@ impl Signer {
         signed: &BTreeMap<LedgerId, SigningHistory>,
     ) -> Self {
         let watch = |source| {
-            (source, SourceState::new(genesis, source, signed.get(&source).cloned().unwrap_or_default()))
+            (
+                source,
+                SourceState::new(genesis, source, signed.get(&source).cloned().unwrap_or_default()),
+            )
         };
         // The log may hold votes on a ledger that joined, and they bind before the chain is read.
         let sources = genesis.ledger_ids().chain(signed.keys().copied()).map(watch).collect();
@@ -179,7 +182,8 @@ impl Signer {
     /// Passes the chain to each source's history, and adds the ledgers that it has admitted.
     fn share_chain(&mut self) {
         for source in self.chain.current_genesis().ledger_ids() {
-            let joined = || SourceState::new(self.chain.genesis(), source, SigningHistory::default());
+            let joined =
+                || SourceState::new(self.chain.genesis(), source, SigningHistory::default());
             self.sources.entry(source).or_insert_with(joined);
         }
         self.sources.values_mut().for_each(|source| source.committees.on_chain(&self.chain));

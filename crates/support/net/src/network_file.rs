@@ -17,9 +17,9 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
-    AccountAddress, Address, Addresses, AssetInfo, Budget, Committee, CommitteeChange, Digest, Genesis, LedgerId,
-    LedgerInfo, LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo, VerifyError,
-    VerifyingKey, faults,
+    AccountAddress, Address, Addresses, AssetInfo, Budget, Committee, CommitteeChange, Digest,
+    Genesis, LedgerId, LedgerInfo, LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo,
+    VerifyError, VerifyingKey, faults,
 };
 
 use tokio::sync::watch;
@@ -350,7 +350,11 @@ impl Network {
         genesis.network = genesis.derive_id();
         genesis.check().map_err(invalid)?;
         let (network_file, genesis) = (Arc::new(network_file), Arc::new(genesis));
-        let latest = watch::Sender::new(Latest { network_file: network_file.clone(), genesis: genesis.clone(), changes: Vec::new() });
+        let latest = watch::Sender::new(Latest {
+            network_file: network_file.clone(),
+            genesis: genesis.clone(),
+            changes: Vec::new(),
+        });
         Ok(Self { network_file, genesis, path: None, latest })
     }
 

@@ -6,7 +6,9 @@
 
 use std::sync::Arc;
 
-use tidewater_protocol::{Addresses, Admission, Committee, CommitteeChange, Genesis, LedgerId, VerifyingKey};
+use tidewater_protocol::{
+    Addresses, Admission, Committee, CommitteeChange, Genesis, LedgerId, VerifyingKey,
+};
 
 use crate::{LedgerEntry, Network, NetworkFile, network_file::Latest};
 
@@ -32,7 +34,12 @@ impl Network {
 
     /// Appends the ledgers and assets of `committee` that are new to this process. `committee` and
     /// `addresses` must be the newest of the process's own verified chain, which has `changes`.
-    pub fn extend(&self, committee: &Committee, addresses: &Addresses, changes: &[CommitteeChange]) {
+    pub fn extend(
+        &self,
+        committee: &Committee,
+        addresses: &Addresses,
+        changes: &[CommitteeChange],
+    ) {
         self.latest.send_if_modified(|latest| {
             let grown = self.grown(&latest.network_file, &latest.genesis, committee, addresses);
             let Some((file, genesis)) = grown else { return false };

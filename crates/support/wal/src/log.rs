@@ -107,7 +107,7 @@ impl<S: WalStorage> Wal<S> {
             },
             live: extent,
             has_header: version.is_some(),
- allocated: segments.len() - segments.len() % format.block_len,
+            allocated: segments.len() - segments.len() % format.block_len,
             unmarked: format.unmarked(segments),
         };
         let payloads = live.into_iter().map(|record| record.payload).collect();

@@ -69,9 +69,9 @@ pub async fn play(
     say(&format!("starting {} processes", injector.supervisor().pids().len()));
     watch::readiness(&dir, &injector).await?;
     set_shares(&dir, &settings.shares).await?;
- // From here on, the network includes the ledgers that are to join.
- let dir = dir.latest();
- let network = dir.network();
+    // From here on, the network includes the ledgers that are to join.
+    let dir = dir.latest();
+    let network = dir.network();
 
     let start = Instant::now() + RUN_UP;
     let faucet = dir.faucet()?;
@@ -84,7 +84,7 @@ pub async fn play(
         Dialer::new(&auditor),
         injector.captured(),
         scenario.unrecorded_accounts(),
- );
+    );
     let mut following = JoinSet::new();
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));

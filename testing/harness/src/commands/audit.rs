@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tidewater_aggregator::discover;
 use tidewater_cli::Output;
 use tidewater_net::{Network, NodeName};
 
@@ -47,6 +48,8 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let dir = args.dir.open()?;
+    tidewater_cli::block_on(async { Ok(discover(dir.network(), dir.dialer()).await) })?;
+    let dir = dir.latest();
     let network = dir.network();
     let read = |path: &PathBuf| {
         let record =

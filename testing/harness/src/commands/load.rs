@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use tidewater_aggregator::discover;
 use tidewater_cli::Output;
 use tokio::time::{sleep, timeout_at};
 
@@ -60,6 +61,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
 async fn play(args: Args, out: Output) -> Result<ExitCode> {
     let (scenario, dir) = (super::bench::read(&args.file)?, args.dir.open()?);
+    discover(dir.network(), dir.dialer()).await;
+    let dir = dir.latest();
     let (network, faucet) = (dir.network(), dir.faucet()?);
     let nonces = NextNonces::read(&dir).await?;
     let (seed, now_us) = (args.seed.unwrap_or_else(Seed::fresh), unix_us());

@@ -10,7 +10,9 @@ use tidewater_deploy::{Faucet, JoiningLedger, LedgerPlan, NetworkDir, ReplicaSet
 use tidewater_ledger_client::{Client, Wallet};
 use tidewater_ledger_state::{AccountId, Action, SendRequest, limits::LaneSummary};
 use tidewater_net::{LedgerEntry, Network, NodeName};
-use tidewater_protocol::{Lane, LedgerId, LedgerInfo, LedgerKind, LimitChange, LimitOrder, Submission};
+use tidewater_protocol::{
+    Lane, LedgerId, LedgerInfo, LedgerKind, LimitChange, LimitOrder, Submission,
+};
 use tokio::time::sleep;
 
 use crate::load::{Options, funding};
@@ -57,7 +59,8 @@ impl Join {
             (is_captured, episodes.iter().flat_map(|it| &it.who).filter(is_own).count())
         };
         let funder = dir.network().ledgers().min_by_key(disturbance).context("no ledger")?;
-        let account = scenario.hostile_accounts().end + u64::from(ledger.0 - scenario.network.ledgers);
+        let account =
+            scenario.hostile_accounts().end + u64::from(ledger.0 - scenario.network.ledgers);
         let assets = dir.network().register().asset_count();
         let transfers = funding(scenario, &Options::new(seed), ledger, assets);
         Ok(Self { ledger, entry: joining.create(dir)?, funder: (funder, account), transfers })
@@ -65,12 +68,17 @@ impl Join {
 
     /// Opens the lanes between the newcomer and each of `peers`, and funds it. A peer that is away
     /// delays only its own lanes.
-    pub async fn complete(&self, dir: &NetworkDir, peers: impl Iterator<Item = LedgerId>) -> Result<()> {
+    pub async fn complete(
+        &self,
+        dir: &NetworkDir,
+        peers: impl Iterator<Item = LedgerId>,
+    ) -> Result<()> {
         let (network, faucet) = (dir.network(), dir.faucet()?);
         let (_, destinations) = connect_all(network, dir.dialer(), rand::random());
         let lanes = peers.map(|source| Lane { source, destination: self.ledger });
         let lanes = lanes.flat_map(|lane| [lane, lane.reverse()]);
-        let open = |lane: Lane| open(network, &faucet, lane, &*destinations[lane.destination.index()]);
+        let open =
+            |lane: Lane| open(network, &faucet, lane, &*destinations[lane.destination.index()]);
         join(join_all(lanes.map(open)), self.fund(dir, &faucet)).await.1
     }
 
@@ -91,7 +99,9 @@ impl Join {
             last = sent.context("cannot fund the ledger that joined")?.messages.pop();
         }
         let Some(last) = last else { return Ok(()) };
-        let is_applied = |it: &tidewater_connector::InboundLane| it.source == ledger && it.cursor > last.id.sequence;
+        let is_applied = |it: &tidewater_connector::InboundLane| {
+            it.source == ledger && it.cursor > last.id.sequence
+        };
         while !client.inbound(self.ledger).await.is_ok_and(|lanes| lanes.iter().any(is_applied)) {
             sleep(RETRY).await;
         }
@@ -109,7 +119,9 @@ async fn open(network: &Network, faucet: &Faucet, lane: Lane, destination: &dyn 
             order.approve(network.id(), index, &faucet.governor(lane.destination, index));
         }
         // An order is invalid until the destination has handed over to the longer register.
-        while destination.submit(Submission::LimitOrder(order.clone())).await != SubmitResult::Redundant {
+        while destination.submit(Submission::LimitOrder(order.clone())).await
+            != SubmitResult::Redundant
+        {
             sleep(RETRY).await;
         }
     }

@@ -139,7 +139,8 @@ impl FaultInjector {
 
     /// How many episodes have yet to end: those with an end, the rotations and the joins.
     pub fn open_faults(&self) -> usize {
-        let ends = |episode: &Episode| episode.end.is_some() || episode.action.is_committee_change();
+        let ends =
+            |episode: &Episode| episode.end.is_some() || episode.action.is_committee_change();
         let times = self.cluster.times();
         let episodes = self.cluster.episodes.iter().zip(times);
         episodes.filter(|(episode, times)| ends(episode) && times.ended_us.is_none()).count()

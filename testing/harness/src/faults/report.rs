@@ -74,12 +74,18 @@ impl Report {
             .extend(cluster.supervisor.unexpected_exits().iter().map(ToString::to_string));
 
         let unfinished = cluster.episodes.iter().zip(&times).filter(|(episode, times)| {
-            episode.action.is_committee_change() && times.began_us.is_some() && times.ended_us.is_none()
+            episode.action.is_committee_change()
+                && times.began_us.is_some()
+                && times.ended_us.is_none()
         });
-        report.violations.extend(unfinished.map(|(Episode { start, action, .. }, _)| match action {
-            Action::Join(_) => format!("the join at {start:?} lacks a handover, an open lane or its funds"),
-            _ => format!("the rotation at {start:?} has no certified handover on some ledger"),
-        }));
+        report.violations.extend(unfinished.map(
+            |(Episode { start, action, .. }, _)| match action {
+                Action::Join(_) => {
+                    format!("the join at {start:?} lacks a handover, an open lane or its funds")
+                }
+                _ => format!("the rotation at {start:?} has no certified handover on some ledger"),
+            },
+        ));
 
         for ((name, behaviour), counters) in cluster.attackers.counters() {
             if counters.iter().all(|(deed, &count)| count == 0 || deed == "refused") {
@@ -151,6 +157,6 @@ fn describe(action: &Action) -> String {
         Action::Abuse(_) => "abuse".into(),
         Action::Capture(_) => "capture".into(),
         Action::Rotate => "rotate".into(),
- Action::Join(_) => "join".into(),
+        Action::Join(_) => "join".into(),
     }
 }

@@ -33,10 +33,10 @@ pub struct Rotation {
     episode: usize,
     /// Who leaves, and who comes.
     swaps: Vec<(NodeName, NodeName)>,
- /// The ledger that this change admits, if any.
- join: Option<Join>,
- /// How many ledgers there are before the change, each of which hands over.
- peers: u16,
+    /// The ledger that this change admits, if any.
+    join: Option<Join>,
+    /// How many ledgers there are before the change, each of which hands over.
+    peers: u16,
     /// The change, and the inboxes of those who approved it. None if all who were to leave have left before.
     approved: Option<(ApprovedProposal, Vec<ProposalInbox>)>,
 }
@@ -49,11 +49,14 @@ pub fn plan(
     run: (&Scenario, Seed),
     episodes: &[Episode],
 ) -> Result<Vec<Rotation>> {
-    let (genesis, mut sitting) = (dir.network().genesis(), dir.network().genesis().committee.clone());
+    let (genesis, mut sitting) =
+        (dir.network().genesis(), dir.network().genesis().committee.clone());
     let (mut members, mut epoch) = (dir.network().file().validators.clone(), Epoch(0));
     let mut number = u16::try_from(members.len())?;
     let (mut rotations, mut ledgers) = (Vec::new(), Vec::new());
-    for (place, episode) in episodes.iter().enumerate().filter(|it| it.1.action.is_committee_change()) {
+    for (place, episode) in
+        episodes.iter().enumerate().filter(|it| it.1.action.is_committee_change())
+    {
         let (names, mut swaps) = (Vec::from_iter(members.iter().map(|it| it.name)), Vec::new());
         for &leaver in &episode.who {
             if let Some(seat) = members.iter_mut().find(|it| it.name == leaver) {
@@ -130,7 +133,13 @@ impl Rotation {
         self.swaps.iter().any(|&(_, newcomer)| newcomer == name) || self.join.iter().any(is_replica)
     }
 
-    async fn play(&self, cluster: &Cluster, dir: &NetworkDir, start: Instant, sources: &[Arc<dyn Source>]) {
+    async fn play(
+        &self,
+        cluster: &Cluster,
+        dir: &NetworkDir,
+        start: Instant,
+        sources: &[Arc<dyn Source>],
+    ) {
         tokio::time::sleep_until((start + self.start).into()).await;
         cluster.began(self.episode);
         if let Some((approved, inboxes)) = &self.approved {
@@ -145,12 +154,14 @@ impl Rotation {
                     sleep(ASK_EVERY).await;
                 }
             };
-            let honest = (0..self.peers).map(LedgerId).filter(|it| !cluster.captured().contains(it));
+            let honest =
+                (0..self.peers).map(LedgerId).filter(|it| !cluster.captured().contains(it));
             let handovers = join_all(honest.clone().map(|it| follow(&sources[it.index()])));
             let joining = async {
                 let Some(join) = &self.join else { return };
                 // Nothing more is expected of a newcomer once it has been captured.
-                let capture = cluster.episodes.iter().find(|it| it.captured().any(|it| it == join.ledger));
+                let capture =
+                    cluster.episodes.iter().find(|it| it.captured().any(|it| it == join.ledger));
                 let captured_at = start + capture.map_or(Duration::ZERO, |it| it.start);
                 tokio::select! {
                     completed = join.complete(dir, honest.clone()) => cluster.note(completed),

@@ -51,8 +51,8 @@ pub struct Composer {
     network: NetworkId,
     assets: u16,
     /// The number of ledgers in genesis.
- founders: usize,
- /// By ledger: the example contract, which follows the funded accounts.
+    founders: usize,
+    /// By ledger: the example contract, which follows the funded accounts.
     contracts: Vec<AccountId>,
     phases: Vec<(Traffic, TrafficMatrix)>,
     keyring: Keyring,
@@ -97,7 +97,7 @@ impl Composer {
         Self {
             network: network.id(),
             assets: description.assets.len() as u16,
- founders: network.genesis().founding_ledgers(),
+            founders: network.genesis().founding_ledgers(),
             contracts: description.ledgers.iter().map(|it| AccountId(it.accounts)).collect(),
             phases: traffic.zip(TrafficMatrix::by_phase(scenario, options)).collect(),
             keyring,

@@ -14,7 +14,12 @@ use super::{Options, Schedule};
 use crate::scenario::Scenario;
 
 /// One transfer to each account of `ledger` that sends in this load, of the most that it can spend.
-pub fn funding(scenario: &Scenario, options: &Options, ledger: LedgerId, assets: usize) -> Vec<SendRequest> {
+pub fn funding(
+    scenario: &Scenario,
+    options: &Options,
+    ledger: LedgerId,
+    assets: usize,
+) -> Vec<SendRequest> {
     let mut needs = BTreeMap::<u64, u64>::new();
     for planned in Schedule::new(scenario, options).filter(|it| it.source == ledger.0) {
         let messages = batch(&scenario.phases[planned.phase].traffic);
@@ -24,7 +29,11 @@ pub fn funding(scenario: &Scenario, options: &Options, ledger: LedgerId, assets:
         destination: ledger,
         to: AccountId(account).address(),
         expires_ms: None,
-        payload: Payload::Transfer { asset: funded_asset(account, assets), amount: amount.into(), reference: Bytes::new() },
+        payload: Payload::Transfer {
+            asset: funded_asset(account, assets),
+            amount: amount.into(),
+            reference: Bytes::new(),
+        },
     };
     needs.into_iter().map(transfer).collect()
 }

@@ -32,8 +32,8 @@ use tokio::task::JoinHandle;
 
 pub use budget::GovernorSettings;
 pub use compose::{Composed, Composer, Keyring};
-pub use funding::funding;
 pub use drain::drained;
+pub use funding::funding;
 pub use recorder::Recorder;
 pub use schedule::{PlannedTransaction, Schedule};
 pub use state::Progress;

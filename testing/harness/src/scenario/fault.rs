@@ -153,8 +153,8 @@ enum Verb {
     Byzantine,
     Abuse,
     Capture,
- Rotate,
- Join,
+    Rotate,
+    Join,
 }
 
 #[derive(Deserialize)]
@@ -175,8 +175,8 @@ pub(super) struct FaultKeys {
     #[serde(rename = "do")]
     verb: Spanned<Verb>,
     who: Key<Vec<Spanned<String>>>,
- kind: Key<LedgerKind>,
- pick: Key<usize>,
+    kind: Key<LedgerKind>,
+    pick: Key<usize>,
     disk: Option<Spanned<DiskKey>>,
     stale_s: Key<f64>,
     from: Key<Vec<Spanned<String>>>,
@@ -206,17 +206,25 @@ pub(super) fn faults(
         grown.validators = grown.validators.saturating_add(newcomers.unwrap_or(u16::MAX));
     }
     // Hostile users have funded accounts only on the ledgers of genesis.
-    let size_for = |keys: &FaultKeys| if *keys.verb.get_ref() == Verb::Abuse { size } else { grown };
+    let size_for =
+        |keys: &FaultKeys| if *keys.verb.get_ref() == Verb::Abuse { size } else { grown };
     keys.iter().map(|keys| keys.check(size_for(keys), length)).collect()
 }
 
 /// When each ledger joins, in order.
-pub(super) fn join_times(keys: &[FaultKeys], size: Size, length: Duration) -> Result<Vec<Duration>, SpannedError> {
+pub(super) fn join_times(
+    keys: &[FaultKeys],
+    size: Size,
+    length: Duration,
+) -> Result<Vec<Duration>, SpannedError> {
     let mut times = Vec::new();
     for join in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Join) {
         times.extend(join.check(size, length)?.starts(length));
         if times.len() > MAX_JOINS {
-            return Err(SpannedError::at(join.verb.span(), format!("more than {MAX_JOINS} ledgers join")));
+            return Err(SpannedError::at(
+                join.verb.span(),
+                format!("more than {MAX_JOINS} ledgers join"),
+            ));
         }
     }
     times.sort();
@@ -239,7 +247,8 @@ impl FaultKeys {
         if whole_ledgers && !targets.iter().all(is_ledger) {
             return Err(SpannedError::at(self.who_span(), "this fault is aimed at whole ledgers"));
         }
-        let pick = if who.is_empty() { 0 } else { or(&self.pick, targets.len(), 1..=targets.len())? };
+        let pick =
+            if who.is_empty() { 0 } else { or(&self.pick, targets.len(), 1..=targets.len())? };
         let fault = Fault {
             at: Duration::from_secs_f64(bounded(&self.at, 0.0..=length.as_secs_f64())?),
             lasts: seconds(&self.seconds)?,
@@ -292,7 +301,11 @@ impl FaultKeys {
             matches!(verb, Verb::Byzantine | Verb::Capture | Verb::Abuse),
             "`byzantine`, `capture` or `abuse`",
         )?;
-        stray(&self.seconds, !matches!(verb, Verb::Rotate | Verb::Capture | Verb::Join), "a fault that can end")
+        stray(
+            &self.seconds,
+            !matches!(verb, Verb::Rotate | Verb::Capture | Verb::Join),
+            "a fault that can end",
+        )
     }
 
     fn action(&self, size: Size, who: &[NodeName], pick: usize) -> Result<Action, SpannedError> {
@@ -303,7 +316,9 @@ impl FaultKeys {
             Verb::Pause => Action::Pause,
             Verb::Join => match self.kind.as_ref().map(|it| (*it.get_ref(), it.span())) {
                 None | Some((LedgerKind::Reference, _)) => Action::Join(LedgerKind::Reference),
-                Some((_, span)) => return Err(SpannedError::at(span, "only a reference ledger can join")),
+                Some((_, span)) => {
+                    return Err(SpannedError::at(span, "only a reference ledger can join"));
+                }
             },
             Verb::Partition => {
                 let one_way = self.one_way.as_ref().is_some_and(|key| *key.get_ref());

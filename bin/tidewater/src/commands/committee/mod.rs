@@ -57,8 +57,8 @@ enum Subcommand {
         proposal: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
- #[command(flatten)]
- register_args: RegisterArgs,
+        #[command(flatten)]
+        register_args: RegisterArgs,
         /// How long the proposal's approvals stay valid [default: a week]
         #[arg(long, value_name = "SECONDS", default_value = "604800", hide_default_value = true)]
         expires_in: u32,
@@ -91,7 +91,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Show { proposal: Some(file) } => {
                 let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
- proposal.proposal(genesis, chain.current())?;
+                proposal.proposal(genesis, chain.current())?;
                 print_pending(&proposal, &file, &chain, &dir_arg, out)
             }
             Subcommand::Propose { proposal: file, change_args, register_args, expires_in } => {
@@ -106,7 +106,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                     proposal != unchanged,
                     "the proposal changes nothing: use --remove, --add, --add-ledger or --add-asset"
                 );
-                ensure!(proposal.members.len() <= most, "a proposal may have at most {most} members");
+                ensure!(
+                    proposal.members.len() <= most,
+                    "a proposal may have at most {most} members"
+                );
                 proposal.proposal(genesis, chain.current())?;
                 proposal.save(&file)?;
                 print_pending(&proposal, &file, &chain, &dir_arg, out)
@@ -170,7 +173,7 @@ fn print_pending(
     let members = chain.validators(chain.epoch());
     let change = CommitteeDiff::between(&members, &proposal.members);
     let added = RegisterDiff::of(proposal, chain, chain.epoch());
- let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
+    let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
         "{} would end epoch {}:\n\n{added}{change}\nIt has {} of the {needed} approvals that it needs, and they expire in {}. A member adds one with\n  {}",
@@ -230,16 +233,19 @@ async fn submit_and_wait(
         }
     }
     let proposed = chain.committee(ended).map(|it| proposal.proposal(genesis, it)).transpose()?;
- ensure!(
- chain.change(ended).map(|change| &change.proposal) == proposed.as_ref(),
+    ensure!(
+        chain.change(ended).map(|change| &change.proposal) == proposed.as_ref(),
         "another proposal ended epoch {ended} first, so this one cannot take effect: make a new one"
     );
     let change = CommitteeDiff::between(&chain.validators(ended), &proposal.members);
     let added = RegisterDiff::of(proposal, &chain, ended);
- let text = format!(
- "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{added}{change}\n\
+    let text = format!(
+        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{added}{change}\n\
          Removed validators must keep running until every ledger has handed over. To check:\n  {}",
         dir_arg.suggest("committee show"),
     );
-    out.result(&json!({ "change": change, "added": added, "epoch": epoch, "in_effect": true }), text)
+    out.result(
+        &json!({ "change": change, "added": added, "epoch": epoch, "in_effect": true }),
+        text,
+    )
 }

@@ -55,9 +55,7 @@ pub fn approve(
 ) -> Result<()> {
     let read = || anyhow::Ok(LimitOrder::from_bytes(std::fs::read(file)?.into())?);
     let order = read().with_context(|| format!("cannot read an order from {}", file.display()))?;
-    with_client(dir_arg, async |dir, _| {
-        sign(order, Some(file), signing, dir, dir_arg, out).await
-    })
+    with_client(dir_arg, async |dir, _| sign(order, Some(file), signing, dir, dir_arg, out).await)
 }
 
 async fn sign(

@@ -85,7 +85,8 @@ impl Connections {
         let mut current = self.gateways[class as usize].lock();
         // After the register has grown, new requests get a new state, and open ones keep theirs.
         current.upgrade().filter(|it| it.observer.network.is_latest()).unwrap_or_else(|| {
-            let gateway = Arc::new(Gateway::new(&self.network.latest(), &self.dialer, self.faucet.clone()));
+            let gateway =
+                Arc::new(Gateway::new(&self.network.latest(), &self.dialer, self.faucet.clone()));
             *current = Arc::downgrade(&gateway);
             tokio::spawn(self.clone().keep(class, gateway.clone()));
             gateway
@@ -94,7 +95,9 @@ impl Connections {
 
     async fn keep(self: Arc<Self>, class: Class, gateway: Arc<Gateway>) {
         let was_used = || self.was_used[class as usize].swap(false, Relaxed);
-        while gateway.observer.network.is_latest() && (was_used() || Arc::strong_count(&gateway) > 1) {
+        while gateway.observer.network.is_latest()
+            && (was_used() || Arc::strong_count(&gateway) > 1)
+        {
             sleep(IDLE_TIMEOUT).await;
         }
     }
@@ -130,7 +133,8 @@ async fn respond(
             let body = receive(body, &gateway.bulkheads).await?;
             return Ok(next.run(Request::from_parts(parts, body.into())).await);
         }
-        let bulkhead = Bulkhead::of_path(request.uri().path(), gateway.observer.network.ledgers().len());
+        let bulkhead =
+            Bulkhead::of_path(request.uri().path(), gateway.observer.network.ledgers().len());
         let _permit = bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, 1)).transpose()?;
         Ok(next.run(request).await)
     };

@@ -91,7 +91,8 @@ pub async fn serve(
     let is_private = listener.local_addr()?.ip().is_loopback();
     let (faucet, downloads) = (faucet.filter(|_| is_private), RuntimeThread::start("downloads")?);
     let network = discover(&network, &dialer).await;
- let connections = Connections::new(network.clone(), dialer.clone(), faucet, downloads.runtime().clone());
+    let connections =
+        Connections::new(network.clone(), dialer.clone(), faucet, downloads.runtime().clone());
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api

@@ -2,7 +2,11 @@
 //!
 //! Calls that wait have no deadline, because an outage can last any time. Wrap them in a timeout.
 
-use std::{slice, sync::{Arc, OnceLock}, time::Duration};
+use std::{
+    slice,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::stream::BoxStream;
 use tidewater_connector::{LedgerError, replicas::Replicas};

@@ -94,7 +94,7 @@ impl Client {
             Ok((certified, bound)) if is_the_same(&bound.batch) => {
                 let refund = self.refund(&bound).await;
                 let receipt = bound.receipt;
-                
+
                 let mut proof = OutcomeProof::Settled { certified, receipt, refund };
                 // Other bytes may have been applied under the refund's sequence number, or the
                 // refund may have failed.

@@ -83,7 +83,7 @@ impl Config {
         ledger_config.state_quota = rules.state_quota;
         ledger_config.checkpoint_ms = rules.checkpoint_ms.get();
         ledger_config.snapshots.ms = rules.snapshot_ms;
-        Ok(ledger_config)
+        Ok(ledger_config.admitted_by(network.admission(self.ledger).unwrap_or_default()))
     }
 
     /// The default retention period: ten minutes.
@@ -96,10 +96,12 @@ impl Config {
     pub fn await_admission(&self) -> Result<Network, FatalError> {
         let (network, file) = (Network::load(&self.network)?, self.data.join("admission"));
         if network.has_joined(self.ledger) {
-            let dialer = Dialer::new(&keyfile::read_signing_key(&self.key)?).through(self.proxy.clone());
+            let dialer =
+                Dialer::new(&keyfile::read_signing_key(&self.key)?).through(self.proxy.clone());
             let runtime = Builder::new_current_thread().enable_all().build();
             let admitted = await_admission(&network, &dialer, self.ledger, &file);
-            std::fs::create_dir_all(&self.data).and_then(|()| runtime?.block_on(admitted))
+            std::fs::create_dir_all(&self.data)
+                .and_then(|()| runtime?.block_on(admitted))
                 .map_err(|error| FatalError::File(file, error))?;
         }
         Ok(network.latest())
@@ -168,7 +170,7 @@ struct Process<'a> {
 impl<'a> Process<'a> {
     fn prepare(config: &'a Config) -> Result<Self, FatalError> {
         let network = config.await_admission()?;
- let key = keyfile::read_signing_key(&config.key)?;
+        let key = keyfile::read_signing_key(&config.key)?;
         let ledger_config = config.ledger_config(&network)?;
         let disk = Arc::new(Directory::open(config.data.join("store"))?);
         Ok(Self { config, network, ledger_config, key, disk })

@@ -35,9 +35,12 @@ impl GrpcLedger {
         replicas: &Arc<Replicas>,
         checkpoint: &Checkpoint,
     ) -> Result<Chain, LedgerError> {
-        let mut chain = Chain::from(replicas.network.admission(replicas.ledger).unwrap_or_default());
+        let mut chain =
+            Chain::from(replicas.network.admission(replicas.ledger).unwrap_or_default());
         let (ledger, mut from) = (Self::new(replicas.clone()), Epoch(0));
-        while from.max(chain.admission.epoch()) < checkpoint.epoch || checkpoint.era > Era(0) && chain.recovery.is_none() {
+        while from.max(chain.admission.epoch()) < checkpoint.epoch
+            || checkpoint.era > Era(0) && chain.recovery.is_none()
+        {
             let mut page = ledger.handovers_in(Some(checkpoint.era), from).await?;
             chain.recovery = page.recoveries.pop();
             let last = page.certified.last().filter(|it| it.epoch().next() > from);

@@ -81,7 +81,7 @@ pub struct Replicas {
     /// The ledger's thresholds.
     pub quorums: Quorums,
     pub(crate) network: Network,
- small: Vec<Stub>,
+    small: Vec<Stub>,
     bulk: Vec<Stub>,
     /// By replica, a token of which each open bulk request holds a copy.
     bulk_requests: Vec<Arc<()>>,
@@ -111,13 +111,15 @@ impl Replicas {
             ledger,
             genesis: network.genesis().clone(),
             network: network.clone(),
-            checkpoint_interval: Duration::from_millis(network.file().parameters.checkpoint_ms.get()),
+            checkpoint_interval: Duration::from_millis(
+                network.file().parameters.checkpoint_ms.get(),
+            ),
             salt: (salt % contacts.len() as u64) as usize,
             rtt: RttProbe::new(stubs(&small, SMALL_REPLY)),
             quorums: Quorums::of(contacts.len()),
             small: stubs(&small, SMALL_REPLY),
             bulk: stubs(&bulk, MAX_FRAME),
- bulk_requests: contacts.iter().map(|_| Arc::default()).collect(),
+            bulk_requests: contacts.iter().map(|_| Arc::default()).collect(),
             rotation: AtomicUsize::new(0),
             demoted_until: Mutex::new(vec![Instant::now(); contacts.len()]),
             average_latency: Mutex::default(),

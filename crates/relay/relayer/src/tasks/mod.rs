@@ -30,7 +30,7 @@ use tidewater_net::{CpuShare, Network, listen};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
- time::sleep,
+    time::sleep,
 };
 
 use crate::config::{Config, Error};

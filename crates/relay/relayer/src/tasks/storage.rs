@@ -4,7 +4,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
- sync::Arc,
+    sync::Arc,
 };
 
 use parking_lot::Mutex;

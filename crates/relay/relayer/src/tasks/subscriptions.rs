@@ -38,8 +38,8 @@ pub(super) async fn to_committee(context: Arc<Context>, dialer: Dialer) {
                 sends.push(context.evidence.send(it).map(drop).boxed())
             }
             // There is nothing to aggregate until one of the relayer's sources has joined.
- None if context.served.is_empty() => std::future::pending().await,
- None => return,
+            None if context.served.is_empty() => std::future::pending().await,
+            None => return,
         }
     }
 }

@@ -74,8 +74,7 @@ impl<L: FinalChain> Relay for RelayService<L> {
 
     async fn inbound(&self, request: Request<pb::InboundRequest>) -> Reply<Self::InboundStream> {
         self.frontend.tip()?;
-        let mut sources =
-            chosen_sources(&request.get_ref().sources);
+        let mut sources = chosen_sources(&request.get_ref().sources);
         sources.retain(|_| request.get_ref().with_certificates);
         Ok(Response::new(self.inbound.subscribe(sources).map(Ok).boxed()))
     }

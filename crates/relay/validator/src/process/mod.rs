@@ -82,12 +82,12 @@ impl Error {
 struct Node {
     genesis: Arc<Genesis>,
     network: Network,
- /// The sources, by ledger id.
- sources: Mutex<Vec<WatchedSource>>,
- voter: Voter,
+    /// The sources, by ledger id.
+    sources: Mutex<Vec<WatchedSource>>,
+    voter: Voter,
     rotation: RotationHandle,
     latest: LatestHeaders,
-    }
+}
 
 /// The connections to one source, and its limits.
 #[derive(Clone)]
@@ -100,13 +100,16 @@ struct WatchedSource {
 
 /// Runs a validator until something fails. Dropping the future stops it. It calls `connect` once for
 /// each ledger, including those that join later.
-pub async fn run(config: Config, connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>) -> Result<(), Error> {
+pub async fn run(
+    config: Config,
+    connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>,
+) -> Result<(), Error> {
     let network = Network::load(&config.network)?;
     let genesis = network.genesis().clone();
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
     std::fs::create_dir_all(data).map_err(Error::file(data))?;
-    
+
     let log_path = data.join("journal");
     let log = open_log(&log_path, &genesis)?;
     let mut signer = match key_erasure::has_happened(&config)
@@ -125,14 +128,13 @@ pub async fn run(config: Config, connect: impl Fn(&Network, LedgerId) -> Arc<dyn
         .map_err(Error::file(&latest_path))?;
     let (rotation, offers) = RotationHandle::new();
     let node = Arc::new(Node {
-        
         voter: Voter::new(signer),
         rotation,
         latest,
         genesis,
- network: network.clone(),
- sources: Mutex::default(),
- });
+        network: network.clone(),
+        sources: Mutex::default(),
+    });
     let listener = listen(config.listen).map_err(Error::Listen)?;
     let metrics_listener = config.metrics.map(listen).transpose().map_err(Error::Listen)?;
     let (dialer, metrics) = (config.dialer()?, Metrics::new());
@@ -152,8 +154,9 @@ pub async fn run(config: Config, connect: impl Fn(&Network, LedgerId) -> Arc<dyn
         Routes::new(service.max_decoding_message_size(LARGEST_REQUEST)).add_service(rotation);
     let member = node.clone();
     let batch_window = voter::batch_window(network.file().parameters.checkpoint_ms.get());
-    let listing =
-        move |it: &_| member.is_member(it).then_some(Listing::Node).or(network.latest().listing(it));
+    let listing = move |it: &_| {
+        member.is_member(it).then_some(Listing::Node).or(network.latest().listing(it))
+    };
     let access = Access { listing, public: config.public, limits: limits() };
     let serving = serve_on(listener, &identity, routes, access, Runtimes::current());
     let publisher = node.clone();
@@ -194,7 +197,11 @@ pub async fn run(config: Config, connect: impl Fn(&Network, LedgerId) -> Arc<dyn
 impl Node {
     /// Watches each source in its own task, so that one source's wake-ups do not poll the others'
     /// streams.
-    async fn watch_sources(self: Arc<Self>, connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>, metrics: &Metrics) {
+    async fn watch_sources(
+        self: Arc<Self>,
+        connect: impl Fn(&Network, LedgerId) -> Arc<dyn Source>,
+        metrics: &Metrics,
+    ) {
         let signed = metrics.labelled::<tidewater_net::Gauge>(
             "validator_height",
             "The newest checkpoint that the validator has dealt with",
@@ -208,7 +215,11 @@ impl Node {
         let watch = |network: &Network, ledger: LedgerId| {
             let (source, cpu) = (connect(network, ledger), CpuShare::of_cores(CORES_PER_SOURCE));
             let signing = Arc::new(Semaphore::new(1));
-            self.sources.lock().push(WatchedSource { source: source.clone(), signing, cpu: cpu.clone() });
+            self.sources.lock().push(WatchedSource {
+                source: source.clone(),
+                signing,
+                cpu: cpu.clone(),
+            });
             let labels = vec![("source", ledger.to_string())];
             let gauge = signed.get_or_create(&labels).clone();
             let abstaining = abstentions.get_or_create(&labels).clone();
@@ -220,10 +231,8 @@ impl Node {
                 behind.remove(&ledger);
                 metrics.set_ready(behind.is_empty());
             };
-            
-            cpu.run(async move {
-                    node.voter.watch(&*source, &node.latest, report).await
-                })
+
+            cpu.run(async move { node.voter.watch(&*source, &node.latest, report).await })
         };
         let (mut network, mut watches) = (self.network.latest(), JoinSet::new());
         loop {

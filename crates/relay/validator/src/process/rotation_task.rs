@@ -127,7 +127,7 @@ impl RotationTask {
                 Some(())
             });
             node.rotation.synced.send_replace(Some(synced.clone()));
- synced.chain().publish_to(&node.network);
+            synced.chain().publish_to(&node.network);
 
             let chain = synced.chain();
             if epoch.replace(chain.epoch()).is_some_and(|known| known != chain.epoch()) {

@@ -144,7 +144,8 @@ impl Voter {
     /// Votes on one source's checkpoints for ever, and calls `report` with the outcome of each.
     pub async fn watch(
         &self,
-        source: &dyn Source, latest: &LatestHeaders,
+        source: &dyn Source,
+        latest: &LatestHeaders,
         mut report: impl FnMut(Height, VotingOutcome),
     ) {
         let (reached, mut epochs) = watch::channel(Epoch(0));
