@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_node::hooks::{IoHooks, run_with};
 use tidewater_ledger_node::{Config, Replica};
-use tidewater_net::{Network, keyfile, tonic::service::Routes};
+use tidewater_net::{keyfile, tonic::service::Routes};
 
 use self::{behaviours::Attacker, branch::Branch, service::Service};
 use super::Counters;

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::{TryStreamExt, future::join_all};
 use parking_lot::Mutex;
 use tidewater_net::{Dialer, Network, NodeName};
-use tidewater_protocol::{Header, Lane, LedgerId};
+use tidewater_protocol::{Committee, Header, Lane, LedgerId};
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
@@ -45,11 +45,13 @@ impl Archive {
         captured: BTreeSet<LedgerId>,
         hostile: Range<u64>,
     ) -> Arc<Self> {
+        let admissions = network.ledgers().filter_map(|ledger| network.admission(ledger)?.0.pop());
+        let admitting = admissions.map(|change| change.proposal.next);
         let empty = |id| Ledger::new(id, network.ledgers().len()).into();
         Arc::new(Self {
             has_hostile_users: !hostile.is_empty(),
             examiner: Arc::new(
-                BlockVerifier::new(network.genesis().clone(), Vec::new())
+                BlockVerifier::new(network.genesis().clone(), admitting.collect())
                     .with_hostile_accounts(hostile),
             ),
             ledgers: network.ledgers().map(empty).collect(),
@@ -58,6 +60,11 @@ impl Archive {
             dialer,
             captured,
         })
+    }
+
+    /// Adds committees that no handover in a ledger's blocks names: a ledger that joins begins with one.
+    pub fn add_committees(&self, committees: impl IntoIterator<Item = Committee>) {
+        self.examiner.add_committees(committees);
     }
 
     /// Keeps reading the replicas among `names` until it is dropped. Whichever fails is passed over.

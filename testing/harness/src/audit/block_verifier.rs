@@ -62,6 +62,10 @@ impl BlockVerifier {
         Self { hostile, ..self }
     }
 
+    pub(super) fn add_committees(&self, committees: impl IntoIterator<Item = Committee>) {
+        self.committees.lock().extend(committees);
+    }
+
     /// Notes the committees that `block` followed handovers or adopted recoveries to. Call it for each block, in order,
     /// before that block is examined.
     pub fn learn_committees(&self, block: &pb::FinalBlock) {

@@ -85,6 +85,7 @@ pub async fn play(
         injector.captured(),
         scenario.unrecorded_accounts(),
     );
+    archive.add_committees(injector.later_committees());
     let mut following = JoinSet::new();
     if scenario.retention_s.is_some() {
         following.spawn(archive.clone().follow(honest.clone()));

@@ -29,7 +29,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use tidewater_deploy::{NetworkDir, Supervisor};
 use tidewater_net::NodeName;
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{Committee, LedgerId};
 
 use self::cluster::Cluster;
 use self::node::NodeController;
@@ -135,6 +135,11 @@ impl FaultInjector {
     /// The members of every committee that a rotation seats.
     pub fn later_members(&self) -> Vec<tidewater_net::ValidatorEntry> {
         self.rotations.iter().flat_map(|rotation| rotation.members.clone()).collect()
+    }
+
+    /// The committees that the rotations and joins install.
+    pub fn later_committees(&self) -> impl Iterator<Item = Committee> {
+        self.rotations.iter().filter_map(Rotation::committee)
     }
 
     /// How many episodes have yet to end: those with an end, the rotations and the joins.

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tidewater_connector::Source;
 use tidewater_deploy::{Host, NetworkDir};
 use tidewater_net::{NodeName, ValidatorEntry, keyfile};
-use tidewater_protocol::{ApprovedProposal, Epoch, LedgerId};
+use tidewater_protocol::{ApprovedProposal, Committee, Epoch, LedgerId};
 use tidewater_validator::{Config, ProposalFile, ProposalInbox};
 use tokio::time::sleep;
 
@@ -128,6 +128,10 @@ pub fn play(
 }
 
 impl Rotation {
+    pub fn committee(&self) -> Option<Committee> {
+        self.approved.as_ref().map(|(approved, _)| approved.proposal.next.clone())
+    }
+
     pub fn brings(&self, name: NodeName) -> bool {
         let is_replica = |it: &Join| matches!(name, NodeName::Replica(of, _) if of == it.ledger);
         self.swaps.iter().any(|&(_, newcomer)| newcomer == name) || self.join.iter().any(is_replica)
