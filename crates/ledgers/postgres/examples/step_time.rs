@@ -86,7 +86,7 @@ fn request(step: u64, sends: &[Outgoing], sizes: &mut [u64; LANES]) -> Result<Co
     let mut request = CommitRequest { lease: 1, step, ..Default::default() };
     for (lane, &before) in sizes.iter().enumerate() {
         let destination = format!("l{lane}");
-        request.settled.push(Settled { destination: destination.clone(), before });
+        request.settled.push(Settled { destination: destination.clone(), start: 0, before });
         request.takes.push(Take { destination, max_sends: 1000, max_bytes: 1 << 20 });
     }
     for send in sends {

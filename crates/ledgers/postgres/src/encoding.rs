@@ -49,7 +49,7 @@ pub(crate) fn request_json(request: &CommitRequest) -> String {
             "reason": it.reason, "detail": to_text(it.detail.as_bytes()),
         })),
         "settled": list(&request.settled, |it| {
-            json!({ "destination": it.destination, "before": it.before })
+            json!({ "destination": it.destination, "start": it.start, "before": it.before })
         }),
         "takes": list(&request.takes, |it| json!({
             "destination": it.destination, "max_sends": it.max_sends, "max_bytes": it.max_bytes,

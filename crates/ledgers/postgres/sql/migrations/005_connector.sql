@@ -90,10 +90,11 @@ begin
                   where destination = r.destination and sequence = r.sequence offset 0) m
     on conflict do nothing;
 
-    for lane in select * from jsonb_to_recordset(request -> 'settled') s (destination text, before bigint) loop
+    for lane in select * from jsonb_to_recordset(request -> 'settled') s (destination text, start bigint, before bigint) loop
         insert into tidewater_private.outcomes (send, step, status)
         select send, this_step, 'delivered' from tidewater_private.messages
-        where destination = lane.destination and sequence >= (settled ->> lane.destination)::bigint and sequence < lane.before
+        where destination = lane.destination and sequence < lane.before
+          and sequence >= greatest(lane.start, (settled ->> lane.destination)::bigint)
         on conflict do nothing;
         settled := settled || jsonb_build_object(lane.destination, greatest(lane.before, (settled ->> lane.destination)::bigint));
     end loop;

@@ -169,7 +169,7 @@ async fn pruning_deletes_only_ended_sends_and_released_records() {
         deletions: vec![LogPrefix { log: 7, before: 1 }],
         releases: vec![LogPrefix { log: 7, before: 3 }],
         numbered: sends.iter().map(|send| send.id).zip(0..).map(number).collect(),
-        settled: vec![Settled { destination: "paris".into(), before: 1 }],
+        settled: vec![Settled { destination: "paris".into(), start: 0, before: 1 }],
         ..applying([transfer(0, "bob", 100)])
     };
     ledger.agent.step(step).await;

@@ -141,7 +141,7 @@ async fn an_application_reads_every_outcome_and_gets_its_value_back() {
     let first = CommitRequest {
         numbered: [(0, 0), (1, 2), (3, 3)].map(number).into(),
         returned: vec![Returned { send: sends[2].id, reason: "over_cap".into(), detail: paris() }],
-        settled: vec![Settled { destination: paris(), before: 1 }],
+        settled: vec![Settled { destination: paris(), start: 0, before: 1 }],
         ..Default::default()
     };
     assert_eq!(ledger.agent.step(first).await.refusals, []);
@@ -155,7 +155,7 @@ async fn an_application_reads_every_outcome_and_gets_its_value_back() {
     let second = CommitRequest {
         effects: vec![Effect { kind, refund_of: 2, ..transfer(0, "alice", 1000) }],
         refused: [0, 1, 2, 2].map(refuse).into(),
-        settled: vec![Settled { destination: paris(), before: 3 }],
+        settled: vec![Settled { destination: paris(), start: 0, before: 3 }],
         ..Default::default()
     };
     ledger.agent.step(second).await;
