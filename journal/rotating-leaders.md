@@ -83,7 +83,25 @@ The host took cores away in the first round, and a little in the second run of `
 
 ## What it costs
 
-- **Blocks are no longer pipelined.** A ledger whose replicas are 300 ms apart checkpoints once in each round trip, where it did on every tick. The engine's pipelined handoff would halve that, and lets a faulty leader spoil its successor's view. We did not try it.
+- **Blocks are no longer pipelined.** A ledger whose replicas are 300 ms apart checkpoints once in each round trip, where it did on every tick. The engine's pipelined handoff would halve that, and lets a faulty leader spoil its successor's view. It is [measured below](#pipelining-the-handoff).
   `spread-ledgers.toml` went from a p99 of 735 ms at `68bfe55` to 956, where 800 are allowed, in one run each. [A backlog drains more slowly](backlog.md#with-a-new-leader-for-every-block) too.
 - Clients send twice as many bytes, and relayers four times as many for live traffic.
 - Work that only one replica holds waits for that replica's turn, and for up to 8 s if it is skipped. A leader that is faulty, or kept from a block by one that is, can have another skipped in its place.
+
+## Pipelining the handoff
+
+To win back `spread-ledgers.toml`, we let the next leader propose and vote before its parent is notarized
+([the patch](../experiments/pipelined-handoff.patch), against `17082a69`). We played `experiments/early-execution/small-spread.toml`, shortened to 25 s,
+in three alternating pairs. They were development builds, at a load average of 17 to 34 on 32 cores, and every audit was clean.
+
+| | blocks a second | send to receipt: p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| as built | 9.7, 10.3, 9.4 | 624, 637, 663 | 892, 860, 902 |
+| pipelined | 16.9, 11.4, 15.4 | 649, 868, 648 | 820, 5,136, 997 |
+
+We had guessed that it would save 200 ms. In calm seconds it saved about 70 ms at p99 and nothing at the median, so it did not reach the limit of 800.
+Two of its three runs also had stalls, whose cause we did not trace. The other replicas still verify a proposal only once its parent is notarized, so a block
+that is proposed earlier also waits longer.
+
+**We did not keep it.** Besides the small gain, a replica would vote in a view that it has not entered, which the rule for rejoining after a restart assumes it never does.
+`spread-ledgers.toml` therefore remains a miss. Terms of several blocks would pipeline properly, at the price of the longer censorship that this entry set out to remove.
