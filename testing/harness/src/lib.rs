@@ -6,6 +6,7 @@
 pub mod audit;
 pub mod bench;
 pub mod commands;
+pub mod database;
 pub mod faults;
 pub mod load;
 pub mod record;

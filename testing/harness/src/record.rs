@@ -20,6 +20,10 @@ const MAGIC: &[u8] = b"tidewater/record/2\n";
 /// More than an hour at 20,000 messages a second.
 const MOST_RESERVED: usize = 1 << 27;
 
+/// The height of a receipt that came from the source, which does not say in which of the
+/// destination's blocks the message was applied.
+pub const UNKNOWN_HEIGHT: u32 = u32::MAX;
+
 /// The first eight bytes of a SHA-256.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fingerprint(pub u64);
@@ -105,7 +109,7 @@ pub struct MessageRecord {
     pub body: Fingerprint,
     /// Its number, once its transaction was accepted.
     pub sequence: Sequence,
-    /// The destination's height in its receipt, or 0 while there is none.
+    /// The destination's height in its receipt, or [`UNKNOWN_HEIGHT`], or 0 while there is no receipt.
     pub receipt_height: u32,
     /// From when it was due until the receipt came, or 71 minutes if it took longer.
     pub waited_us: u32,

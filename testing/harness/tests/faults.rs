@@ -102,5 +102,5 @@ fn recovery_is_timed_only_from_an_end_that_leaves_the_network_able_to_deliver() 
     assert_eq!(report.recoveries_us, [report.episodes[1].ended_us.unwrap()]);
     eventually(|| !run.injector.is_up(Validator(3)));
     run.injector.heal();
-    assert!(SHAPE.nodes().into_iter().all(|name| run.injector.is_up(name)));
+    assert!(SHAPE.nodes(&[]).into_iter().all(|name| run.injector.is_up(name)));
 }

@@ -72,9 +72,9 @@ fn play(
                 hostile_bytes += admitted.map(|it| it.bytes().len() as u64).sum::<u64>();
             }
         }
-        if let Ok(transaction) = composer.compose(draft).content {
+        if let Some(transaction) = composer.compose(draft).content.transaction() {
             refused +=
-                usize::from(!admits(&mut limiters[usize::from(draft.source)].0, &transaction));
+                usize::from(!admits(&mut limiters[usize::from(draft.source)].0, transaction));
         }
     }
     (refused, hostile_bytes * 1000 / time_ms.max(1) / limiters.len() as u64)

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
-use tidewater_deploy::{JoiningLedger, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
+use tidewater_deploy::{JoiningLedger, Kind, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
 use tidewater_net::{NodeName, versioned_toml};
 use tidewater_protocol::{LedgerId, VerifyingKey};
 
@@ -27,7 +27,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Subcommand {
-    /// Create a new reference ledger's keys and configuration, and the public file for `committee
+    /// Create a new ledger's keys and configuration, and the public file for `committee
     /// propose --add-ledger`
     Candidate(CandidateArgs),
 }
@@ -36,11 +36,20 @@ enum Subcommand {
 struct CandidateArgs {
     /// A ledger name that has never been used, like madrid
     name: String,
+    /// Its kind: reference, postgres or connector
+    #[arg(long, default_value_t)]
+    kind: Kind,
+    /// For postgres, the agent's URL of your own database [default: a new server that `up` runs]
+    #[arg(long, value_name = "URL")]
+    database: Option<String>,
+    /// For connector, its Unix socket: absolute, or relative to the host's directory
+    #[arg(long, value_name = "PATH", required_if_eq("kind", "connector"))]
+    socket: Option<PathBuf>,
     /// The number that it will have [default: the next free one]
     #[arg(long)]
     number: Option<u16>,
-    /// The address at which other nodes reach a replica. Give one for each. Its metrics use the
-    /// next port [default: four free ports on loopback]
+    /// The address at which other nodes reach a replica or the agent. Give one for each. Its metrics use the
+    /// next port [default: free ports on loopback]
     #[arg(long, value_name = "HOST:PORT", value_parser = placement, num_args = 1..)]
     address: Vec<Placement>,
     /// The public keys of its governors [default: three from the faucet]
@@ -70,16 +79,28 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
 
 fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     let CandidateArgs { name, governors, governor_quorum, account_keys, accounts, .. } = args;
+    let CandidateArgs { kind, database, socket, .. } = args;
+    ensure!(database.is_none() || kind == Kind::Postgres, "--database goes with --kind postgres");
+    ensure!(socket.is_none() || kind == Kind::Connector, "--socket goes with --kind connector");
     let (host, register) = (dir.own_host_or_new()?, dir.network().register());
     ensure!(register.find_ledger(&name).is_none(), "there is a ledger {name} already");
     let is_free = |id: &LedgerId| !host.config(NodeName::Replica(*id, 0)).exists();
     let next = (register.ledger_count() as u16..=u16::MAX).map(LedgerId).find(is_free);
     let id = args.number.map(LedgerId).or(next).context("no number is free")?;
     let placements = match args.address.is_empty() {
+        true if kind != Kind::Reference => JoiningLedger::local_placements(1)?,
         true => JoiningLedger::local_placements(DEFAULT_REPLICAS)?,
         false => args.address,
     };
-    let plan = LedgerPlan { governors, governor_quorum, account_keys, ..LedgerPlan::default() };
+    let plan = LedgerPlan {
+        kind,
+        database,
+        socket,
+        governors,
+        governor_quorum,
+        account_keys,
+        ..LedgerPlan::default()
+    };
     let settings = ReplicaSettings::default();
     let joining = JoiningLedger { id, name: name.clone(), plan, accounts, placements, settings };
     let candidate = LedgerCandidate { number: id, ledger: joining.create(dir)? };
@@ -88,12 +109,14 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     let file = path.display();
     std::fs::write(&path, versioned_toml::to_string(&candidate)?)
         .with_context(|| format!("cannot write {file}"))?;
-    let replicas = 0..candidate.ledger.replicas.len() as u16;
-    let configs = Vec::from_iter(replicas.map(|index| host.config(NodeName::Replica(id, index))));
+    let mut nodes = kind.nodes(id, candidate.ledger.replicas.len() as u16);
+    nodes.retain(|&name| host.config(name).exists());
+    let configs = Vec::from_iter(nodes.iter().map(|&name| host.config(name)));
     let start = match host.is_running() {
-        true => "`tidewater up` starts its replicas in a moment.".to_owned(),
-        false => configs.iter().fold("Start its replicas now:".to_owned(), |text, config| {
-            format!("{text}\n  tidewater replica --config {}", config.display())
+        true => "`tidewater up` starts its nodes in a moment.".to_owned(),
+        false => nodes.iter().fold("Start its nodes now:".to_owned(), |text, &name| {
+            let arguments = host.launch(name, "tidewater".as_ref()).args.join(" ".as_ref());
+            format!("{text}\n  tidewater {}", arguments.display())
         }),
     };
     let text = format!(

@@ -4,6 +4,7 @@ mod agent;
 mod balance;
 mod committee;
 mod completions;
+mod database;
 mod deploy;
 mod evidence;
 mod explorer;
@@ -84,6 +85,8 @@ pub enum Command {
     Validator(validator::Args),
     /// Run one relayer
     Relayer(relayer::Args),
+    /// Run a PostgreSQL server that `up` has created
+    Database(database::Args),
     /// Play a scenario on a new network, audit it, and report (needs tidewater-harness)
     Bench(harness::Args),
     /// Play a scenario's traffic against a running network (needs tidewater-harness)
@@ -122,6 +125,7 @@ impl Command {
             Self::Agent(args) => agent::run(args),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),
+            Self::Database(args) => database::run(args),
             Self::Bench(_) | Self::Load(_) | Self::Audit(_) => harness::run(),
             Self::Completions(args) => completions::run(args, out),
         }

@@ -39,8 +39,8 @@ enum Subcommand {
 
 #[derive(clap::Args)]
 struct NodeNames {
-    /// The nodes, like validator/0..12, ledger/2/1, ledger/0..5/3 or relayer/0. A range a..b
-    /// includes both ends
+    /// The nodes, like validator/0..12, ledger/2/1, ledger/0..5/3, relayer/0 or database/1. A
+    /// range a..b includes both ends
     #[arg(required = true)]
     names: Vec<Names>,
 }
@@ -48,6 +48,7 @@ struct NodeNames {
 #[derive(Serialize)]
 struct Row {
     name: NodeName,
+    role: &'static str,
     state: &'static str,
     pid: Option<u32>,
     listen: Option<std::net::SocketAddr>,
@@ -65,7 +66,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     };
 
     let pids = host.pids().context(NOT_UP)?;
-    let mut table = Table::new(["node", "state", "pid", "listens on", "metrics on"]).left_aligned();
+    let mut table =
+        Table::new(["node", "role", "state", "pid", "listens on", "metrics on"]).left_aligned();
     let mut rows = Vec::new();
     for name in shown {
         let pid = pids.get(&name).copied();
@@ -74,15 +76,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             None if host.is_stopped(name) => "stopped",
             None => "restarting",
         };
-        let (listen, metrics) = (host.listen(name), host.metrics(name));
+        let (role, listen, metrics) = (host.role(name), host.listen(name), host.metrics(name));
         table.row([
             name.to_string(),
+            role.into(),
             state.into(),
             or_dash(pid),
             or_dash(listen),
             or_dash(metrics),
         ]);
-        rows.push(Row { name, state, pid, listen, metrics, log: host.log(name) });
+        rows.push(Row { name, role, state, pid, listen, metrics, log: host.log(name) });
     }
     out.result(&serde_json::json!({ "nodes": rows }), table)?;
     Ok(ExitCode::SUCCESS)

@@ -26,6 +26,9 @@ pub enum Error {
     #[error(transparent)]
     Key(#[from] KeyError),
 
+    #[error(transparent)]
+    Postgres(#[from] tidewater_postgres::Error),
+
     #[error("there is no network in {}: start one with `tidewater up`, or name its directory with --dir", .0.display())]
     NoNetwork(PathBuf),
 

@@ -1,7 +1,7 @@
 //! File operations whose errors name the file. Writes are atomic and synced.
 
 use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
@@ -11,6 +11,13 @@ use crate::error::{At, Result};
 
 pub fn write(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
     durable_file::create(path, content.as_ref()).at(path)
+}
+
+/// Writes a file in a directory that only its owner can enter.
+pub fn write_secret(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
+    path.parent().map_or(Ok(()), private_folder)?;
+    write(path, content)?;
+    fs::set_permissions(path, fs::Permissions::from_mode(0o600)).at(path)
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -21,7 +21,7 @@ use crate::layout::{data_folder, file_stem, role, timings_file};
 use crate::node_config::{self, ReplicaSettings};
 use crate::node_keys::PublicKeys;
 use crate::supervisor::Launch;
-use crate::topology::Placement;
+use crate::topology::{Kind, LedgerPlan, Placement};
 use crate::{files, ports};
 
 /// How long the processes of a killed supervisor may take to release their ports.
@@ -36,6 +36,13 @@ pub struct Host {
 /// An exclusive lock on running a host's nodes. Dropping it releases the lock.
 pub struct HostLock {
     _lock: File,
+}
+
+/// The keys of a configuration that tell a replica from the two kinds of agent.
+#[derive(Deserialize)]
+struct Storage {
+    data: Option<PathBuf>,
+    connector: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -96,10 +103,54 @@ impl Host {
         files::read_toml::<Addresses>(&self.config(name)).ok()?.metrics
     }
 
+    /// The kind of ledger that a replica or an agent runs, according to its configuration.
+    pub fn kind(&self, name: NodeName) -> Kind {
+        match files::read_toml(&self.config(name)) {
+            Ok(Storage { connector: Some(_), .. }) => Kind::Connector,
+            Ok(Storage { data: None, .. }) => Kind::Postgres,
+            _ => Kind::Reference,
+        }
+    }
+
+    /// The socket on which an agent expects a third party's connector.
+    pub fn socket(&self, name: NodeName) -> Option<PathBuf> {
+        Some(self.folder.join(files::read_toml::<Storage>(&self.config(name)).ok()?.connector?))
+    }
+
+    /// A node's role: replica, agent, validator, relayer or database.
+    pub fn role(&self, name: NodeName) -> &'static str {
+        let is_agent = matches!(name, NodeName::Replica(..)) && self.kind(name) != Kind::Reference;
+        if is_agent { "agent" } else { role(name) }
+    }
+
     /// The command line that runs a node with `binary`.
     pub fn launch(&self, name: NodeName, binary: &Path) -> Launch {
-        let args = vec![role(name).into(), "--config".into(), self.config(name).into()];
+        let mut args = vec![self.role(name).into(), "--config".into(), self.config(name).into()];
+        if let (NodeName::Replica(ledger, _), Kind::Postgres) = (name, self.kind(name)) {
+            args.insert(0, "postgres".into());
+            args.extend(["--url-file".into(), self.url_file(ledger).into()]);
+        }
         Launch { program: binary.into(), args, log: self.log(name) }
+    }
+
+    /// Writes a node's configuration. `plan` is that of its ledger, if it has one.
+    pub(crate) fn configure(
+        &self,
+        name: NodeName,
+        plan: &LedgerPlan,
+        placement: &Placement,
+        settings: ReplicaSettings,
+    ) -> Result<()> {
+        let text = match name {
+            NodeName::Replica(id, _) if plan.kind != Kind::Reference => {
+                plan.database
+                    .iter()
+                    .try_for_each(|url| files::write_secret(&self.url_file(id), url))?;
+                node_config::agent_text(id, plan, placement, settings)
+            }
+            _ => node_config::text(name, placement, settings),
+        };
+        files::write(&self.config(name), text)
     }
 
     /// Configures a node to reach `others` through a proxy, from its next start.

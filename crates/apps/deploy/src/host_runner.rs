@@ -9,7 +9,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use tidewater_net::NodeName;
+use tidewater_net::{Network, NodeName};
 
 use crate::error::{At, Result};
 use crate::host::{Host, HostLock};
@@ -30,9 +30,10 @@ pub struct HostRunner {
 }
 
 impl HostRunner {
-    /// Starts all the host's nodes with `binary`.
-    pub fn start(host: Host, binary: &Path) -> Result<Self> {
+    /// Creates the host's databases if they are new, and starts all its nodes with `binary`.
+    pub fn start(host: Host, network: &Network, binary: &Path) -> Result<Self> {
         let _lock = host.lock()?;
+        host.create_databases(network)?;
         let run = host.run_folder();
         if run.exists() {
             fs::remove_dir_all(&run).at(&run)?;

@@ -18,9 +18,9 @@ use crate::files;
 use crate::host::Host;
 use crate::layout::{FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE, governor_key};
 use crate::network_dir::NetworkDir;
-use crate::node_config::{self, ReplicaSettings};
+use crate::node_config::ReplicaSettings;
 use crate::node_keys::PublicKeys;
-use crate::topology::{HostPlan, Topology};
+use crate::topology::{HostPlan, Kind, Topology};
 
 /// The name of `network.toml` until everything else is written.
 const UNFINISHED_FILE: &str = "network.toml.unfinished";
@@ -50,6 +50,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
                     drop(validators.insert(name, keys.member(name, &placement.address)?))
                 }
                 NodeName::Relayer(_) => relayers.push(keys.identity(name)?),
+                NodeName::Database(_) => {}
             }
         }
     }
@@ -127,9 +128,12 @@ fn create_ledger(
     faucet: &Faucet,
     folder: &Path,
 ) -> Result<LedgerEntry> {
-    let plan = topology.ledgers.get(&id).cloned().unwrap_or_default();
+    let plan = topology.ledger(id);
     let share = topology.accounts.div_ceil(topology.ledger_ids().len() as u64);
+    let share = plan.accounts.unwrap_or(share);
+    let has_keys = plan.kind == Kind::Reference;
     let keys = match &plan.account_keys {
+        _ if !has_keys => Vec::new(),
         Some(file) => fs::read(file).at(file)?,
         None => faucet.public_keys(id, share),
     };
@@ -154,9 +158,9 @@ fn create_ledger(
     let majority = u16::try_from(governors.len() / 2 + 1).unwrap_or(u16::MAX);
     Ok(LedgerEntry {
         name: topology.ledger_name(id),
-        kind: plan.kind,
+        kind: plan.kind.registered(),
         max_clock_skew_ms: plan.max_clock_skew_ms,
-        accounts: accounts.len() as u64,
+        accounts: if has_keys { accounts.len() as u64 } else { share },
         keys_digest: Digest::of(&keys),
         addresses,
         max_payload: plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
@@ -186,8 +190,14 @@ fn write_host_files(
         timings: topology.timings,
     };
     for (&name, placement) in &plan.nodes {
-        files::write(&host.config(name), node_config::text(name, placement, settings))?;
-        if let NodeName::Replica(ledger, _) = name {
+        let ledger = if let NodeName::Replica(id, _) = name { Some(id) } else { None };
+        host.configure(
+            name,
+            &ledger.map(|id| topology.ledger(id)).unwrap_or_default(),
+            placement,
+            settings,
+        )?;
+        if let Some(ledger) = ledger {
             let [original, copy] =
                 [dir, folder].map(|at| Network::keys_path(&at.join(NETWORK_FILE), ledger));
             if !copy.exists() {

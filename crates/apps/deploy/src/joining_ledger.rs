@@ -7,16 +7,16 @@ use std::fs;
 use std::net::Ipv4Addr;
 
 use tidewater_net::{LedgerEntry, Network, NodeName, keyfile};
-use tidewater_protocol::{Digest, LedgerId, LedgerKind, VerifyingKey};
+use tidewater_protocol::{Digest, LedgerId, VerifyingKey};
 
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
 use crate::files;
 use crate::layout::{NETWORK_FILE, governor_key};
 use crate::network_dir::NetworkDir;
-use crate::node_config::{self, ReplicaSettings};
+use crate::node_config::ReplicaSettings;
 use crate::node_keys::PublicKeys;
-use crate::topology::{LedgerPlan, Placement};
+use crate::topology::{Kind, LedgerPlan, Placement};
 
 /// The settings of a ledger that is to join.
 pub struct JoiningLedger {
@@ -28,7 +28,7 @@ pub struct JoiningLedger {
     pub plan: LedgerPlan,
     /// How many accounts the faucet creates.
     pub accounts: u64,
-    /// Where each replica listens.
+    /// Where each replica listens, or the agent.
     pub placements: Vec<Placement>,
     /// The replicas' settings.
     pub settings: ReplicaSettings,
@@ -48,34 +48,43 @@ impl JoiningLedger {
         if !dir.network().has_joined(id) || names.iter().any(|&it| host.config(it).exists()) {
             return Err(Error::Invalid(format!("there is a ledger {id} already")));
         }
-        // Each kind of ledger writes the files of its own processes here.
-        let account_keys = match self.plan.kind {
-            LedgerKind::Reference => self.account_keys(dir)?,
-            kind => return Err(Error::Invalid(format!("cannot create a ledger of kind {kind:?}"))),
-        };
+        let (kind, has_replicas) = (self.plan.kind, self.plan.kind == Kind::Reference);
+        if !has_replicas && names.len() != 1 {
+            return Err(Error::Invalid(format!("a {kind} ledger has one agent: give one address")));
+        }
+        let account_keys = if has_replicas { self.account_keys(dir)? } else { Vec::new() };
         let governors = self.governors(dir)?;
         for folder in [dir.folder(), host.folder()] {
             files::write(&Network::keys_path(&folder.join(NETWORK_FILE), id), &account_keys)?;
         }
-        let (keys, mut replicas) = (PublicKeys::make(host.folder(), names.clone())?, Vec::new());
-        // The configurations come last, because `up` starts a node as soon as it has one.
-        for (name, placement) in names.into_iter().zip(&self.placements) {
-            replicas.push(keys.replica(name, &placement.address)?);
-            files::write(&host.config(name), node_config::text(name, placement, self.settings))?;
-        }
+        let keys = PublicKeys::make(host.folder(), names.clone())?;
+        let nodes = || names.iter().copied().zip(&self.placements);
+        let replicas = nodes().map(|(name, placement)| keys.replica(name, &placement.address));
         let default_skew_ms = dir.network().file().parameters.max_clock_skew_ms;
-        Ok(LedgerEntry {
+        let entry = LedgerEntry {
             name: self.name.clone(),
-            kind: self.plan.kind,
+            kind: kind.registered(),
             addresses: Default::default(),
-            accounts: (account_keys.len() / size_of::<VerifyingKey>()) as u64,
+            accounts: if has_replicas {
+                (account_keys.len() / size_of::<VerifyingKey>()) as u64
+            } else {
+                self.accounts
+            },
             keys_digest: Digest::of(&account_keys),
             max_payload: self.plan.max_payload.unwrap_or(LedgerEntry::MAX_PAYLOAD),
             max_clock_skew_ms: Some(self.plan.max_clock_skew_ms.unwrap_or(default_skew_ms)),
             governor_quorum: self.plan.governor_quorum.unwrap_or(governors.len() as u16 / 2 + 1),
             governors,
-            replicas,
-        })
+            replicas: replicas.collect::<Result<_>>()?,
+        };
+        // The configurations come last, because `up` starts a node as soon as it has one.
+        if kind == Kind::Postgres && self.plan.database.is_none() {
+            let (name, placement) = (NodeName::Database(id), &Self::local_placements(1)?[0]);
+            host.create_database(dir.network(), (id, &entry), placement.listen)?;
+            host.configure(name, &self.plan, placement, self.settings)?;
+        }
+        nodes().try_for_each(|(name, it)| host.configure(name, &self.plan, it, self.settings))?;
+        Ok(entry)
     }
 
     fn account_keys(&self, dir: &NetworkDir) -> Result<Vec<u8>> {

@@ -16,12 +16,13 @@ pub fn governor_key(dir: &Path, ledger: LedgerId, index: u16) -> PathBuf {
     dir.join(FAUCET_FOLDER).join(format!("governor-{}-{index}.key", ledger.0))
 }
 
-/// The node's role, which is also the subcommand that runs it.
+/// The subcommand that runs a node. For a node that may be an agent, see [`Host::role`](crate::Host::role).
 pub fn role(name: NodeName) -> &'static str {
     match name {
         NodeName::Replica(..) => "replica",
         NodeName::Validator(_) => "validator",
         NodeName::Relayer(_) => "relayer",
+        NodeName::Database(_) => "database",
     }
 }
 
@@ -41,6 +42,11 @@ pub fn timings_file(name: NodeName) -> String {
 /// The path of a node's identity key, relative to its host's directory.
 pub fn identity_file(name: NodeName) -> String {
     format!("keys/{}.identity.key", file_stem(name))
+}
+
+/// The path of the file with the URL of an agent's database, relative to its host's directory.
+pub fn url_file(ledger: LedgerId) -> String {
+    format!("keys/{}.url", file_stem(NodeName::Replica(ledger, 0)))
 }
 
 /// The path of a validator's vote key, relative to its host's directory.

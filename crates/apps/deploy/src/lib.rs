@@ -5,6 +5,7 @@
 //! secrets. A [`Supervisor`] starts and signals processes, and a [`HostRunner`] restarts those of
 //! one host. Nothing here connects to another machine.
 
+mod database;
 mod error;
 mod faucet;
 mod files;
@@ -17,6 +18,7 @@ mod network_dir;
 mod node_config;
 mod node_keys;
 mod ports;
+mod process_tree;
 mod supervisor;
 mod topology;
 
@@ -30,5 +32,6 @@ pub use layout::role;
 pub use network_dir::NetworkDir;
 pub use node_config::ReplicaSettings;
 pub use node_keys::PublicKeys;
+pub use process_tree::children;
 pub use supervisor::{Exit, Launch, Supervisor};
-pub use topology::{AssetPlan, HostPlan, LedgerPlan, Names, Placement, Shape, Topology};
+pub use topology::{AssetPlan, HostPlan, Kind, LedgerPlan, Names, Placement, Shape, Topology};

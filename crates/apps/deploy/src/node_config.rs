@@ -2,11 +2,12 @@
 //! be moved.
 
 use tidewater_net::{NodeName, versioned_toml};
+use tidewater_protocol::LedgerId;
 
 use crate::layout::{
-    NETWORK_FILE, data_folder, file_stem, identity_file, role, timings_file, vote_file,
+    NETWORK_FILE, data_folder, file_stem, identity_file, role, timings_file, url_file, vote_file,
 };
-use crate::topology::Placement;
+use crate::topology::{LedgerPlan, Placement};
 
 /// The topology's settings that apply to every replica.
 #[derive(Clone, Copy, Default)]
@@ -20,7 +21,6 @@ pub struct ReplicaSettings {
 }
 
 pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) -> String {
-    let quoted = |key: &str, value: &dyn std::fmt::Display| format!("{key} = \"{value}\"");
     let mut lines = vec![
         format!("# {name}: tidewater {} --config {}.toml", role(name), file_stem(name)),
         format!("version = {}", versioned_toml::VERSION),
@@ -44,7 +44,43 @@ pub fn text(name: NodeName, placement: &Placement, settings: ReplicaSettings) ->
             quoted("listen", &placement.listen),
         ]),
         NodeName::Relayer(_) => lines.push(quoted("identity_key", &identity_file(name))),
+        NodeName::Database(_) => {
+            lines.push(quoted("listen", &placement.listen));
+            return lines.join("\n") + "\n";
+        }
     }
     lines.push(quoted("metrics", &placement.metrics));
     lines.join("\n") + "\n"
+}
+
+/// The configuration of a ledger's agent. It has no `data`, because an agent has no disk of its own.
+pub fn agent_text(
+    ledger: LedgerId,
+    plan: &LedgerPlan,
+    placement: &Placement,
+    settings: ReplicaSettings,
+) -> String {
+    let name = NodeName::Replica(ledger, 0);
+    let command = match plan.socket {
+        Some(_) => "agent".into(),
+        None => format!("postgres agent --url-file {}", url_file(ledger)),
+    };
+    let mut lines = vec![
+        format!("# {name}: tidewater {command} --config {}.toml", file_stem(name)),
+        format!("version = {}", versioned_toml::VERSION),
+        quoted("network", &NETWORK_FILE),
+        format!("ledger = {}", ledger.0),
+        quoted("key", &identity_file(name)),
+        quoted("listen", &placement.listen),
+        quoted("metrics", &placement.metrics),
+        quoted("last_signed", &format!("{}.last-signed", file_stem(name))),
+    ];
+    lines.extend(plan.socket.as_ref().map(|socket| quoted("connector", &socket.display())));
+    lines.extend(settings.retention_s.map(|seconds| format!("retention_s = {seconds}")));
+    lines.extend(settings.timings.then(|| quoted("timings", &timings_file(name))));
+    lines.join("\n") + "\n"
+}
+
+fn quoted(key: &str, value: &dyn std::fmt::Display) -> String {
+    format!("{key} = {}", toml::Value::from(value.to_string()))
 }

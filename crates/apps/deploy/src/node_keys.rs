@@ -33,7 +33,7 @@ impl PublicKeys {
         std::fs::create_dir_all(host).at(host)?;
         files::private_folder(&host.join("keys"))?;
         let mut keys = BTreeMap::new();
-        for name in names {
+        for name in names.into_iter().filter(|name| !matches!(name, NodeName::Database(_))) {
             let identity = SigningKey::from_seed(rand::random());
             keyfile::write_signing_key(&host.join(identity_file(name)), &identity)?;
             let votes = matches!(name, NodeName::Validator(_));

@@ -2,26 +2,29 @@
 //!
 //! No child outlives the supervisor, even if the supervisor is killed while the child is paused.
 //! The children share a process group with a watchdog shell, which kills the group when its pipe
-//! from this process closes. The supervisor never restarts a child by itself: the caller decides
+//! from this process closes. A database's backends leave that group and exit when their parent
+//! does, so the watchdog first resumes those that are paused. The supervisor never restarts a child by itself: the caller decides
 //! what to do about an exit.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{Pid, Signal, WaitIdOptions, kill_process};
 use tidewater_net::NodeName;
 
 use crate::error::{At, Error, Result};
+use crate::process_tree;
 
 /// The watchdog ignores SIGHUP, which the kernel sends to an orphaned process group that has a
-/// stopped member.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
+/// stopped member. Each line of its input lists all the backends that are paused.
+const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; while read -r line; do paused=$line; done; \
+                               kill -s CONT $paused; kill -s KILL 0";
 
 /// How much of a process's log is reported when it exits.
 const TAIL_BYTES: u64 = 2048;
@@ -68,6 +71,8 @@ struct Table {
     launches: BTreeMap<NodeName, Launch>,
     running: BTreeMap<NodeName, Child>,
     exits: Vec<Exit>,
+    /// The backends of each paused database.
+    paused: BTreeMap<NodeName, Vec<u32>>,
 }
 
 impl Supervisor {
@@ -102,7 +107,7 @@ impl Supervisor {
         let mut table = self.table.lock();
         table.launches.insert(name, launch);
         if let Some(mut previous) = table.running.insert(name, child) {
-            kill_and_wait(&mut previous);
+            kill_and_wait(name, &mut previous);
         }
         Ok(())
     }
@@ -117,7 +122,8 @@ impl Supervisor {
     pub fn kill(&self, name: NodeName) {
         let child = self.reaped().running.remove(&name);
         if let Some(mut child) = child {
-            kill_and_wait(&mut child);
+            self.set_paused(&mut self.table.lock(), name, Vec::new());
+            kill_and_wait(name, &mut child);
         }
     }
 
@@ -133,9 +139,8 @@ impl Supervisor {
 
     /// Whether every thread of a node's process has stopped after [`Self::pause`].
     pub fn is_paused(&self, name: NodeName) -> bool {
-        let peek = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let stopped = |child| waitid(WaitId::Pid(Pid::from_child(child)), peek);
-        matches!(self.table.lock().running.get(&name).map(stopped), Some(Ok(Some(_))))
+        let is_stopped = |child| process_tree::has_changed(child, WaitIdOptions::STOPPED);
+        self.table.lock().running.get(&name).is_some_and(is_stopped)
     }
 
     /// The id of each live process, including paused ones.
@@ -156,22 +161,43 @@ impl Supervisor {
     /// Kills every process. Nodes are crash-safe, so they have no graceful shutdown.
     pub fn stop(&self) {
         let mut running = std::mem::take(&mut self.reaped().running);
-        for child in running.values_mut() {
-            let _ = child.kill();
+        for (&name, child) in &mut running {
+            match name {
+                NodeName::Database(_) => process_tree::shut_down(child),
+                _ => drop(child.kill()),
+            }
+            self.set_paused(&mut self.table.lock(), name, Vec::new());
         }
-        running.values_mut().for_each(kill_and_wait);
+        running.iter_mut().for_each(|(&name, child)| kill_and_wait(name, child));
     }
 
     fn signal(&self, name: NodeName, signal: Signal) {
-        if let Some(child) = self.table.lock().running.get(&name) {
-            // This fails only if the process has just exited, which is reported when it is reaped.
-            let _ = kill_process(Pid::from_child(child), signal);
+        let mut table = self.table.lock();
+        let Some(child) = table.running.get(&name) else { return };
+        let pid = Pid::from_child(child);
+        let is_pause = signal == Signal::STOP;
+        if matches!(name, NodeName::Database(_)) && is_pause != table.paused.contains_key(&name) {
+            let backends = process_tree::signal_children(child, signal);
+            self.set_paused(&mut table, name, if is_pause { backends } else { Vec::new() });
         }
+        // This fails only if the process has just exited, which is reported when it is reaped.
+        let _ = kill_process(pid, signal);
+    }
+
+    /// Records which of a database's backends are paused, and tells the watchdog of a change.
+    fn set_paused(&self, table: &mut Table, name: NodeName, backends: Vec<u32>) {
+        if !backends.is_empty() {
+            table.paused.insert(name, backends);
+        } else if table.paused.remove(&name).is_none() {
+            return;
+        }
+        let line: String = table.paused.values().flatten().map(|id| format!("{id} ")).collect();
+        let _ = self.watchdog.stdin.as_ref().map(|mut pipe| writeln!(pipe, "{line}"));
     }
 
     fn reaped(&self) -> parking_lot::MutexGuard<'_, Table> {
         let mut table = self.table.lock();
-        let Table { launches, running, exits } = &mut *table;
+        let Table { launches, running, exits, .. } = &mut *table;
         running.retain(|&name, child| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             let log_tail = launches.get(&name).and_then(|launch| tail(&launch.log).ok());
@@ -190,7 +216,10 @@ impl Drop for Supervisor {
     }
 }
 
-fn kill_and_wait(child: &mut Child) {
+fn kill_and_wait(name: NodeName, child: &mut Child) {
+    if let NodeName::Database(_) = name {
+        process_tree::kill_children(child);
+    }
     let _ = child.kill();
     let _ = child.wait();
 }

@@ -41,7 +41,7 @@ fn the_faucet_holds_the_key_of_every_genesis_account() {
         let derived = (0..5).flat_map(|account| faucet.key(ledger, account).verifying_key().0);
         assert_eq!(keys, derived.collect::<Vec<_>>());
     }
-    assert_eq!(dir.local().unwrap().nodes(), SMALL.nodes());
+    assert_eq!(dir.local().unwrap().nodes(), SMALL.nodes(&[]));
 }
 
 #[test]
@@ -124,5 +124,5 @@ fn a_mistake_in_a_topology_is_named() {
 fn the_example_topology_is_the_full_network() {
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../packaging/topology.toml");
     let nodes = Topology::read(&example).unwrap().nodes().into_keys().collect::<Vec<_>>();
-    assert_eq!(nodes, Shape::default().nodes());
+    assert_eq!(nodes, Shape::default().nodes(&[]));
 }

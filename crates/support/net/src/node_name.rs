@@ -6,16 +6,19 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{Address, Addresses, Committee, LedgerId, ValidatorInfo, VerifyingKey};
 
-/// A node's name: `ledger/2/1`, `validator/7` or `relayer/0`.
+/// A node's name: `ledger/2/1`, `validator/7`, `relayer/0` or `database/2`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum NodeName {
-    /// A ledger's replica, and its index there.
+    /// A ledger's replica, and its index there. A ledger with a connector has one: its agent.
     Replica(LedgerId, u16),
     /// A validator. Its number never changes, unlike its index in a committee.
     Validator(u16),
     /// A relayer.
     Relayer(u16),
+    /// A ledger's PostgreSQL server, if it is supervised like a node. It has no key, and only its
+    /// agent and its applications connect to it.
+    Database(LedgerId),
 }
 
 /// The error for text that is not a node's name.
@@ -29,6 +32,7 @@ impl fmt::Display for NodeName {
             Self::Replica(ledger, index) => format!("ledger/{}/{index}", ledger.0),
             Self::Validator(number) => format!("validator/{number}"),
             Self::Relayer(number) => format!("relayer/{number}"),
+            Self::Database(ledger) => format!("database/{}", ledger.0),
         })
     }
 }
@@ -44,6 +48,7 @@ impl FromStr for NodeName {
             }
             ["validator", validator] => number(validator).map(Self::Validator),
             ["relayer", relayer] => number(relayer).map(Self::Relayer),
+            ["database", ledger] => number(ledger).map(LedgerId).map(Self::Database),
             _ => Err(InvalidNodeName(text.to_owned())),
         }
     }

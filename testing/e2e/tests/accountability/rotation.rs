@@ -114,8 +114,7 @@ impl Attacker {
         let (config, stem) = (workspace.host().config(name), name.to_string().replace('/', "-"));
         let (role, validators) = match name {
             NodeName::Validator(_) => ("validator", vec![&config]),
-            NodeName::Relayer(_) => ("relayer", vec![]),
-            NodeName::Replica(..) => ("replica", vec![]),
+            _ => (tidewater_deploy::role(name), vec![]),
         };
         let conspiracy = format!("conspiracy-{stem}.toml");
         std::fs::write(workspace.path(&conspiracy), format!("validators = {validators:?}"))

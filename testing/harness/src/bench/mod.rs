@@ -158,10 +158,11 @@ fn found(
     auditor: &SigningKey,
     budget: Budget,
 ) -> Result<NetworkDir> {
-    let Size { ledgers, replicas, validators, relayers } = scenario.network;
+    let Size { ledgers, kinds, replicas, validators, relayers } = scenario.network;
     let accounts = scenario.unrecorded_accounts().end * u64::from(ledgers);
     let shape = Shape { ledgers, replicas, validators, relayers, accounts };
-    let mut topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into())?;
+    let mut topology =
+        Topology::local_with_kinds(shape, kinds.first(ledgers), Ipv4Addr::LOCALHOST.into())?;
     topology.timings = true;
     topology.parameters.checkpoint_ms =
         scenario.checkpoint_ms.unwrap_or(topology.parameters.checkpoint_ms);

@@ -123,6 +123,7 @@ impl Display for crate::stats::Latency {
             ("  final -> applied", self.final_to_applied),
             (&format!("    worst lane, {}", lane.unwrap_or_default()), worst),
             ("  applied -> receipt", self.applied_to_receipt),
+            ("scheduled -> applied", self.send_to_applied),
         ] {
             let Some(it) = spread else { continue };
             let (p50, p99, max, count) = (it.p50_ms, it.p99_ms, it.max_ms, it.count);

@@ -19,7 +19,7 @@ use crate::{
     faults::FaultInjector,
     load::{Load, drained},
     scenario::Scenario,
-    stats::{DiskMeter, Meter, ResourceSample},
+    stats::{DATABASES, DiskMeter, Meter, ResourceSample},
 };
 
 const TICK: Duration = Duration::from_millis(250);
@@ -134,9 +134,11 @@ async fn sample(
         let measured_s = (measured && !before.is_zero()).then(|| (now - before).as_secs_f64());
         let role = |name| match name {
             _ if !injector.is_honest(name) => "attackers",
+            NodeName::Replica(ledger, _) if scenario.network.kinds.is_database(ledger) => "agents",
             NodeName::Replica(..) => "replicas",
             NodeName::Validator(_) => "validators",
             NodeName::Relayer(_) => "relayers",
+            NodeName::Database(_) => DATABASES,
         };
         let pids = injector.supervisor().pids().into_iter().map(|(name, pid)| (role(name), pid));
         watched.network.sample(&Vec::from_iter(pids), measured_s);

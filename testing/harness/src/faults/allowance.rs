@@ -99,7 +99,7 @@ mod tests {
             text += &format!("[[fault]]\nat = 5\nseconds = 4\n{}\n", fault.replace("; ", "\n"));
         }
         let scenario = text.parse::<Scenario>().unwrap();
-        let needed = |_| tidewater_deploy::Shape::default().nodes();
+        let needed = |_| tidewater_deploy::Shape::default().nodes(&[]);
         let allowances = by_second(&scenario.episodes(Seed(0)), scenario.length(), needed);
         [0, 5, 10, 19].map(|second| allowances[second].as_millis())
     }

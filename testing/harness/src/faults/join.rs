@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::{join, join_all};
 use tidewater_connector::{Destination, SubmitResult, connect_all};
-use tidewater_deploy::{Faucet, JoiningLedger, LedgerPlan, NetworkDir, ReplicaSettings};
+use tidewater_deploy::{Faucet, JoiningLedger, Kind, LedgerPlan, NetworkDir, ReplicaSettings};
 use tidewater_ledger_client::{Client, Wallet};
 use tidewater_ledger_state::{AccountId, Action, SendRequest, limits::LaneSummary};
 use tidewater_net::{LedgerEntry, Network, NodeName};
@@ -15,7 +15,9 @@ use tidewater_protocol::{
 };
 use tokio::time::sleep;
 
+use crate::database::{self, Call, Connection, Names};
 use crate::load::{Options, funding};
+use crate::record::Fingerprint;
 use crate::scenario::{Episode, Scenario};
 use crate::seed::Seed;
 
@@ -39,14 +41,18 @@ impl Join {
         (scenario, seed): (&Scenario, Seed),
         episodes: &[Episode],
         ledger: LedgerId,
-        kind: LedgerKind,
+        kind: Kind,
     ) -> Result<Self> {
         let joining = JoiningLedger {
             id: ledger,
             name: LedgerInfo::default_name(ledger),
             plan: LedgerPlan { kind, ..LedgerPlan::default() },
             accounts: scenario.unrecorded_accounts().end,
-            placements: JoiningLedger::local_placements(scenario.network.replicas)?,
+            placements: JoiningLedger::local_placements(if kind == Kind::Reference {
+                scenario.network.replicas
+            } else {
+                1
+            })?,
             settings: ReplicaSettings {
                 retention_s: Some(scenario.retention_s()),
                 proof_retention_s: scenario.proof_retention_s,
@@ -91,6 +97,9 @@ impl Join {
         while !client.limits(ledger).await.is_ok_and(|lanes| lanes.iter().any(has_room)) {
             sleep(RETRY).await;
         }
+        if dir.network().ledger(ledger).is_some_and(|it| it.kind != LedgerKind::Reference) {
+            return self.fund_from_database(dir).await;
+        }
         let (network, key) = (dir.network().id(), faucet.key(ledger, number));
         let mut wallet = Wallet { network, ledger, account: AccountId(number), key, nonce: 0 };
         let mut last = None;
@@ -103,6 +112,27 @@ impl Join {
             it.source == ledger && it.cursor > last.id.sequence
         };
         while !client.inbound(self.ledger).await.is_ok_and(|lanes| lanes.iter().any(is_applied)) {
+            sleep(RETRY).await;
+        }
+        Ok(())
+    }
+
+    /// Sends the transfers with SQL, and waits for their outcomes. The keys make a repeat harmless.
+    async fn fund_from_database(&self, dir: &NetworkDir) -> Result<()> {
+        let ((ledger, account), names) = (self.funder, Names::of(dir.network()));
+        let (url, id) = (database::url(dir, ledger)?, Fingerprint(self.ledger.0.into()));
+        let call = Call::new(&names, account, id, &self.transfers);
+        let open = "select count(*) from tidewater.sends where sender = $1 and ended_at is null";
+        let attempt = async || -> Result<()> {
+            let connection = Connection::open(&url).await?;
+            connection.pay(&call).await?;
+            while connection.client.query_one(open, &[&call.sender]).await?.get::<_, i64>(0) > 0 {
+                sleep(RETRY).await;
+            }
+            Ok(())
+        };
+        while let Err(error) = attempt().await {
+            tracing::debug!("cannot fund the ledger that joined: {error:#}");
             sleep(RETRY).await;
         }
         Ok(())

@@ -67,6 +67,7 @@ impl FaultInjector {
     ) -> Result<Self> {
         let episodes = scenario.episodes(seed);
         let host = dir.local()?;
+        host.create_databases(dir.network())?;
         let founders = host.nodes();
         let rotations = rotation::plan(dir, &host, (scenario, seed), &episodes)?;
         let everyone = host.nodes();

@@ -133,7 +133,7 @@ impl Rotation {
     }
 
     pub fn brings(&self, name: NodeName) -> bool {
-        let is_replica = |it: &Join| matches!(name, NodeName::Replica(of, _) if of == it.ledger);
+        let is_replica = |it: &Join| matches!(name, NodeName::Replica(of, _) | NodeName::Database(of) if of == it.ledger);
         self.swaps.iter().any(|&(_, newcomer)| newcomer == name) || self.join.iter().any(is_replica)
     }
 

@@ -23,6 +23,8 @@ pub fn tolerates(nodes: &[NodeName], in_force: &[&Episode]) -> bool {
             NodeName::Replica(ledger, _) => ledgers.entry(ledger).or_insert(Vec::new()).push(node),
             NodeName::Validator(_) => validators.push(node),
             NodeName::Relayer(_) => relayers.push(node),
+            NodeName::Database(_) if sound(&node) => {}
+            NodeName::Database(_) => return false,
         }
     }
 
@@ -61,7 +63,7 @@ mod tests {
             text += &format!("[[fault]]\nat = 0\ndo = '{verb}'\nwho = ['{who}']\n");
         }
         let episodes = text.parse::<Scenario>().unwrap().episodes(Seed(0));
-        tolerates(&tidewater_deploy::Shape::default().nodes(), &Vec::from_iter(&episodes))
+        tolerates(&tidewater_deploy::Shape::default().nodes(&[]), &Vec::from_iter(&episodes))
     }
 
     #[test]

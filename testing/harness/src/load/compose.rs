@@ -16,7 +16,7 @@ use tidewater_protocol::{Decode, Encode, LedgerId, NetworkId, Sequence};
 use super::{Options, PlannedTransaction, traffic_matrix::TrafficMatrix};
 use crate::{
     record::{Fingerprint, Intent, MessageRecord},
-    scenario::{self, Scenario, Traffic},
+    scenario::{self, Kinds, Scenario, Traffic},
     seed::Stream,
 };
 
@@ -38,12 +38,29 @@ pub type Keyring = Arc<dyn Fn(LedgerId, u64) -> [u8; 32] + Send + Sync>;
 pub struct Composed {
     /// What it was made from.
     pub draft: PlannedTransaction,
-    /// The transaction, or else bytes that are not one.
-    pub content: Result<Transaction, Bytes>,
-    /// The fingerprint of those bytes.
+    /// What is sent.
+    pub content: Content,
+    /// The fingerprint of its bytes. For a database, a random number that begins its idempotency keys.
     pub id: Fingerprint,
     /// What to expect of its messages, if it is valid.
     pub messages: Vec<MessageRecord>,
+}
+
+/// What a transaction is on its source.
+pub enum Content {
+    /// A reference ledger's signed transaction.
+    Signed(Transaction),
+    /// Bytes that are not a transaction.
+    Raw(Bytes),
+    /// The sends of one SQL transaction.
+    Sql(Vec<SendRequest>),
+}
+
+impl Content {
+    /// The signed transaction, if it is one.
+    pub fn transaction(&self) -> Option<&Transaction> {
+        if let Self::Signed(transaction) = self { Some(transaction) } else { None }
+    }
 }
 
 /// Turns drafts into transactions.
@@ -52,6 +69,7 @@ pub struct Composer {
     assets: u16,
     /// The number of ledgers in genesis.
     founders: usize,
+    kinds: Kinds,
     /// By ledger: the example contract, which follows the funded accounts.
     contracts: Vec<AccountId>,
     phases: Vec<(Traffic, TrafficMatrix)>,
@@ -98,6 +116,7 @@ impl Composer {
             network: network.id(),
             assets: description.assets.len() as u16,
             founders: network.genesis().founding_ledgers(),
+            kinds: scenario.network.kinds,
             contracts: description.ledgers.iter().map(|it| AccountId(it.accounts)).collect(),
             phases: traffic.zip(TrafficMatrix::by_phase(scenario, options)).collect(),
             keyring,
@@ -112,8 +131,17 @@ impl Composer {
         let count = if valid { batch(&self.phases[draft.phase].0) as usize } else { 1 };
         let mut room = MAX_TRANSACTION - 256 - count * ORDER_OVERHEAD;
         let (mut orders, mut messages, mut body) = (Vec::new(), Vec::new(), Vec::new());
-        for _ in 0..count {
-            let (order, intended) = self.order(&draft, &mut room, &mut draws);
+        let mut drawn =
+            Vec::from_iter((0..count).map(|_| self.order(&draft, &mut room, &mut draws)));
+        let is_sql = self.kinds.is_database(LedgerId(draft.source));
+        if is_sql {
+            // Transactions that lock a sender's balances in one order cannot deadlock.
+            drawn.sort_by_key(|(order, _)| match order.payload {
+                Payload::Transfer { asset, .. } => Some(asset),
+                _ => None,
+            });
+        }
+        for (order, intended) in drawn {
             body.clear();
             order.body(&AccountId(draft.account).address()).encode(&mut body);
             messages.extend(valid.then(|| MessageRecord {
@@ -127,8 +155,14 @@ impl Composer {
             }));
             orders.push(order);
         }
-        let content = spoil(self.sign(&draft, orders), draft.intent);
-        let id = content.as_ref().map_or_else(|bytes| Fingerprint::of(bytes), |it| it.id().into());
+        if is_sql {
+            let id = Fingerprint(rand::random());
+            return Composed { draft, content: Content::Sql(orders), id, messages };
+        }
+        let (id, content) = match spoil(self.sign(&draft, orders), draft.intent) {
+            Ok(transaction) => (transaction.id().into(), Content::Signed(transaction)),
+            Err(bytes) => (Fingerprint::of(&bytes), Content::Raw(bytes)),
+        };
         Composed { draft, content, id, messages }
     }
 
@@ -140,9 +174,14 @@ impl Composer {
     ) -> (SendRequest, Option<MessageError>) {
         let (traffic, matrix) = &self.phases[draft.phase];
         let destination = LedgerId(matrix.destination(draft.source, draws));
-        let data = data(traffic.payload, room, draws);
+        let mut data = data(traffic.payload, room, draws);
+        if self.kinds.is_database(LedgerId(draft.source)) {
+            data = data.iter().map(|byte| b' ' + byte % 60).collect();
+        }
         let refused = draws.random_bool(traffic.refused);
-        let kind = draws.random::<f64>();
+        // Where there are no contracts, transfers and notices share the calls' part.
+        let has_calls = self.kinds.carries_calls((draft.source, destination.0));
+        let kind = draws.random::<f64>() * if has_calls { 1.0 } else { 1.0 - traffic.mix.call };
         let asset = match usize::from(draft.source) < self.founders {
             true => AssetId(draws.random_range(0..self.assets).into()),
             false => funded_asset(draft.account, self.assets.into()),
@@ -157,7 +196,7 @@ impl Composer {
             (person, Payload::Transfer { asset, amount: (u64::MAX / 2).into(), reference: data })
         } else if kind < traffic.mix.transfer {
             (person, Payload::Transfer { asset, amount: amount.into(), reference: data })
-        } else if kind < traffic.mix.transfer + traffic.mix.notice {
+        } else if kind < traffic.mix.transfer + traffic.mix.notice || !has_calls {
             (person, Payload::Notice { text: data })
         } else {
             let failure =

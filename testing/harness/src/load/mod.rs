@@ -2,9 +2,11 @@
 //!
 //! The loop is open: each transaction leaves at a time drawn from the seed, whatever became of
 //! those before it. Outcomes are learned through the client's [`Session`], which checks their
-//! proofs. Assumes that nobody else uses the same accounts and nonces meanwhile.
+//! proofs, or from a PostgreSQL source's own tables. Assumes that nobody else uses the same accounts and nonces meanwhile.
 
+mod application;
 mod budget;
+mod clients;
 mod compose;
 mod drain;
 mod funding;
@@ -27,11 +29,11 @@ use parking_lot::Mutex;
 use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Client, Session, SessionOptions};
 use tidewater_net::Network;
-use tidewater_protocol::{Lane, LedgerId};
-use tokio::task::JoinHandle;
+use tidewater_protocol::{Lane, LedgerId, LedgerKind};
+use tokio::task::JoinSet;
 
 pub use budget::GovernorSettings;
-pub use compose::{Composed, Composer, Keyring};
+pub use compose::{Composed, Composer, Content, Keyring};
 pub use drain::drained;
 pub use funding::funding;
 pub use recorder::Recorder;
@@ -39,17 +41,25 @@ pub use schedule::{PlannedTransaction, Schedule};
 pub use state::Progress;
 
 use crate::{
+    database::{self, Names},
     record::Record,
     scenario::{Phase, Scenario},
     seed::Seed,
     stats::Distribution,
 };
+use application::Application;
+use clients::Clients;
 use state::{State, listen};
 
 /// A thread signs this many transactions a second even when it gets only a fifth of a core.
 const SIGNED_BY_A_THREAD: f64 = 5_000.0;
 /// A recorded load stays open through an outage of its source, at the price of memory.
 const RECORDED_BACKLOG: usize = 20_000_000;
+
+/// The connections to each database, for all the shares of a load together.
+const MAX_CONNECTIONS: u32 = 64;
+/// The messages a second, over all lanes, for which each database gets one connection.
+const RATE_PER_CONNECTION: f64 = 100.0;
 
 /// How to play a scenario's traffic.
 #[derive(Clone, Copy, Debug)]
@@ -80,8 +90,10 @@ impl NextNonces {
     pub async fn read(dir: &NetworkDir) -> anyhow::Result<Self> {
         let (network, client) = (dir.network(), Client::new(dir.network(), dir.dialer()));
         let ledgers = network.ledgers().zip(&network.file().ledgers);
-        let asked =
-            ledgers.map(|(ledger, info)| client.next_nonces(ledger, info.accounts as usize));
+        let asked = ledgers.map(async |(ledger, info)| match info.kind {
+            LedgerKind::Reference => client.next_nonces(ledger, info.accounts as usize).await,
+            _ => Ok(Vec::new()),
+        });
         let nonces = futures::future::try_join_all(asked).await;
         Ok(Self(nonces.context("cannot read the accounts' nonces")?))
     }
@@ -89,9 +101,10 @@ impl NextNonces {
 
 /// A running load. Dropping it stops it.
 pub struct Load {
-    session: Session,
+    clients: Clients,
     state: Arc<Mutex<State>>,
-    listener: JoinHandle<()>,
+    /// The tasks that listen for outcomes. Dropping it aborts them.
+    _listeners: JoinSet<()>,
 }
 
 /// This machine's clock, in microseconds of Unix time.
@@ -149,8 +162,19 @@ impl Load {
         let state = Arc::new(Mutex::new(state));
         let polls = polls::Polls::new(network, dir.dialer());
         let listener = listen(events, state.clone(), (start, start_us), polls, scenario.clone());
-        let listener = tokio::spawn(listener);
-        let load = Self { session: session.clone(), state: state.clone(), listener };
+        let mut listeners = JoinSet::new();
+        listeners.spawn(listener);
+        let polls = scenario.phases.iter().map(|phase| phase.traffic.polls).collect();
+        let mut clients = Clients { session, applications: Default::default(), polls };
+        let names = Arc::new(Names::of(network));
+        for ledger in network.ledgers().filter(|&it| scenario.network.kinds.is_database(it)) {
+            let database = (ledger, database::url(dir, ledger)?);
+            let application =
+                Application::new(database, names.clone(), state.clone(), (start, start_us));
+            listeners.spawn(application.clone().run(connections(scenario, options.share)));
+            clients.applications.insert(ledger, application);
+        }
+        let load = Self { clients: clients.clone(), state: state.clone(), _listeners: listeners };
 
         let (slices_in, slices) = sync_channel(pacing::SLICES_AHEAD);
         let schedule = Schedule::new(scenario, &options).after(nonces.0);
@@ -161,7 +185,7 @@ impl Load {
         let plan = move || pacing::sign(schedule, Arc::new(composer), &its_signers, &slices_in);
         thread::Builder::new().name("load-planner".into()).spawn(plan)?;
         thread::Builder::new().name("load-sender".into()).spawn(move || {
-            pacing::send(slices, start, &signers, &session, &state);
+            pacing::send(slices, start, &signers, &clients, &state);
             state.lock().progress.all_sent = true;
         })?;
         Ok(load)
@@ -169,7 +193,8 @@ impl Load {
 
     /// The counts so far.
     pub fn progress(&self) -> Progress {
-        Progress { resent: self.session.resent(), ..self.state.lock().progress.clone() }
+        let progress = self.state.lock().progress.clone();
+        Progress { resent: progress.resent + self.clients.session.resent(), ..progress }
     }
 
     /// Whether every transaction has been sent, and answered unless its source is among `excused`.
@@ -220,7 +245,7 @@ impl Load {
 impl Drop for Load {
     fn drop(&mut self) {
         self.stop();
-        self.listener.abort();
+        self.clients.applications.values().for_each(|application| application.close());
     }
 }
 
@@ -229,6 +254,13 @@ fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Re
     let (wanted, accounts) = (scenario.ledgers(), scenario.accounts_per_ledger());
     let found = ledgers.len();
     ensure!(found >= wanted.into(), "the scenario needs {wanted} ledgers, and there are {found}");
+    for (ledger, kind) in ledgers.iter().zip(scenario.network.kinds.first(wanted)) {
+        ensure!(
+            ledger.kind == kind.registered(),
+            "the scenario needs {} to be a {kind} ledger",
+            ledger.name
+        );
+    }
     let funded = ledgers.iter().map(|ledger| ledger.accounts).min().unwrap_or(0);
     ensure!(funded >= accounts, "the scenario needs {accounts} accounts a ledger, not {funded}");
     ensure!(share.index < share.of, "shares are numbered from 0 to one less than their count");
@@ -243,6 +275,13 @@ fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Re
         }
     }
     Ok(())
+}
+
+/// How many connections each database's pool has.
+fn connections(scenario: &Scenario, share: Share) -> usize {
+    let peak = scenario.phases.iter().map(|it| it.rate.max(it.ramp_to)).fold(0.0, f64::max);
+    let all = ((peak / RATE_PER_CONNECTION) as u32).clamp(8, MAX_CONNECTIONS);
+    (all / share.of).max(1) as usize
 }
 
 /// How many threads the busiest phase needs. A message is a tenth of the work of a signature.

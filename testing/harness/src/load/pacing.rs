@@ -14,10 +14,8 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use rayon::ThreadPool;
-use tidewater_ledger_client::Session;
-use tidewater_protocol::LedgerId;
 
-use super::{Composed, Composer, Schedule, State};
+use super::{Clients, Composed, Composer, Schedule, State};
 
 /// How much of the schedule is signed in one go.
 const SLICE: Duration = Duration::from_millis(10);
@@ -57,7 +55,7 @@ pub(super) fn send(
     slices: Receiver<Slice>,
     start: Instant,
     signers: &ThreadPool,
-    session: &Session,
+    clients: &Clients,
     state: &Mutex<State>,
 ) -> Option<()> {
     let pause = |time: Duration| {
@@ -75,7 +73,7 @@ pub(super) fn send(
             let mut locked = state.lock();
             while let Some(composed) = unsent.next_if(|it| start + it.draft.due <= Instant::now()) {
                 let tag = locked.sending(composed, start.elapsed() - composed.draft.due)?;
-                while !submit(session, composed, tag) {
+                while !clients.submit(composed, tag) {
                     if composed.draft.gives_up {
                         locked.not_sent(tag);
                         break;
@@ -88,20 +86,4 @@ pub(super) fn send(
         signers.spawn(|| drop(slice));
     }
     Some(())
-}
-
-/// False if the session is busy.
-fn submit(session: &Session, composed: &Composed, tag: u64) -> bool {
-    let (draft, source) = (&composed.draft, LedgerId(composed.draft.source));
-    let is_taken = match &composed.content {
-        Ok(transaction) if draft.gives_up => {
-            session.has_credit(source) && session.try_submit(transaction.clone(), tag).is_ok()
-        }
-        Ok(transaction) => session.submit(transaction.clone(), tag).is_ok(),
-        Err(bytes) => session.submit_raw(source, bytes.clone(), tag).is_ok(),
-    };
-    if let (true, Ok(transaction)) = (is_taken && draft.resubmitted, &composed.content) {
-        session.submit_copy(transaction.clone());
-    }
-    is_taken
 }

@@ -25,6 +25,8 @@ pub(super) struct Polls {
     slots: Arc<Semaphore>,
     /// Queries that are due, short of a whole one.
     owed: f64,
+    /// The number of all queries, which picks the replica.
+    turn: usize,
     pub(super) asked: u64,
     pub(super) answered: Arc<AtomicU64>,
 }
@@ -39,6 +41,7 @@ impl Polls {
             replicas: network.ledgers().map(clients).collect(),
             slots: Arc::new(Semaphore::new(IN_FLIGHT)),
             owed: 0.0,
+            turn: 0,
             asked: 0,
             answered: Arc::default(),
         }
@@ -50,9 +53,10 @@ impl Polls {
         while self.owed >= 1.0 {
             self.owed -= 1.0;
             self.asked += 1;
+            self.turn += 1;
             let Ok(slot) = self.slots.clone().try_acquire_owned() else { continue };
             let replicas = &self.replicas[message.lane.destination.index()];
-            let mut replica = replicas[self.asked as usize % replicas.len()].clone();
+            let mut replica = replicas[self.turn % replicas.len()].clone();
             let ledger = message.lane.source.0.into();
             let place = pb::LanePlace { ledger, sequence: message.sequence.0 };
             let request =

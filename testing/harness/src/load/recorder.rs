@@ -9,7 +9,7 @@ use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
 
 use super::Composed;
 use crate::{
-    record::{Record, TransactionOutcome, TransactionRecord},
+    record::{Record, TransactionOutcome, TransactionRecord, UNKNOWN_HEIGHT},
     stats::{Distribution, Times},
 };
 
@@ -98,6 +98,23 @@ impl Recorder {
         self.answered(tag, TransactionOutcome::NotSent, Height(0));
     }
 
+    /// Notes a database's answer, which has no height and no sequence numbers.
+    pub fn sql_answered(&mut self, tag: u64, outcome: TransactionOutcome, now_us: u64) {
+        self.time_answer(tag, now_us);
+        self.answered(tag, outcome, Height(0));
+    }
+
+    /// Notes the outcome that a database shows for a transaction's message at `index`.
+    pub fn sql_receipt(
+        &mut self,
+        (tag, index): (u64, usize),
+        refusal: Option<MessageError>,
+        now_us: u64,
+    ) {
+        let place = self.record.transactions[tag as usize].places().start + index;
+        self.receipt((tag as u32, place as u32), UNKNOWN_HEIGHT, refusal, now_us);
+    }
+
     fn time_answer(&mut self, tag: u64, now_us: u64) {
         if let Some(&TransactionRecord { due_us, .. }) = self.record.transactions.get(tag as usize)
             && self.record.measured.iter().any(|phase| phase.contains(&due_us))
@@ -160,15 +177,25 @@ impl Recorder {
         let mut refusals = refusals.iter().peekable();
         for sequence in (sequences.start.0..sequences.end.0).map(Sequence) {
             let told = refusals.next_if(|(refused, _)| *refused == sequence).map(|it| it.1);
-            let Some((tag, place)) = self.stop_awaiting(lane, sequence) else {
+            let Some(message) = self.stop_awaiting(lane, sequence) else {
                 self.surprise(format!("a receipt for {lane}/{sequence} came unawaited"));
                 continue;
             };
-            let waited_us = now_us.saturating_sub(self.record.transactions[tag as usize].due_us);
-            let message = &mut self.record.messages[place as usize];
-            message.waited_us = waited_us.try_into().unwrap_or(u32::MAX);
-            (message.receipt_height, message.told) = (short(height), told);
+            self.receipt(message, short(height), told, now_us);
         }
+    }
+
+    fn receipt(
+        &mut self,
+        (tag, place): (u32, u32),
+        height: u32,
+        told: Option<MessageError>,
+        now_us: u64,
+    ) {
+        let waited_us = now_us.saturating_sub(self.record.transactions[tag as usize].due_us);
+        let message = &mut self.record.messages[place as usize];
+        message.waited_us = waited_us.try_into().unwrap_or(u32::MAX);
+        (message.receipt_height, message.told) = (height, told);
     }
 
     fn stop_awaiting(&mut self, lane: Lane, sequence: Sequence) -> Option<(u32, u32)> {

@@ -10,11 +10,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tidewater_ledger_client::{Event, Events};
 use tidewater_ledger_rpc::pb::Declined;
+use tidewater_ledger_state::MessageError;
 use tidewater_protocol::{Height, Lane, LedgerId};
 use tokio::sync::mpsc;
 
 use super::{Composed, Recorder, polls::Polls};
-use crate::{scenario::Scenario, stats::Times};
+use crate::{record::TransactionOutcome, scenario::Scenario, stats::Times};
 
 /// How far a load has come.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -101,6 +102,39 @@ impl State {
         }
     }
 
+    /// A database answered a transaction. If it committed, its messages are on these `lanes`.
+    pub(super) fn sql_answered(
+        &mut self,
+        tag: u64,
+        outcome: TransactionOutcome,
+        lanes: &[Lane],
+        now_us: u64,
+    ) {
+        self.progress.answered += 1;
+        self.progress.given_up += u64::from(outcome == TransactionOutcome::GivenUp);
+        self.progress.accepted += lanes.len() as u64;
+        lanes.iter().for_each(|&lane| *self.progress.awaited.entry(lane).or_default() += 1);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.sql_answered(tag, outcome, now_us);
+        }
+    }
+
+    /// A database shows the outcome of a `message`, which is a transaction's tag and a place in it.
+    pub(super) fn sql_receipt(
+        &mut self,
+        message: (u64, usize),
+        lane: Lane,
+        refusal: Option<MessageError>,
+        now_us: u64,
+    ) {
+        self.progress.applied += 1;
+        self.progress.refused += u64::from(refusal.is_some());
+        *self.progress.awaited.entry(lane).or_default() -= 1;
+        if let Some(recorder) = &mut self.recorder {
+            recorder.sql_receipt(message, refusal, now_us);
+        }
+    }
+
     fn told(&mut self, event: &Event, now_us: u64) {
         if let Some(recorder) = &mut self.recorder {
             recorder.told(event, now_us);
@@ -164,8 +198,8 @@ pub(super) async fn listen(
         for events in events.chunks(64) {
             let mut state = state.lock();
             events.iter().for_each(|event| state.told(event, now_us));
-            state.progress.polls = polls.asked;
-            state.progress.polls_answered = polls.answered.load(Relaxed);
+            state.progress.polls += std::mem::take(&mut polls.asked);
+            state.progress.polls_answered += polls.answered.swap(0, Relaxed);
         }
     }
 }

@@ -4,19 +4,20 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use tidewater_byzantine::Behaviour;
+use tidewater_deploy::Kind;
 use tidewater_net::NodeName;
-use tidewater_protocol::{LedgerId, LedgerKind};
+use tidewater_protocol::LedgerId;
 use toml::Spanned;
 
 use super::{
-    Size,
+    Size, kinds,
     spanned::{Key, SpannedError, bounded, moment, or, seconds},
 };
 
 /// More repetitions than this are treated as a mistake in the file.
 const MAX_REPETITIONS: usize = 100_000;
 /// The most ledgers that may join in one scenario.
-const MAX_JOINS: usize = 64;
+pub(super) const MAX_JOINS: usize = 64;
 
 /// A fault as written. [`Scenario::episodes`](super::Scenario::episodes) draws its occurrences.
 #[derive(Clone, Debug, PartialEq)]
@@ -69,7 +70,7 @@ pub enum Action {
     /// The committee replaces the nodes with new validators, which take the next free numbers.
     Rotate,
     /// A new ledger of this kind joins, and takes the next free number.
-    Join(LedgerKind),
+    Join(Kind),
 }
 
 impl Action {
@@ -123,6 +124,7 @@ pub enum Disk {
 
 impl Fault {
     /// What `pick` draws from: whole ledgers if the action is aimed at ledgers, and otherwise single nodes.
+    /// An agent and its database are drawn together.
     pub fn targets(&self) -> Vec<&[NodeName]> {
         targets(&self.who, matches!(self.action, Action::Capture(_) | Action::Abuse(_)))
     }
@@ -137,6 +139,7 @@ impl Fault {
 fn targets(who: &[NodeName], whole_ledgers: bool) -> Vec<&[NodeName]> {
     let together = |a: &_, b: &_| match (a, b) {
         (NodeName::Replica(a, _), NodeName::Replica(b, _)) => whole_ledgers && a == b,
+        (NodeName::Replica(a, _), NodeName::Database(b)) => a == b,
         _ => false,
     };
     who.chunk_by(together).collect()
@@ -175,7 +178,7 @@ pub(super) struct FaultKeys {
     #[serde(rename = "do")]
     verb: Spanned<Verb>,
     who: Key<Vec<Spanned<String>>>,
-    kind: Key<LedgerKind>,
+    kind: Key<Kind>,
     pick: Key<usize>,
     disk: Option<Spanned<DiskKey>>,
     stale_s: Key<f64>,
@@ -199,7 +202,7 @@ pub(super) fn faults(
     length: Duration,
 ) -> Result<Vec<Fault>, SpannedError> {
     let mut grown = size;
-    grown.ledgers += join_times(keys, size, length)?.len() as u16;
+    grown.ledgers += joins(keys, size, length)?.len() as u16;
     for rotation in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Rotate) {
         let fault = rotation.check(Size { validators: u16::MAX, ..size }, length)?;
         let newcomers = u16::try_from(fault.pick * fault.starts(length).count());
@@ -211,15 +214,16 @@ pub(super) fn faults(
     keys.iter().map(|keys| keys.check(size_for(keys), length)).collect()
 }
 
-/// When each ledger joins, in order.
-pub(super) fn join_times(
+/// When each ledger joins, and its kind, in order.
+pub(super) fn joins(
     keys: &[FaultKeys],
     size: Size,
     length: Duration,
-) -> Result<Vec<Duration>, SpannedError> {
+) -> Result<Vec<(Duration, Kind)>, SpannedError> {
     let mut times = Vec::new();
     for join in keys.iter().filter(|keys| *keys.verb.get_ref() == Verb::Join) {
-        times.extend(join.check(size, length)?.starts(length));
+        let kind = join.kind.as_ref().map_or(Kind::Reference, |it| *it.get_ref());
+        times.extend(join.check(size, length)?.starts(length).map(|at| (at, kind)));
         if times.len() > MAX_JOINS {
             return Err(SpannedError::at(
                 join.verb.span(),
@@ -227,7 +231,7 @@ pub(super) fn join_times(
             ));
         }
     }
-    times.sort();
+    times.sort_by_key(|&(at, _)| at);
     Ok(times)
 }
 
@@ -241,19 +245,23 @@ impl FaultKeys {
         };
         let whole_ledgers = matches!(self.verb.get_ref(), Verb::Capture | Verb::Abuse);
         let targets = targets(&who, whole_ledgers);
+        let pick =
+            if who.is_empty() { 0 } else { or(&self.pick, targets.len(), 1..=targets.len())? };
+        let action = self.action(size, &who, pick)?;
+        size.kinds
+            .check_fault(&action, &who)
+            .map_err(|why| SpannedError::at(self.who_span(), why))?;
         let is_ledger = |nodes: &&[NodeName]| {
             matches!(nodes[0], NodeName::Replica(..)) && nodes.len() == usize::from(size.replicas)
         };
         if whole_ledgers && !targets.iter().all(is_ledger) {
             return Err(SpannedError::at(self.who_span(), "this fault is aimed at whole ledgers"));
         }
-        let pick =
-            if who.is_empty() { 0 } else { or(&self.pick, targets.len(), 1..=targets.len())? };
         let fault = Fault {
             at: Duration::from_secs_f64(bounded(&self.at, 0.0..=length.as_secs_f64())?),
             lasts: seconds(&self.seconds)?,
             every: seconds(&self.every)?,
-            action: self.action(size, &who, pick)?,
+            action,
             who,
             pick,
         };
@@ -314,12 +322,9 @@ impl FaultKeys {
         Ok(match self.verb.get_ref() {
             Verb::Kill => Action::Kill(self.disk()?),
             Verb::Pause => Action::Pause,
-            Verb::Join => match self.kind.as_ref().map(|it| (*it.get_ref(), it.span())) {
-                None | Some((LedgerKind::Reference, _)) => Action::Join(LedgerKind::Reference),
-                Some((_, span)) => {
-                    return Err(SpannedError::at(span, "only a reference ledger can join"));
-                }
-            },
+            Verb::Join => {
+                Action::Join(self.kind.as_ref().map_or(Ok(Kind::Reference), kinds::playable)?)
+            }
             Verb::Partition => {
                 let one_way = self.one_way.as_ref().is_some_and(|key| *key.get_ref());
                 Action::Partition { from, one_way }
@@ -410,7 +415,9 @@ impl FaultKeys {
     fn behaviours(&self, who: &[NodeName], pick: usize) -> Result<Vec<Behaviour>, SpannedError> {
         let key = self.behaviour_key()?;
         let listed = key.get_ref();
-        for (turn, &node) in who.iter().enumerate() {
+        for (turn, &node) in
+            who.iter().enumerate().filter(|it| !matches!(it.1, NodeName::Database(_)))
+        {
             // After a draw, any behaviour may fall to any node.
             let possible =
                 if pick < who.len() { listed } else { &listed[turn % listed.len()..][..1] };

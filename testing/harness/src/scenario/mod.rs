@@ -6,6 +6,7 @@
 mod episode;
 mod expect;
 mod fault;
+mod kinds;
 mod names;
 mod random;
 mod spanned;
@@ -18,6 +19,7 @@ use serde::Deserialize;
 pub use episode::Episode;
 pub use expect::{Bound, Expectation};
 pub use fault::{Abuse, Action, Disk, Fault, Throttle};
+pub use kinds::Kinds;
 pub use names::Size;
 pub use random::{Scale, random};
 pub use spanned::ScenarioError;
@@ -142,9 +144,11 @@ struct File {
 
 impl File {
     fn check(self) -> Result<Scenario, SpannedError> {
-        let network = self.network.check()?;
+        let mut network = self.network.check()?;
         let length = traffic::length(&self.phase)?;
-        let joins = fault::join_times(&self.fault, network, length)?;
+        let (joins, kinds): (Vec<_>, Vec<_>) =
+            fault::joins(&self.fault, network, length)?.into_iter().unzip();
+        (network.ledgers..).zip(kinds).for_each(|(ledger, kind)| network.kinds.set(ledger, kind));
         let phases = traffic::phases(&self.traffic, &self.phase, network, &joins)?;
         let retention = |it| spanned::bounded(it, 1..=1 << 32);
         Ok(Scenario {

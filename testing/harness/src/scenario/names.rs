@@ -3,10 +3,11 @@
 use std::num::NonZeroU64;
 
 use serde::Deserialize;
-use tidewater_deploy::Names;
+use tidewater_deploy::{Kind, Names};
 use tidewater_net::NodeName;
 use toml::Spanned;
 
+use super::kinds::{Kinds, MAX_LEDGERS};
 use super::spanned::{Key, SpannedError, or};
 
 /// How many nodes of each kind a network has.
@@ -14,7 +15,9 @@ use super::spanned::{Key, SpannedError, or};
 pub struct Size {
     /// Ledgers, numbered from 0.
     pub ledgers: u16,
-    /// Processes in each ledger.
+    /// Each ledger's kind.
+    pub kinds: Kinds,
+    /// Processes in each reference ledger.
     pub replicas: u16,
     /// Members of the committee.
     pub validators: u16,
@@ -26,6 +29,7 @@ pub struct Size {
 #[serde(deny_unknown_fields)]
 pub(super) struct SizeKeys {
     ledgers: Key<u16>,
+    kinds: Key<Vec<Spanned<Kind>>>,
     replicas: Key<u16>,
     validators: Key<u16>,
     relayers: Key<u16>,
@@ -36,8 +40,10 @@ pub(super) struct SizeKeys {
 
 impl SizeKeys {
     pub(super) fn check(&self) -> Result<Size, SpannedError> {
+        let ledgers = or(&self.ledgers, 6, 2..=MAX_LEDGERS)?;
         Ok(Size {
-            ledgers: or(&self.ledgers, 6, 2..=256)?,
+            ledgers,
+            kinds: Kinds::check(&self.kinds, ledgers)?,
             replicas: or(&self.replicas, 4, 1..=64)?,
             validators: or(&self.validators, 40, 1..=1024)?,
             relayers: or(&self.relayers, 3, 1..=256)?,
@@ -67,13 +73,23 @@ impl Size {
         Ok(nodes)
     }
 
-    /// A ledger's name alone stands for all its replicas.
+    /// A ledger's name alone stands for all its replicas, or for its agent and its database.
     fn named(self, name: &str) -> Result<Vec<NodeName>, String> {
         let is_ledger = name.strip_prefix("ledger/").is_some_and(|rest| !rest.contains('/'));
-        let replicas = if is_ledger { format!("/0..{}", self.replicas - 1) } else { String::new() };
-        let Names(nodes) = format!("{name}{replicas}").parse()?;
+        let Names(mut nodes) = format!("{name}{}", if is_ledger { "/0" } else { "" }).parse()?;
+        let of_ledger = |node: NodeName| match node {
+            NodeName::Replica(id, _) | NodeName::Database(id) => {
+                self.kinds.of(id).nodes(id, self.replicas)
+            }
+            _ => Vec::new(),
+        };
+        if is_ledger {
+            nodes = nodes.into_iter().flat_map(of_ledger).collect();
+        }
         let exists = |node: &NodeName| match *node {
-            NodeName::Replica(ledger, index) => ledger.0 < self.ledgers && index < self.replicas,
+            NodeName::Replica(ledger, _) | NodeName::Database(ledger) => {
+                ledger.0 < self.ledgers && of_ledger(*node).contains(node)
+            }
             NodeName::Validator(number) => number < self.validators,
             NodeName::Relayer(number) => number < self.relayers,
         };

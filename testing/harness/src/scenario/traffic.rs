@@ -222,7 +222,13 @@ pub(super) fn phases(
                 "`from` and `to` leave no lane between two ledgers",
             ));
         }
-        Ok(phase)
+        let has_no_contracts = !phase.traffic.lanes().any(|lane| size.kinds.carries_calls(lane));
+        match keys.mix.as_ref().or(traffic.mix.as_ref()).filter(|it| it.get_ref().call > 0.0) {
+            Some(mix) if has_no_contracts => {
+                Err(SpannedError::at(mix.span(), "calls need a lane between two reference ledgers"))
+            }
+            _ => Ok(phase),
+        }
     };
     phases.iter().enumerate().map(check).collect()
 }

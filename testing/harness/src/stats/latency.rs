@@ -41,6 +41,8 @@ pub struct LoadTimeline {
 pub struct Latency {
     /// From the scheduled time until the sender knows.
     pub end_to_end: Option<Distribution>,
+    /// From the scheduled time until the message is applied on its destination.
+    pub send_to_applied: Option<Distribution>,
     /// From the scheduled time until the message is final on its source.
     pub send_to_final: Option<Distribution>,
     /// From final on the source until applied on the destination. This is the relay's part.
@@ -119,7 +121,8 @@ impl LoadTimeline {
 impl Latency {
     /// Computes the figures from the messages' times.
     pub fn of(journeys: impl Iterator<Item = MessageTimes>, load_timeline: &LoadTimeline) -> Self {
-        let [mut whole, mut first, mut relay, mut last] = std::array::from_fn(|_| Times::default());
+        let [mut whole, mut one_way, mut first, mut relay, mut last] =
+            std::array::from_fn(|_| Times::default());
         let mut lanes = BTreeMap::<_, Times>::new();
         let mut seconds = Vec::new();
         let mut recovery = Recovery::new(&load_timeline.recoveries_us);
@@ -139,6 +142,7 @@ impl Latency {
             second.relay.add(final_us, applied_us);
             recovery.add(final_us, applied_us);
             if measured {
+                one_way.add(due_us, applied_us);
                 first.add(due_us, final_us);
                 relay.add(final_us, applied_us);
                 last.add(applied_us, told_us);
@@ -155,6 +159,7 @@ impl Latency {
         };
         Self {
             end_to_end: whole.spread(),
+            send_to_applied: one_way.spread(),
             send_to_final: first.spread(),
             final_to_applied: relay.spread(),
             applied_to_receipt: last.spread(),

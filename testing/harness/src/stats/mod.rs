@@ -12,4 +12,4 @@ pub use disk::{DiskMeter, DiskUsage};
 pub use distribution::{Distribution, Times};
 pub use latency::{Latency, LoadTimeline, MessageTimes, Second};
 pub use timings::Timings;
-pub use usage::{Meter, ResourceSample, Usage};
+pub use usage::{DATABASES, Meter, ResourceSample, Usage};

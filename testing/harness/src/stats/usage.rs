@@ -11,10 +11,17 @@ use super::DiskUsage;
 /// The unit of `/proc/PID/stat`, which Linux fixes for all programs.
 const TICKS_A_SECOND: f64 = 100.0;
 
+/// The role of a PostgreSQL server, which is measured together with its backends.
+pub const DATABASES: &str = "databases";
+/// A server's memory is read at one in so many samples, because the kernel must walk its pages.
+const SAMPLES_PER_MEMORY_READING: u64 = 20;
+
 /// Adds samples up.
 #[derive(Default)]
 pub struct Meter {
     ticks_by_pid: BTreeMap<u32, u64>,
+    /// By server, the number of samples so far, and the last reading of its memory.
+    servers: BTreeMap<u32, (u64, u64)>,
     roles: BTreeMap<&'static str, Sums>,
     peak_bytes: u64,
     measured_s: f64,
@@ -77,7 +84,8 @@ impl Meter {
     pub fn sample(&mut self, processes: &[(&'static str, u32)], measured_s: Option<f64>) {
         let mut resident = BTreeMap::<_, u64>::new();
         for &(role, pid) in processes {
-            let Some((ticks, bytes)) = read(pid) else { continue };
+            let usage = if role == DATABASES { self.read_server(pid) } else { read(pid) };
+            let Some((ticks, bytes)) = usage else { continue };
             let before = self.ticks_by_pid.insert(pid, ticks).unwrap_or(0);
             self.ticks += ticks.saturating_sub(before);
             if measured_s.is_some() {
@@ -92,6 +100,20 @@ impl Meter {
             sums.peak_bytes = sums.peak_bytes.max(bytes);
         }
         self.resident = resident;
+    }
+
+    /// The CPU time of a server and its backends, live or reaped, and their memory, in which each
+    /// shared page counts once.
+    fn read_server(&mut self, pid: u32) -> Option<(u64, u64)> {
+        let backends = tidewater_deploy::children(pid);
+        let [user, system, reaped_user, reaped_system] = stat_fields(pid, [14, 15, 16, 17])?;
+        let live: u64 = backends.iter().filter_map(|&it| Some(read(it)?.0)).sum();
+        let (samples, bytes) = self.servers.entry(pid).or_default();
+        if *samples % SAMPLES_PER_MEMORY_READING == 0 {
+            *bytes = backends.into_iter().chain([pid]).filter_map(proportional_bytes).sum();
+        }
+        *samples += 1;
+        Some((user + system + reaped_user + reaped_system + live, *bytes))
     }
 
     /// All roles together.
@@ -117,10 +139,22 @@ impl Meter {
 
 /// A process's CPU time in ticks, and its resident bytes.
 fn read(pid: u32) -> Option<(u64, u64)> {
+    let [user, system, pages] = stat_fields(pid, [14, 15, 24])?;
+    Some((user + system, pages * rustix::param::page_size() as u64))
+}
+
+/// Fields of `/proc/PID/stat`, by their numbers in proc(5).
+fn stat_fields<const N: usize>(pid: u32, numbers: [usize; N]) -> Option<[u64; N]> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The name may hold anything, so fields are counted from its end. The next is the third.
     let fields: Vec<_> = stat.rsplit_once(')')?.1.split_whitespace().collect();
-    let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    let (user, system, pages) = (field(14)?, field(15)?, field(24)?);
-    Some((user + system, pages * rustix::param::page_size() as u64))
+    let values = numbers.iter().map(|number| fields.get(number - 3)?.parse().ok());
+    values.collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+/// A process's proportional set size: its own pages, and its share of those that it shares.
+fn proportional_bytes(pid: u32) -> Option<u64> {
+    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    let kilobytes = rollup.lines().find_map(|line| line.strip_prefix("Pss:"))?;
+    Some(1024 * kilobytes.split_whitespace().next()?.parse::<u64>().ok()?)
 }

@@ -101,18 +101,21 @@ impl InMemoryRun {
             network,
             record,
         };
-        let transactions = load.iter().filter_map(|composed| composed.content.clone().ok());
+        let transactions =
+            load.iter().filter_map(|composed| composed.content.transaction().cloned());
         let items = transactions.map(|it| (it.ledger(), Item::Transaction(it)));
         let mut entries = run.round(items.collect());
         for composed in &load {
             let (tag, ledger) = (recorder.sending(composed), LedgerId(composed.draft.source));
             let height = run.books[ledger.index()].header().height;
-            let verdict = entries.iter().find_map(|(_, entry)| match (entry, &composed.content) {
-                (
-                    LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }),
-                    Ok(sent),
-                ) if *id == sent.id() => Some((verdict.clone(), verdict.messages(sent))),
-                _ => None,
+            let verdict = entries.iter().find_map(|(_, entry)| {
+                match (entry, composed.content.transaction()) {
+                    (
+                        LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }),
+                        Some(sent),
+                    ) if *id == sent.id() => Some((verdict.clone(), verdict.messages(sent))),
+                    _ => None,
+                }
             });
             let event = match verdict {
                 Some((TransactionResult::Failed(reason), _)) => {

@@ -2,7 +2,7 @@
 
 use tidewater_harness::{
     audit::{ExecutedTransaction, Inbox, Kind, LedgerContents, MessageSummary, Promise::*},
-    load::{Composed, Options, PlannedTransaction, Recorder, Schedule},
+    load::{Composed, Content, Options, PlannedTransaction, Recorder, Schedule},
     record::{Intent, Record, TransactionOutcome, TransactionRecord},
     scenario::Scenario,
     seed::Seed,
@@ -263,7 +263,7 @@ fn only_the_sources_answers_are_timed_and_only_a_load_that_chose_to_is_excused_f
     let mut recorder = Recorder::new(Record::blank(run.network.id(), &scenario, 0));
     let (ledger, reason) = (LedgerId(0), Declined::TryLater);
     for (draft, gives_up) in Schedule::new(&scenario, &options).zip([true, true, false, false]) {
-        let (content, id) = (Err(Default::default()), Default::default());
+        let (content, id) = (Content::Raw(Default::default()), Default::default());
         let draft = PlannedTransaction { gives_up, ..draft };
         recorder.sending(&Composed { draft, content, id, messages: Vec::new() });
     }

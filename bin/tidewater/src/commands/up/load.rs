@@ -1,7 +1,9 @@
-//! `tidewater up --load`: an open-loop traffic generator on the client SDK, with one thread for each ledger.
+//! `tidewater up --load`: an open-loop traffic generator. Each reference ledger has a thread on the
+//! client SDK, and each PostgreSQL ledger an application.
 //!
 //! The funded accounts send transfers (80%), notices (15%) and contract calls (5%), spread evenly over
-//! the lanes. Low account numbers are the busiest. Nothing is recorded: to measure, use `tidewater bench`.
+//! the lanes. Only reference ledgers exchange calls, and a third party's ledger only receives. Low
+//! account numbers are the busiest. Nothing is recorded: to measure, use `tidewater bench`.
 
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
@@ -9,13 +11,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use rand::Rng;
-use tidewater_deploy::{Faucet, NetworkDir};
+use rand::distr::{Alphanumeric, SampleString};
+use tidewater_deploy::{Faucet, Host, NetworkDir};
 use tidewater_ledger_client::{Client, Session, SessionOptions};
 use tidewater_ledger_state::{
     AccountId, Action, AssetId, FastSigningKey, Payload, SendRequest, Transaction, netting,
 };
 use tidewater_net::Network;
-use tidewater_protocol::LedgerId;
+use tidewater_postgres::Login;
+use tidewater_protocol::{LedgerId, LedgerKind};
+
+use super::database_load::{self, Payment};
 
 /// The size of a reference or a notice, in bytes.
 const DATA_BYTES: usize = 64;
@@ -23,16 +29,24 @@ const DATA_BYTES: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Starts sending `rate` messages a second, until the process ends.
-pub async fn start(dir: &NetworkDir, rate: u32) -> Result<()> {
+pub async fn start(dir: &NetworkDir, host: &Host, rate: u32) -> Result<()> {
     let (network, client) = (dir.network(), Client::new(dir.network(), dir.dialer()));
-    let interval = Duration::from_secs(network.ledgers().len() as u64) / rate;
+    let references = Vec::from_iter(network.ledgers().filter(|&it| is_reference(network, it)));
+    let databases = host.databases();
+    let interval = Duration::from_secs((references.len() + databases.len()) as u64) / rate;
+    for source in databases {
+        let (database, network) = (host.database(source)?.database(Login::App)?, network.clone());
+        database_load::start(&database, interval, move || {
+            payment(&network, source, &mut rand::rng())
+        });
+    }
     let read_nonces = |ledger| client.next_nonces(ledger, funded(network, ledger) as usize);
-    let nonces = try_join_all(network.ledgers().map(read_nonces)).await;
+    let nonces = try_join_all(references.iter().copied().map(read_nonces)).await;
     let nonces = nonces.context("cannot read the accounts' nonces")?;
     let (session, mut events) = Session::start(network, dir.dialer(), SessionOptions::default());
     // A session stalls unless its events are read.
     tokio::spawn(async move { while events.recv().await.is_some() {} });
-    for (source, nonces) in network.ledgers().zip(nonces) {
+    for (source, nonces) in references.into_iter().zip(nonces) {
         let generator =
             Generator { network: network.clone(), faucet: dir.faucet()?, source, nonces };
         let session = session.clone();
@@ -66,13 +80,14 @@ impl Generator {
     }
 
     fn next_transaction(&mut self, rng: &mut impl Rng) -> Transaction {
-        let ledgers = self.network.ledgers().len() as u16;
-        let destination = LedgerId((self.source.0 + rng.random_range(1..ledgers)) % ledgers);
+        let destination = other_ledger(&self.network, self.source, rng);
         let accounts = funded(&self.network, destination);
         let (recipient, amount) = (skewed_account(accounts, rng), rng.random_range(1..=1000));
         let asset = AssetId(rng.random_range(0..self.network.file().assets.len() as u16).into());
         let data = rng.random::<[u8; DATA_BYTES]>().to_vec();
-        let (to, payload) = match rng.random_range(0..100) {
+        let (to, payload) = match rng
+            .random_range(0..if is_reference(&self.network, destination) { 100 } else { 95 })
+        {
             0..80 => (recipient, Payload::Transfer { asset, amount, reference: data.into() }),
             80..95 => (recipient, Payload::Notice { text: data.into() }),
             // The example contract's account follows the funded ones.
@@ -94,6 +109,27 @@ impl Generator {
         Transaction::sign(self.network.id(), self.source, sender, nonce, action, &key)
             .expect("one small message fits in a transaction")
     }
+}
+
+/// A transfer or a notice from a PostgreSQL ledger.
+fn payment(network: &Network, source: LedgerId, rng: &mut impl Rng) -> Payment {
+    let (destination, file) = (other_ledger(network, source, rng), network.file());
+    let [from, to] = [source, destination].map(|it| skewed_account(funded(network, it), rng));
+    let asset = &file.assets[rng.random_range(0..file.assets.len())];
+    let amount = format!("{}e-{}", rng.random_range(1..=1000), asset.decimals);
+    let (asset, amount) = rng.random_ratio(80, 95).then(|| (asset.name.clone(), amount)).unzip();
+    let ledger = file.ledgers[destination.index()].name.clone();
+    let text = Alphanumeric.sample_string(rng, DATA_BYTES);
+    [Some(from.to_string()), Some(ledger), Some(to.to_string()), asset, amount, Some(text)]
+}
+
+fn other_ledger(network: &Network, source: LedgerId, rng: &mut impl Rng) -> LedgerId {
+    let ledgers = network.ledgers().len() as u16;
+    LedgerId((source.0 + rng.random_range(1..ledgers)) % ledgers)
+}
+
+fn is_reference(network: &Network, ledger: LedgerId) -> bool {
+    network.ledger(ledger).is_some_and(|it| it.kind == LedgerKind::Reference)
 }
 
 fn funded(network: &Network, ledger: LedgerId) -> u64 {

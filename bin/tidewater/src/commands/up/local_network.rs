@@ -7,8 +7,9 @@ use std::num::NonZeroU64;
 use anyhow::{Context, Result, bail};
 use clap::value_parser;
 use indicatif::HumanCount;
-use tidewater_deploy::{Host, NetworkDir, Shape, Topology};
+use tidewater_deploy::{Host, Kind, NetworkDir, Shape, Topology};
 use tidewater_net::NodeName;
+use tidewater_postgres::ServerPrograms;
 
 use super::status_display::StatusDisplay;
 use crate::network_dir::NetworkDirArg;
@@ -19,7 +20,12 @@ pub struct LocalNetworkArgs {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..=256))]
     ledgers: Option<u16>,
 
-    /// The number of replicas in each ledger [default: 4]
+    /// The kinds of the first ledgers: reference, postgres, or connector (your own, on a socket).
+    /// The others are reference ledgers
+    #[arg(long, value_name = "KIND,...", value_delimiter = ',')]
+    kinds: Vec<Kind>,
+
+    /// The number of replicas in each reference ledger [default: 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
     replicas: Option<u16>,
 
@@ -71,6 +77,12 @@ impl LocalNetworkArgs {
         fresh: bool,
         display: &StatusDisplay,
     ) -> Result<(NetworkDir, Host)> {
+        if self.kinds.contains(&Kind::Postgres) {
+            ServerPrograms::find()?;
+        }
+        if let Some(ledgers) = self.ledgers.filter(|&it| usize::from(it) < self.kinds.len()) {
+            bail!("--kinds lists {} ledgers, and --ledgers allows {ledgers}", self.kinds.len());
+        }
         if NetworkDir::exists(&dir_arg.dir) {
             let dir = dir_arg.open()?;
             let host = dir.local().ok().with_context(|| {
@@ -85,10 +97,11 @@ impl LocalNetworkArgs {
             }
             dir.erase()?;
         }
-        let shape = self.override_defaults(Shape::default());
+        let ledgers = Shape::default().ledgers.max(self.kinds.len().try_into()?);
+        let shape = self.override_defaults(Shape { ledgers, ..Shape::default() });
         display.progress(format!("Generating the keys of {} accounts", HumanCount(shape.accounts)));
-        let mut topology =
-            Topology::local(shape, self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into()))?;
+        let ip = self.listen.unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let mut topology = Topology::local_with_kinds(shape, &self.kinds, ip)?;
         let parameters = &mut topology.parameters;
         parameters.checkpoint_ms =
             self.checkpoint_ms.unwrap_or(parameters.checkpoint_ms.max(shortest_interval_ms()));
@@ -122,9 +135,14 @@ impl LocalNetworkArgs {
     fn check(&self, dir: &NetworkDir, host: &Host) -> Result<()> {
         let network_file = dir.network().file();
         let nodes = host.nodes();
+        let kind = |ledger| host.kind(NodeName::Replica(ledger, 0));
+        let kinds = Vec::from_iter(dir.network().ledgers().map(kind));
+        let mut asked_kinds = self.kinds.clone();
+        asked_kinds.resize(kinds.len().max(self.kinds.len()), Kind::Reference);
+        let reference = network_file.ledgers.iter().zip(&kinds).find(|it| *it.1 == Kind::Reference);
         let found = Shape {
             ledgers: network_file.ledgers.len().try_into()?,
-            replicas: network_file.ledgers[0].replicas.len().try_into()?,
+            replicas: reference.map_or(self.replicas.unwrap_or(1), |it| it.0.replicas.len() as u16),
             validators: network_file.validators.len().try_into()?,
             relayers: nodes
                 .iter()
@@ -138,6 +156,7 @@ impl LocalNetworkArgs {
         let ip = nodes.iter().find_map(|&name| host.listen(name)).map(|address| address.ip());
         let delay_ms = network_file.parameters.recovery_delay_ms;
         if asked != found
+            || !self.kinds.is_empty() && asked_kinds != kinds
             || self.checkpoint_ms.is_some_and(|ms| ms != network_file.parameters.checkpoint_ms)
             || self.recovery_delay_ms().is_some_and(|ms| ms != delay_ms)
             || self
@@ -146,9 +165,10 @@ impl LocalNetworkArgs {
             || self.listen.is_some_and(|listen| Some(listen) != ip)
         {
             let Shape { ledgers, replicas, validators, relayers, accounts } = found;
+            let kinds = Vec::from_iter(kinds.iter().map(Kind::to_string)).join(",");
             bail!(
                 "the network in {} was created with other flags ({ledgers} ledgers of {replicas} replicas, \
-                 {validators} validators, {relayers} relayers, {accounts} accounts). Leave them out to \
+                 {validators} validators, {relayers} relayers, {accounts} accounts, --kinds {kinds}). Leave them out to \
                  resume it, add --fresh to replace it, or choose another --dir",
                 dir.folder().display(),
             );

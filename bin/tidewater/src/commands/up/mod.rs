@@ -3,6 +3,8 @@
 //! It creates the network if there is none, and otherwise resumes from the stored data. The nodes
 //! end with this process, however it ends.
 
+mod database_load;
+mod external_ledgers;
 mod load;
 mod local_network;
 mod status_display;
@@ -15,10 +17,11 @@ use serde_json::json;
 use tidewater_cli::{Output, block_on_threads, shutdown_signal};
 use tidewater_deploy::{HostRunner, NetworkDir};
 use tidewater_gateway::{Lanes, Observer};
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{LedgerId, LedgerKind};
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
 
+use self::external_ledgers::ExternalLedgers;
 use self::local_network::LocalNetworkArgs;
 use self::status_display::StatusDisplay;
 use crate::http_listener::HttpArg;
@@ -67,7 +70,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         }
         None => args.local.local_network(&args.dir_arg, args.fresh, &display)?,
     };
-    let runner = HostRunner::start(host, &std::env::current_exe()?)?;
+    if !host.databases().is_empty() {
+        display.progress("Preparing the PostgreSQL servers".into());
+    }
+    let runner = HostRunner::start(host, dir.network(), &std::env::current_exe()?)?;
     let mut up = Up { args, dir, runner, display, out, began };
     let ended = block_on_threads(THREADS, async {
         let interrupted = shutdown_signal([SignalKind::interrupt(), SignalKind::terminate()])?;
@@ -110,7 +116,7 @@ impl Up {
             self.wait_for_ledgers(&lanes).await?;
         }
         if let Some(rate) = self.args.load {
-            load::start(&self.dir, rate).await?;
+            load::start(&self.dir, self.runner.host(), rate).await?;
         }
         self.print_ready(&url)?;
         loop {
@@ -125,6 +131,9 @@ impl Up {
     }
 
     async fn wait_for_ledgers(&mut self, lanes: &watch::Receiver<Lanes>) -> Result<()> {
+        // A third party's connector may be started later, on the socket that `up` prints.
+        let host = self.runner.host();
+        let absent = host.nodes().into_iter().filter_map(|name| host.socket(name)).count();
         let (nodes, ledgers) = (self.runner.pids().len(), self.dir.network().ledgers().len());
         loop {
             if let Some(exit) = self.runner.reconcile()?.first() {
@@ -132,7 +141,7 @@ impl Up {
                 bail!("{exit}\nThe whole log is {}", log.display());
             }
             let reachable_ledgers = reachable_ledgers(&lanes.borrow());
-            if reachable_ledgers >= ledgers {
+            if reachable_ledgers + absent >= ledgers {
                 return Ok(());
             }
             self.display.progress(format!(
@@ -154,8 +163,13 @@ impl Up {
         );
         let contract = network.ledger(LedgerId(1)).map_or(0, |ledger| ledger.accounts);
         let call = format!("send call --from 0/0 --to 1/{contract} --hex 02 --wait");
+        let external = ExternalLedgers::of(network, host)?;
+        text += &external.to_string();
+        let has_accounts =
+            network.file().ledgers[..2].iter().all(|it| it.kind == LedgerKind::Reference);
         let tips: &[_] = match self.args.host {
             Some(_) => &["nodes", "lanes"],
+            None if !has_accounts => &["lanes", "nodes", "nodes stop validator/0", "health"],
             None => &[
                 "send transfer --from 0/0 --to 1/0 --amount 100 --wait",
                 "balance 1/0",
@@ -168,7 +182,7 @@ impl Up {
         text += "In another terminal, try:\n";
         text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.dir_arg.suggest(tip))));
         text += "Ctrl-C stops every node.";
-        let result = json!({ "network": id, "dir": self.dir.folder(), "logs": logs, "pids": pids, "http": url });
+        let result = json!({ "network": id, "dir": self.dir.folder(), "logs": logs, "pids": pids, "http": url, "ledgers": external });
         self.display.print_above(|| self.out.result(&result, text))
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tidewater_cli::Output;
-use tidewater_deploy::{Exit, HostRunner, role};
+use tidewater_deploy::{Exit, HostRunner};
 use tidewater_gateway::Lanes;
 
 use crate::lane_tables::{matrix, summary};
@@ -81,7 +81,7 @@ fn running_counts(runner: &HostRunner) -> String {
     let pids = runner.pids();
     let mut roles: BTreeMap<_, (usize, usize)> = BTreeMap::new();
     for name in runner.host().nodes() {
-        let (running, all) = roles.entry(role(name)).or_default();
+        let (running, all) = roles.entry(runner.host().role(name)).or_default();
         *running += usize::from(pids.contains_key(&name));
         *all += 1;
     }

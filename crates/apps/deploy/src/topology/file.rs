@@ -61,7 +61,10 @@ impl Topology {
 
         let ledgers = keys.ledger.into_iter().map(|(id, plan)| {
             let account_keys = plan.account_keys.as_ref().map(beside);
-            (LedgerId(id), LedgerPlan { account_keys, ..plan })
+            // Nothing here can fund the accounts of a ledger that exists already.
+            let exists = plan.database.is_some() || plan.socket.is_some();
+            let accounts = plan.accounts.or(exists.then_some(0));
+            (LedgerId(id), LedgerPlan { account_keys, accounts, ..plan })
         });
         let topology = Self {
             hosts,
@@ -103,9 +106,14 @@ impl HostSection {
             let Some((port, metrics)) = ports.next().zip(ports.next()) else {
                 return Err(format!("{name} runs out of ports: lower its `first_port`"));
             };
+            // A database serves only its own host, because its connections have no TLS.
+            let ip = match node {
+                NodeName::Database(_) => Ipv4Addr::LOCALHOST.into(),
+                _ => self.listen.unwrap_or(anywhere),
+            };
             let placement = Placement {
                 address: format!("{machine}:{port}"),
-                listen: (self.listen.unwrap_or(anywhere), port).into(),
+                listen: (ip, port).into(),
                 metrics: (self.metrics.unwrap_or(Ipv4Addr::LOCALHOST.into()), metrics).into(),
             };
             if nodes.insert(node, placement).is_some() {

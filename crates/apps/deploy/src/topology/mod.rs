@@ -1,6 +1,7 @@
 //! A network's topology: its nodes, their hosts and their addresses. A local network has one host.
 
 mod file;
+mod kind;
 mod names;
 
 use std::collections::BTreeMap;
@@ -9,10 +10,9 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use tidewater_net::{NodeName, Parameters};
-use tidewater_protocol::{
-    AccountAddress, AssetInfo, LedgerId, LedgerInfo, LedgerKind, VerifyingKey,
-};
+use tidewater_protocol::{AccountAddress, AssetInfo, LedgerId, LedgerInfo, VerifyingKey};
 
+pub use self::kind::Kind;
 pub use self::names::Names;
 use crate::error::{Error, Result};
 use crate::node_keys::PublicKeys;
@@ -26,7 +26,7 @@ pub const LOCAL: &str = "local";
 pub struct Shape {
     /// The number of ledgers.
     pub ledgers: u16,
-    /// The number of replicas in each ledger.
+    /// The number of replicas in each reference ledger.
     pub replicas: u16,
     /// The number of validators.
     pub validators: u16,
@@ -43,9 +43,10 @@ impl Default for Shape {
 }
 
 impl Shape {
-    /// Every node, in order.
-    pub fn nodes(self) -> Vec<NodeName> {
-        let of = |id| (0..self.replicas).map(move |index| NodeName::Replica(LedgerId(id), index));
+    /// Every node, if the first ledgers are of these `kinds` and the others are reference ledgers.
+    pub fn nodes(self, kinds: &[Kind]) -> Vec<NodeName> {
+        let kind = |id: u16| kinds.get(usize::from(id)).copied().unwrap_or_default();
+        let of = |id| kind(id).nodes(LedgerId(id), self.replicas);
         let validators = (0..self.validators).map(NodeName::Validator);
         let relayers = (0..self.relayers).map(NodeName::Relayer);
         (0..self.ledgers).flat_map(of).chain(validators).chain(relayers).collect()
@@ -107,7 +108,13 @@ pub struct LedgerPlan {
     pub name: Option<String>,
     /// The software that runs the ledger.
     #[serde(default)]
-    pub kind: LedgerKind,
+    pub kind: Kind,
+    /// The URL of an existing PostgreSQL database. Without it, the agent's host runs `database/N`.
+    pub database: Option<String>,
+    /// The Unix socket of a third party's connector, on the agent's host.
+    pub socket: Option<PathBuf>,
+    /// How many funded accounts the ledger opens with. The default is an equal share of all.
+    pub accounts: Option<u64>,
     /// The ledger's own value for [`Parameters::max_clock_skew_ms`].
     pub max_clock_skew_ms: Option<u64>,
     /// The governors' public keys.
@@ -138,11 +145,27 @@ pub struct AssetPlan {
 impl Topology {
     /// A network on this machine. Its ports are free, and reserved until this process ends.
     pub fn local(shape: Shape, ip: IpAddr) -> Result<Self> {
-        let names = shape.nodes();
-        let nodes = names.iter().copied().zip(Placement::free(ip, names.len())?).collect();
+        Self::local_with_kinds(shape, &[], ip)
+    }
+
+    /// Like [`Self::local`], with the first ledgers of these `kinds`.
+    pub fn local_with_kinds(shape: Shape, kinds: &[Kind], ip: IpAddr) -> Result<Self> {
+        let plan = |(id, &kind): (u16, &Kind)| {
+            let socket = (kind == Kind::Connector).then(|| format!("ledger-{id}.sock").into());
+            (LedgerId(id), LedgerPlan { kind, socket, ..LedgerPlan::default() })
+        };
+        let names = shape.nodes(kinds);
+        let place = |(name, mut placement): (NodeName, Placement)| {
+            if let NodeName::Database(_) = name {
+                placement.listen.set_ip(Ipv4Addr::LOCALHOST.into());
+            }
+            (name, placement)
+        };
+        let nodes =
+            names.iter().copied().zip(Placement::free(ip, names.len())?).map(place).collect();
         let topology = Self {
             hosts: vec![HostPlan { name: LOCAL.into(), nodes, public_keys: None }],
-            ledgers: BTreeMap::new(),
+            ledgers: (0..).zip(kinds).map(plan).collect(),
             assets: Vec::new(),
             accounts: shape.accounts,
             parameters: Parameters::default(),
@@ -168,6 +191,11 @@ impl Topology {
     pub fn ledger_ids(&self) -> Vec<LedgerId> {
         let of = |name| if let NodeName::Replica(id, 0) = name { Some(id) } else { None };
         self.nodes().into_keys().filter_map(of).collect()
+    }
+
+    /// The settings of `ledger`.
+    pub fn ledger(&self, ledger: LedgerId) -> LedgerPlan {
+        self.ledgers.get(&ledger).cloned().unwrap_or_default()
     }
 
     /// The name of `ledger`.
@@ -209,13 +237,39 @@ impl Topology {
         }
         let ledgers = self.ledger_ids();
         if let Some(stray) = self.ledgers.keys().find(|id| !ledgers.contains(id)) {
-            Err(format!("ledger {stray} has keys but no replicas"))
-        } else if ledgers.len() < 2 {
+            return Err(format!("ledger {stray} has settings but no replica or agent"));
+        }
+        for host in &self.hosts {
+            host.nodes.keys().try_for_each(|&name| self.check_kind(host, name))?;
+        }
+        if ledgers.len() < 2 {
             Err("a network needs at least two ledgers, each with at least one replica".into())
         } else if !nodes.contains_key(&NodeName::Validator(0)) {
             Err("a network needs at least one validator".into())
         } else if self.accounts == 0 {
             Err("a network needs at least one account".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that a node suits the kind of its ledger.
+    fn check_kind(&self, host: &HostPlan, name: NodeName) -> std::result::Result<(), String> {
+        let (NodeName::Replica(id, _) | NodeName::Database(id)) = name else { return Ok(()) };
+        let LedgerPlan { kind, database, socket, .. } = self.ledger(id);
+        let (agent, server) = (NodeName::Replica(id, 0), NodeName::Database(id));
+        let has_server = host.nodes.contains_key(&server);
+        let databases = usize::from(has_server) + usize::from(database.is_some());
+        if kind != Kind::Reference && matches!(name, NodeName::Replica(_, 1..)) {
+            Err(format!("a {kind} ledger has only one agent, {agent}: remove {name}"))
+        } else if has_server && !host.nodes.contains_key(&agent) {
+            Err(format!("{server} must be on the same host as its agent, {agent}"))
+        } else if databases != usize::from(kind == Kind::Postgres) {
+            Err(format!(
+                "ledger {id}: kind = \"postgres\" goes with either `database` or the node {server}"
+            ))
+        } else if socket.is_some() != (kind == Kind::Connector) {
+            Err(format!("ledger {id}: kind = \"connector\" and `socket` go together"))
         } else {
             Ok(())
         }

@@ -33,6 +33,7 @@ impl FromStr for Names {
         Ok(Self(match text.split('/').collect::<Vec<_>>()[..] {
             ["validator", which] => numbers(which)?.map(NodeName::Validator).collect(),
             ["relayer", which] => numbers(which)?.map(NodeName::Relayer).collect(),
+            ["database", which] => numbers(which)?.map(LedgerId).map(NodeName::Database).collect(),
             ["ledger", ledgers, indices] => {
                 let indices = numbers(indices)?;
                 let of = |id| indices.clone().map(move |at| NodeName::Replica(LedgerId(id), at));

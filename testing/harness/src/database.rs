@@ -1,0 +1,145 @@
+//! How the load and the audit reach a PostgreSQL ledger: as an application with the least privileges.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use tidewater_deploy::NetworkDir;
+use tidewater_ledger_state::{MessageError, Payload, SendRequest};
+use tidewater_net::Network;
+use tidewater_postgres::{
+    Database, Login,
+    tokio_postgres::{self, Client, Statement},
+};
+use tidewater_protocol::LedgerId;
+
+use crate::record::Fingerprint;
+
+const PAY: &str = "select ledger.pay($1, $2, $3, $4, $5, $6::text::numeric, $7)";
+const PAY_ALL: &str = "select ledger.pay(k, $2, d, r, a, m::numeric, t)
+    from unnest($1::text[], $3::text[], $4::text[], $5::text[], $6::text[], $7::text[]) s (k, d, r, a, m, t)";
+
+/// The URL in `database-N.url` beside the network file, or else that of this host's own server.
+pub fn url(dir: &NetworkDir, ledger: LedgerId) -> Result<String> {
+    let file = dir.folder().join(format!("database-{ledger}.url"));
+    if let Ok(url) = fs::read_to_string(&file) {
+        return Ok(url.trim().into());
+    }
+    let server = dir.own_host().and_then(|host| host.database(ledger)).with_context(|| {
+        format!("ledger {ledger} has no database here: put its URL in {}", file.display())
+    })?;
+    Ok(server.url(Login::App))
+}
+
+/// The idempotency key of one of a transaction's messages.
+pub fn key(transaction: Fingerprint, index: usize) -> String {
+    format!("{:016x}-{index}", transaction.0)
+}
+
+/// The inverse of [`key`]. `None` for a key that no load made.
+pub fn parse_key(key: &str) -> Option<(Fingerprint, usize)> {
+    let (transaction, index) = key.split_once('-').filter(|(it, _)| it.len() == 16)?;
+    Some((Fingerprint(u64::from_str_radix(transaction, 16).ok()?), index.parse().ok()?))
+}
+
+/// The refusal that a word in a `reason` column stands for.
+pub fn refusal(word: &str) -> MessageError {
+    match word {
+        "expired" => MessageError::Expired,
+        "unknown_recipient" => MessageError::UnknownRecipient,
+        "wrong_recipient" => MessageError::WrongRecipient,
+        "unknown_asset" => MessageError::UnknownAsset,
+        "overflow" => MessageError::Overflow,
+        "over_cap" => MessageError::OverCap,
+        "over_locked" => MessageError::OverLocked,
+        "malformed" => MessageError::Malformed,
+        _ => MessageError::Declined,
+    }
+}
+
+/// What an application must know of the network: the ledgers' names, and the assets' names and decimals.
+pub(crate) struct Names {
+    ledgers: Vec<String>,
+    assets: Vec<(String, u8)>,
+}
+
+impl Names {
+    pub(crate) fn of(network: &Network) -> Self {
+        let file = network.file();
+        Self {
+            ledgers: file.ledgers.iter().map(|it| it.name.clone()).collect(),
+            assets: file.assets.iter().map(|it| (it.name.clone(), it.decimals)).collect(),
+        }
+    }
+}
+
+/// A transaction's arguments to `ledger.pay`, one list for each.
+#[derive(Default)]
+pub(crate) struct Call {
+    pub(crate) sender: String,
+    keys: Vec<String>,
+    ledgers: Vec<String>,
+    recipients: Vec<String>,
+    assets: Vec<Option<String>>,
+    pub(crate) amounts: Vec<Option<String>>,
+    texts: Vec<String>,
+}
+
+impl Call {
+    /// The call that makes `requests` from `account`, with keys that begin with `id`.
+    pub(crate) fn new(
+        names: &Names,
+        account: u64,
+        id: Fingerprint,
+        requests: &[SendRequest],
+    ) -> Self {
+        let mut call = Self { sender: account.to_string(), ..Self::default() };
+        for (index, request) in requests.iter().enumerate() {
+            let (value, text) = match &request.payload {
+                Payload::Transfer { asset, amount, reference } => {
+                    let (name, decimals) = &names.assets[asset.index()];
+                    (Some((name.clone(), format!("{amount}e-{decimals}"))), reference)
+                }
+                Payload::Notice { text } | Payload::Call { input: text, .. } => (None, text),
+            };
+            let (asset, amount) = value.unzip();
+            call.keys.push(key(id, index));
+            call.ledgers.push(names.ledgers[request.destination.index()].clone());
+            call.recipients.push(String::from_utf8_lossy(&request.to).into());
+            call.assets.push(asset);
+            call.amounts.push(amount);
+            call.texts.push(String::from_utf8_lossy(text).into());
+        }
+        call
+    }
+}
+
+/// A connection with its prepared statements.
+pub(crate) struct Connection {
+    pub(crate) client: Client,
+    pay: Statement,
+    pay_all: Statement,
+}
+
+impl Connection {
+    pub(crate) async fn open(url: &str) -> Result<Self> {
+        let client = Database::new(url)?.connect().await?;
+        let (pay, pay_all) = tokio::try_join!(client.prepare(PAY), client.prepare(PAY_ALL))?;
+        Ok(Self { client, pay, pay_all })
+    }
+
+    /// Makes a call in one transaction, and returns the ids of its sends.
+    pub(crate) async fn pay(&self, call: &Call) -> Result<Vec<i64>, tokio_postgres::Error> {
+        let Call { sender, keys, ledgers, recipients, assets, amounts, texts } = call;
+        let rows = if let [key] = &keys[..] {
+            let (ledger, to, text) = (&ledgers[0], &recipients[0], &texts[0]);
+            self.client
+                .query(&self.pay, &[key, sender, ledger, to, &assets[0], &amounts[0], text])
+                .await
+        } else {
+            self.client
+                .query(&self.pay_all, &[keys, sender, ledgers, recipients, assets, amounts, texts])
+                .await
+        };
+        Ok(rows?.iter().map(|row| row.get(0)).collect())
+    }
+}
