@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
-use tidewater_net::Dialer;
+use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Genesis, LedgerId, Submission};
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +27,7 @@ pub struct TimeoutArg {
 
 pub struct GovernanceClient {
     pub genesis: Arc<Genesis>,
+    pub network: Network,
     pub dialer: Dialer,
     chain: SharedChain,
     sources: Vec<Arc<dyn Source>>,
@@ -39,6 +40,7 @@ impl GovernanceClient {
         let (sources, destinations) = connect_all(network, &dialer, rand::random());
         Self {
             genesis: network.genesis().clone(),
+            network: network.clone(),
             chain: SharedChain::of(network),
             dialer,
             sources,

@@ -158,7 +158,7 @@ impl Sender {
             && let ([span], [name]) = (&spans[..], &verdict.messages(ours)[..])
             && span.sequences.end == name.sequence.next()
         {
-            let head = header.outbound[name.lane.destination.index()];
+            let head = header.lane_head(name.lane.destination);
             let sent = retry(self.timeout, is_transient, async || client.sent(*name, head).await);
             let unknown = || format!("nonce {nonce} sent message {name}, which cannot be read");
             let message = sent.await.with_context(unknown)?.only_message()?;

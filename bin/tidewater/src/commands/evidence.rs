@@ -76,8 +76,11 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     let heading = ["id", "ledger", "epoch", "height", "offence", "offenders", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
     for summary in &record.summaries {
-        let is_overtaken =
-            histories[summary.source.index()].iter().any(|it| summary.is_overtaken(it));
+        let is_overtaken = histories
+            .get(summary.source.index())
+            .into_iter()
+            .flatten()
+            .any(|it| summary.is_overtaken(it));
         let effect = match summary {
             EvidenceSummary { freezes: true, .. } if is_overtaken => "recovered",
             EvidenceSummary { freezes: true, .. } => "freezes",

@@ -47,7 +47,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 fn for_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
     ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
     let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
-    with_client(&args.dir_arg, async |_, client| {
+    with_client(&args.dir_arg, async |dir, client| {
         let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
             Error::Ledger(LedgerError::NotYet) => anyhow!(
                 "transaction {id:.16} is not final yet. Send it again: after its deadline, that yields a receipt of its failure"
@@ -56,7 +56,8 @@ fn for_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCod
         })?;
         let (_, outcome, _) =
             transaction_outcome(&receipt).context("the receipt is for something else")?;
-        let (proof, result) = (receipt.to_bytes(), json!({ "transaction": id.to_string() }));
+        let proof = dir.network().with_admission(&receipt, id.ledger);
+        let (proof, result) = (proof.to_bytes(), json!({ "transaction": id.to_string() }));
         write(&path, &proof, outcome, result, &args.dir_arg, out)
     })
 }
@@ -74,7 +75,9 @@ fn for_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> 
             Error::Ledger(LedgerError::NotYet) => anyhow!("there is no message {message} yet"),
             error => error.into(),
         })?;
-        let (outcome, proof) = (proof.verify(dir.network().genesis())?.outcome, proof.to_bytes());
+        let outcome = proof.verify(dir.network().genesis())?.outcome;
+        let newest = message.lane.source.max(message.lane.destination);
+        let proof = dir.network().with_admission(proof, newest).to_bytes();
         write(
             &path,
             &proof,

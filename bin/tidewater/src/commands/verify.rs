@@ -17,7 +17,7 @@ use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
     TransactionResult, VerifiedOutcome,
 };
-use tidewater_protocol::{Bytes, Decode, Era, Genesis};
+use tidewater_protocol::{Bytes, Decode, Era, Genesis, WithAdmission};
 
 use crate::message_text::describe_message;
 use crate::network_dir::NetworkDirArg;
@@ -79,15 +79,18 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let bytes = Bytes::from(bytes);
-    if let Ok(receipt) = Receipt::from_bytes(bytes.clone()) {
-        receipt.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
-        return report_transaction(&receipt, &args, out);
+    let invalid = || format!("{file} proves nothing");
+    if let Ok(receipt) = WithAdmission::<Receipt>::from_bytes(bytes.clone()) {
+        let genesis = receipt.genesis(network.genesis()).with_context(invalid)?;
+        receipt.proof.verify(&genesis).with_context(invalid)?;
+        return report_transaction(&receipt.proof, &args, out);
     }
     ensure!(args.transaction.is_none(), "{file} is not a transaction's receipt");
-    let proof =
-        OutcomeProof::from_bytes(bytes).with_context(|| format!("{file} is not a proof"))?;
+    let proof = WithAdmission::<OutcomeProof>::from_bytes(bytes)
+        .with_context(|| format!("{file} is not a proof"))?;
+    let (genesis, proof) = (proof.genesis(network.genesis()).with_context(invalid)?, proof.proof);
     let VerifiedOutcome { message, outcome, attester } =
-        proof.verify(network.genesis()).with_context(|| format!("{file} proves nothing"))?;
+        proof.verify(&genesis).with_context(invalid)?;
 
     let (checkpoint, signers, attestation) = match &attester {
         Attester::Committee(certified) => {

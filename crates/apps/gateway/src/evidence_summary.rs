@@ -61,7 +61,7 @@ impl EvidenceSummary {
     /// Verifies the evidence and its chain.
     pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
         let evidence = &offline.resolve_committee(genesis)?;
-        let conviction = evidence.verify(genesis)?;
+        let conviction = evidence.verify(&genesis.at(offline.chain.admission.start(genesis).1))?;
         let source = conviction.source();
         let validator = |it: &Offender| Guilty { name: it.name.clone(), key: it.key.to_string() };
         let replicas = conviction.replicas().iter().map(|(index, key)| Guilty {

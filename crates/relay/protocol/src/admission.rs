@@ -7,7 +7,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, CommitteeChange, Epoch, Genesis, LedgerId, VerifyError, canonical,
+    Addresses, Committee, CommitteeChange, Decode, DecodeError, Encode, Epoch, Genesis, LedgerId,
+    Reader, VerifyError, canonical,
 };
 
 /// The committee changes from genesis to the one that added a ledger, in order. It is empty for a
@@ -64,5 +65,43 @@ impl Admission {
         let admitted = genesis.at(committee);
         admitted.ledger(ledger)?;
         Ok(admitted)
+    }
+}
+
+/// A proof file: a `proof` that holds a ledger's signatures, followed by that ledger's admission if
+/// it joined. A proof about ledgers of genesis alone is followed by nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WithAdmission<T> {
+    /// The proof.
+    pub proof: T,
+    /// The admission of the newest ledger that the proof names. It gives the older ledgers' keys too.
+    pub admission: Admission,
+}
+
+impl<T> WithAdmission<T> {
+    /// Verifies the admission, and returns the genesis against which to verify the proof.
+    pub fn genesis(&self, genesis: &Genesis) -> Result<Genesis, VerifyError> {
+        let ledgers = genesis.lane_count(self.admission.start(genesis).1);
+        self.admission.verify(genesis, LedgerId(ledgers.saturating_sub(1) as u16))
+    }
+}
+
+impl<T: Encode> Encode for WithAdmission<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.proof.encode(out);
+        if !self.admission.0.is_empty() {
+            self.admission.encode(out);
+        }
+    }
+}
+
+impl<T: Decode> Decode for WithAdmission<T> {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (proof, has_admission) = (reader.read()?, reader.remaining() > 0);
+        let admission = if has_admission { reader.read()? } else { Admission::NONE };
+        match has_admission && admission.0.is_empty() {
+            true => Err(DecodeError::Invalid("empty admission")),
+            false => Ok(Self { proof, admission }),
+        }
     }
 }

@@ -100,6 +100,11 @@ impl Header {
         heads.filter(|(destination, _)| *destination != self.ledger)
     }
 
+    /// The head of the lane to `destination`. It is empty if that ledger joined in a later epoch.
+    pub fn lane_head(&self, destination: LedgerId) -> TreeHead {
+        self.outbound.get(destination.index()).copied().unwrap_or_else(TreeHead::empty)
+    }
+
     /// How many messages of each inbound lane have been applied, by source.
     pub fn cursors(&self) -> impl Iterator<Item = u64> {
         self.applied.iter().map(|head| head.size)

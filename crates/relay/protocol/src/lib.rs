@@ -55,7 +55,7 @@ mod vote;
 
 pub use account_address::{AccountAddress, AddressTooLong, MAX_ADDRESS, display_address};
 pub use addresses::{Address, Addresses};
-pub use admission::Admission;
+pub use admission::{Admission, WithAdmission};
 pub use batch_vote::{BatchPath, MAX_BATCH, SignatureGroup};
 pub use bls::{CompactSignature, PublicKey, VoteKey, VoteSignature};
 pub use bytes::Bytes;

@@ -11,10 +11,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewater_aggregator::CommitteeChain;
-use tidewater_net::{LedgerEntry, Parameters, ValidatorEntry, versioned_toml};
+use tidewater_net::{LedgerEntry, ValidatorEntry, committee_of, versioned_toml};
 use tidewater_protocol::{
     ApprovedProposal, AssetInfo, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
-    QuorumSignature, RegisterEntries, ValidatorIndex, VerifyError, VoteKey,
+    QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
 };
 
 /// Why a proposal cannot be used.
@@ -151,12 +151,7 @@ impl ProposalFile {
         genesis: &Genesis,
         current: &Committee,
     ) -> Result<Proposal, VerifyError> {
-        let (next, mut addresses) = ValidatorEntry::split(&self.members)?;
-        let ledgers = self.ledgers.iter().map(|it| it.info(&Parameters::default())).collect();
-        let next = next.with_added(RegisterEntries { ledgers, assets: self.assets.clone() })?;
-        let endpoints =
-            |it: &LedgerEntry| it.replicas.iter().map(|it| it.address.clone()).collect();
-        addresses.replicas = self.ledgers.iter().map(endpoints).collect();
+        let (next, addresses) = committee_of(&self.members, &self.ledgers, &self.assets)?;
         let proposal = Proposal { epoch: self.epoch, current: current.digest(), next, addresses };
         proposal.check(genesis, current).map(|()| proposal)
     }

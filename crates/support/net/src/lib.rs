@@ -45,6 +45,7 @@ pub use network_file::{
     InitialLimits, LedgerEntry, Network, NetworkError, NetworkFile, Parameters, ReplicaEntry,
     ValidatorEntry,
 };
+pub use network_growth::committee_of;
 pub use node_name::{Contact, InvalidNodeName, NodeName};
 pub use queue_limit::QueueLimit;
 pub use reconnect::{RECONNECT_INTERVAL, StreamEvent, reconnect};

@@ -7,10 +7,11 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, Committee, CommitteeChange, Genesis, LedgerId, VerifyingKey,
+    Addresses, Admission, AssetInfo, Committee, CommitteeChange, Genesis, LedgerId,
+    RegisterEntries, VerifyError, VerifyingKey, WithAdmission,
 };
 
-use crate::{LedgerEntry, Network, NetworkFile, network_file::Latest};
+use crate::{LedgerEntry, Network, NetworkFile, Parameters, ValidatorEntry, network_file::Latest};
 
 impl Network {
     /// Returns this network with every ledger and asset that this process has learned of.
@@ -59,6 +60,11 @@ impl Network {
         Admission::of(&self.genesis, ledger, &self.latest.borrow().changes)
     }
 
+    /// Makes a proof file of `proof`, in which no ledger is newer than `ledger`.
+    pub fn with_admission<T>(&self, proof: T, ledger: LedgerId) -> WithAdmission<T> {
+        WithAdmission { proof, admission: self.admission(ledger).unwrap_or_default() }
+    }
+
     fn grown(
         &self,
         file: &NetworkFile,
@@ -89,4 +95,18 @@ impl Network {
         let keys = self.path.as_ref().and_then(|it| Self::keys_path(it, ledger).metadata().ok());
         keys.map_or(0, |it| it.len() / size_of::<VerifyingKey>() as u64)
     }
+}
+
+/// The committee of `members` whose register has `ledgers` and `assets` after the entries of
+/// genesis, and its addresses.
+pub fn committee_of(
+    members: &[ValidatorEntry],
+    ledgers: &[LedgerEntry],
+    assets: &[AssetInfo],
+) -> Result<(Committee, Addresses), VerifyError> {
+    let (committee, mut addresses) = ValidatorEntry::split(members)?;
+    let endpoints = |it: &LedgerEntry| it.replicas.iter().map(|it| it.address.clone()).collect();
+    addresses.replicas = ledgers.iter().map(endpoints).collect();
+    let ledgers = ledgers.iter().map(|it| it.info(&Parameters::default())).collect();
+    Ok((committee.with_added(RegisterEntries { ledgers, assets: assets.into() })?, addresses))
 }

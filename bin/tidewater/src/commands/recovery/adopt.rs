@@ -64,7 +64,7 @@ pub async fn run(
     let examinations =
         if open.is_empty() { Vec::new() } else { client.diff_lanes(destination, &sources).await? };
     for (mut adoption, examination) in open.into_iter().zip(examinations) {
-        let sent = adoption.proof.signed_header.header.outbound[destination.index()];
+        let sent = adoption.proof.signed_header.header.lane_head(destination);
         let pages = client.resumption(&examination, sent).await?;
         adoption.resumption = pages[0].clone();
         let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;

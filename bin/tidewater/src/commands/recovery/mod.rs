@@ -149,12 +149,14 @@ async fn propose(
     let chain = governance.chain().await?;
     let sitting = chain.validators(chain.epoch());
     let next = change_args.apply_to(&sitting)?;
-    let (committee, _) = ValidatorEntry::split(&next)?;
+    let mut plan = Plan::new(&chain, next.clone());
+    let (committee, _) = plan.committee()?;
     committee.check_size(governance.genesis.min_committee)?;
-    let unchecked = check_not_convicted(&next, &dir_arg.open()?).await?;
+    let unchecked = check_not_convicted(&next, governance).await?;
     // An epoch has exactly one committee, so a different committee needs the next epoch.
     let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
-    Plan::new(governance.genesis.network, epoch, &next).save(file)?;
+    plan.epoch = epoch;
+    plan.save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
     let mut text = format!(
@@ -177,8 +179,11 @@ async fn propose(
 
 /// Fails if evidence names one of `members`. Returns the number of pieces of evidence that could
 /// not be verified in time.
-async fn check_not_convicted(members: &[ValidatorEntry], dir: &NetworkDir) -> Result<usize> {
-    let record = Observer::new(dir.network(), dir.dialer()).evidence().await?;
+async fn check_not_convicted(
+    members: &[ValidatorEntry],
+    governance: &GovernanceClient,
+) -> Result<usize> {
+    let record = Observer::new(&governance.network, &governance.dialer).evidence().await?;
     let offenders = || record.summaries.iter().flat_map(|summary| &summary.validators);
     let offender_names =
         members.iter().filter(|it| offenders().any(|named| named.key == it.member.key.to_string()));

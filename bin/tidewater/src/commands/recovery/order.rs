@@ -35,9 +35,8 @@ pub async fn run(
             (history.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
         }
         Err(error) => {
-            let lost = Observer::new(dir_arg.open()?.network(), &governance.dialer)
-                .lost_header(source)
-                .await;
+            let lost =
+                Observer::new(&governance.network, &governance.dialer).lost_header(source).await;
             let lost = lost.ok_or(error)?.proof().clone();
             let text = format!(
                 "Ledger {source} has lost its blocks up to height {}. This recovery abandons them permanently.\n",

@@ -9,12 +9,15 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_aggregator::CommitteeHistory;
-use tidewater_net::{ValidatorEntry, durable_file, keyfile, versioned_toml};
-use tidewater_protocol::{
-    Addresses, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, RecoveryProof,
-    Signature, SigningKey, VerifyingKey,
+use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
+use tidewater_net::{
+    LedgerEntry, ValidatorEntry, committee_of, durable_file, keyfile, versioned_toml,
 };
+use tidewater_protocol::{
+    Addresses, AssetInfo, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId,
+    RecoveryProof, Signature, SigningKey, VerifyingKey,
+};
+use tidewater_validator::ProposalFile;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +25,11 @@ pub struct Plan {
     network: NetworkId,
     pub epoch: Epoch,
     pub members: Vec<ValidatorEntry>,
+    /// The ledgers and assets that were added since genesis, all of which a recovery must keep.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    ledgers: Vec<LedgerEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    assets: Vec<AssetInfo>,
     /// The era that each ledger's governors are signing for.
     #[serde(default)]
     eras: Vec<(LedgerId, Era)>,
@@ -65,8 +73,11 @@ impl Governor {
 }
 
 impl Plan {
-    pub fn new(network: NetworkId, epoch: Epoch, next: &[ValidatorEntry]) -> Self {
-        Self { network, epoch, members: next.to_vec(), eras: Vec::new(), signatures: Vec::new() }
+    /// A plan for `members` and the newest register of `chain`, in its newest epoch.
+    pub fn new(chain: &CommitteeChain, members: Vec<ValidatorEntry>) -> Self {
+        let ProposalFile { network, epoch, ledgers, assets, .. } =
+            ProposalFile::unchanged(chain, chain.epoch(), 0);
+        Self { network, epoch, members, ledgers, assets, eras: Vec::new(), signatures: Vec::new() }
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
@@ -86,7 +97,8 @@ impl Plan {
     }
 
     pub fn committee(&self) -> Result<(Committee, Addresses)> {
-        ValidatorEntry::split(&self.members).context("the plan's members are not a valid committee")
+        committee_of(&self.members, &self.ledgers, &self.assets)
+            .context("the plan's members are not a valid committee")
     }
 
     /// The era that this plan starts on `ledger`. The first governor to sign fixes it at `next`, so

@@ -49,7 +49,7 @@ pub async fn messages(
     let tip = gateway.observer.client.tip_including(MessageId { lane, sequence: first }).await;
     let head = match tip {
         Err(Error::Ledger(LedgerError::NotYet)) => return paging.page(iter::empty()).map(Json),
-        tip => tip?.header().outbound[lane.destination.index()],
+        tip => tip?.header().lane_head(lane.destination),
     };
     let wanted = first..Sequence(first.0.saturating_add(paging.limit()? as u64).min(head.size));
     let source = &gateway.observer.ends(lane)?.0.source;

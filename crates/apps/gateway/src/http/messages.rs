@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Error, MessageStatus};
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Encode, Lane, MessageId};
+use tidewater_protocol::{Encode, Lane, MessageId, WithAdmission};
 use tokio::time::{Instant, sleep};
 use utoipa::{IntoParams, ToSchema};
 
@@ -166,11 +166,16 @@ pub struct ProofQuery {
 }
 
 impl ProofQuery {
-    async fn prove(&self, gateway: &Gateway, id: MessageId) -> Result<OutcomeProof, Error> {
-        match self.aggregate {
-            true => gateway.observer.prove_with_aggregate(id).await,
-            false => gateway.observer.client.prove(id).await,
-        }
+    async fn prove(
+        &self,
+        gateway: &Gateway,
+        id: MessageId,
+    ) -> Result<WithAdmission<OutcomeProof>, Error> {
+        let proof = match self.aggregate {
+            true => gateway.observer.prove_with_aggregate(id).await?,
+            false => gateway.observer.client.prove(id).await?,
+        };
+        Ok(gateway.observer.network.with_admission(proof, id.lane.source.max(id.lane.destination)))
     }
 }
 

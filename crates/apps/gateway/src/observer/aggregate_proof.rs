@@ -16,7 +16,7 @@ impl Observer {
         let (genesis, to) = (self.network.genesis(), id.lane.destination);
         let tip = self.client.tip_including(id).await?;
         // Fails at once if the message has been pruned.
-        self.client.sent(id, tip.header().outbound[to.index()]).await?;
+        self.client.sent(id, tip.header().lane_head(to)).await?;
 
         let unusable = |why: &str| Error::from(LedgerError::Unavailable(why.into()));
         let roster = self.roster(id.lane.source, Some(tip.header())).await;

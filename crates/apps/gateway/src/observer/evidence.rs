@@ -136,7 +136,7 @@ impl Observer {
         holder: LedgerId,
     ) -> Result<Option<Chain>, LedgerError> {
         if evidence.is_fork() {
-            return Ok(Some(Chain::EMPTY));
+            return Ok(self.network.admission(evidence.source()).map(Chain::from));
         }
         match self.chain_to(evidence, holder).await? {
             None => self.chain_to(evidence, evidence.source()).await,
@@ -153,7 +153,8 @@ impl Observer {
     ) -> Result<Option<Chain>, LedgerError> {
         let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
         let Some(ledger) = self.ledgers.get(ledger.index()) else { return Ok(None) };
-        let (ledger, mut chain) = (&ledger.destination, Chain::EMPTY);
+        let Some(admission) = self.network.admission(source) else { return Ok(None) };
+        let (ledger, mut chain) = (&ledger.destination, Chain::from(admission));
         if era > Era(0) {
             let link = ledger.chain_link(source, era, Epoch(0)).await?;
             chain.recovery = link.and_then(|it| it.recovery);

@@ -52,6 +52,6 @@ impl Observer {
         if sent(&tip, to) <= id.sequence.0 {
             tip = self.client.tip_including(id).await?.header().clone().into();
         }
-        self.client.sent(id, tip.outbound[to.index()]).await
+        self.client.sent(id, tip.lane_head(to)).await
     }
 }

@@ -131,17 +131,14 @@ impl Client {
         let tip = self.tip(destination).await?.header().clone();
         let (mut ends, mut diffs) = (Vec::new(), Vec::new());
         for &source in sources {
-            let source_head = self.tip(source).await?.header().outbound[destination.index()];
+            let source_head = self.tip(source).await?.header().lane_head(destination);
             ends.push(LaneEnds {
                 source: GrpcLedger::new(self.ledger(source)?.clone()),
                 destination: self.ledger(destination)?.clone(),
                 source_head,
-                adopted: tip.adopted[source.index()],
+                adopted: tip.adopted.get(source.index()).copied().unwrap_or_default(),
             });
-            diffs.push(LaneDiff::new(
-                Lane { source, destination },
-                tip.applied[source.index()].size,
-            ));
+            diffs.push(LaneDiff::new(Lane { source, destination }, tip.cursor(source)));
         }
 
         let oldest = self.oldest_block(destination, tip.height).await?;
@@ -246,8 +243,7 @@ impl LaneEnds {
             let claimed = self.source.header_at(applied.certified).await;
             // A header of a later era confirms nothing, since the destination could only have
             // accepted a forged certificate for it.
-            let confirms =
-                |it: &Header| it.era <= self.adopted && it.outbound[to.index()] == applied.head;
+            let confirms = |it: &Header| it.era <= self.adopted && it.lane_head(to) == applied.head;
             if claimed.is_ok_and(|block| confirms(block.header())) {
                 let Applied { mut sequences, head, .. } = applied;
                 while let Some(next) = entries.next_if(|it| it.head == head) {

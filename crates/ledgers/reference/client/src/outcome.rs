@@ -84,7 +84,7 @@ impl Client {
     pub async fn prove(&self, id: MessageId) -> Result<OutcomeProof, Error> {
         self.ledger(id.lane.destination)?;
         let tip = self.tip_including(id).await?;
-        let head = tip.header().outbound[id.lane.destination.index()];
+        let head = tip.header().lane_head(id.lane.destination);
         let (sent, settled) = futures::join!(self.sent(id, head), self.certified_receipt(id));
         let is_the_same = |applied: &BatchWithProof| match &sent {
             Ok(sent) => sent.messages == applied.messages,
