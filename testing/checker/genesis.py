@@ -2,11 +2,12 @@
 
 import tomllib
 from collections import namedtuple
+from decimal import Decimal
 from struct import pack
 
 from .formats import Member, committee_bytes, listed, tagged
 
-Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee limits")
+Genesis = namedtuple("Genesis", "network committee ledgers assets opening_balance peers min_committee limits units")
 Ledger = namedtuple("Ledger", "replicas governors governor_quorum accounts")
 Peer = namedtuple("Peer", "name address identity")
 
@@ -44,9 +45,14 @@ def load(path):
     named += pack(">HQQ", minimum, rules["handover_deadline_ms"], rules["recovery_delay_ms"])
     network = tagged("network", named, version="/2")
     peers = {peer.name: peer for peer in peers}
-    return Genesis(
-        network, committee, ledgers, len(file["assets"]), rules["opening_balance"], peers, minimum, rules["limits"]
-    )
+    units = [(it["name"], it["decimals"]) for it in file["assets"]]
+    opening, limits = rules["opening_balance"], rules["limits"]
+    return Genesis(network, committee, ledgers, len(units), opening, peers, minimum, limits, units)
+
+
+def decimal(genesis, asset, minor):
+    """An amount as the gateway's JSON must write it."""
+    return f"{Decimal(f'{minor}e-{genesis.units[asset][1]}'):f}"
 
 
 def replicas(genesis, ledger):

@@ -238,16 +238,16 @@ class Repairs(Play):
         await self.customers.pay(destination, source, expires_in_ms=-1000)
         await order("set", "--cap", 0)
         await order("resume")
-        while (await stake(source, destination))["reverse_room"]:
+        while float((await stake(source, destination))["reverse_room"]):
             await asyncio.sleep(0.1)
         await pay()
-        while not (await stake(destination, source))["suspense"]:
+        while not float((await stake(destination, source))["suspense"]):
             await asyncio.sleep(0.1)
 
         await order("pause")
         await self.lasting(1, net.kill, net.start, *replicas(destination))
         await self.customers.header(destination)
-        await order("set", "--cap", 10**12)
+        await order("set", "--cap", "10000000000.00")
         await self.beats(2)
         await order("resume")
         owed = (await stake(destination, source))["suspense"]

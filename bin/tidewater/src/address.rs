@@ -1,10 +1,13 @@
-//! An account's address: its ledger and its number on that ledger, as in `2/17`.
+//! An account of a reference ledger, written `LEDGER/NUMBER` or `LEDGER/NAME`, as in `london/17`.
 
 use std::fmt;
-use std::str::FromStr;
 
+use anyhow::{Context, Result};
 use tidewater_ledger_state::AccountId;
+use tidewater_net::Network;
 use tidewater_protocol::LedgerId;
+
+use crate::names;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address {
@@ -12,25 +15,24 @@ pub struct Address {
     pub account: AccountId,
 }
 
-impl FromStr for Address {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse = |(ledger, account): (&str, &str)| {
-            Some(Self { ledger: LedgerId(ledger.parse().ok()?), account: account.parse().ok()? })
-        };
-        text.split_once('/').and_then(parse).ok_or("write an account as LEDGER/NUMBER, like 2/17")
+impl Address {
+    pub fn parse(text: &str, network: &Network) -> Result<Self> {
+        let (ledger, address) = network.register().parse_account(text)?;
+        let unknown =
+            || format!("there is no account {address} on ledger {}", names::ledger(ledger));
+        let number = network.account_number(ledger, &address).with_context(unknown)?;
+        Ok(Self { ledger, account: AccountId(number) })
     }
 }
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}", self.ledger, self.account)
+        write!(f, "{}/{}", names::ledger(self.ledger), self.account)
     }
 }
 
 impl serde::Serialize for Address {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
+        serializer.collect_str(&format_args!("{}/{}", self.ledger, self.account))
     }
 }

@@ -12,6 +12,7 @@ use tidewater_ledger_client::{Client, Error};
 use tidewater_net::Network;
 use tokio::time::{Instant, sleep};
 
+use crate::names;
 use crate::network_dir::NetworkDirArg;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,7 +26,9 @@ pub fn with_client<T>(
     let dir = dir_arg.open()?;
     block_on(async {
         let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
-        work(&dir.latest(), &client).await.map_err(add_hint)
+        let dir = dir.latest();
+        names::set_register(dir.network().register());
+        work(&dir, &client).await.map_err(add_hint)
     })
 }
 
@@ -44,6 +47,7 @@ fn add_hint(error: anyhow::Error) -> anyhow::Error {
         Some(Error::Ledger(LedgerError::Unavailable(_))) => {
             anyhow!("{error:#}. {NETWORK_DOWN_HINT}")
         }
+        Some(cause) if error.chain().count() == 1 => anyhow!(cause.explain(&names::register())),
         _ => error,
     }
 }

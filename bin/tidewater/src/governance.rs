@@ -14,6 +14,7 @@ use tidewater_protocol::{Genesis, LedgerId, Submission};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, seconds};
+use crate::names;
 
 /// The timeout for asking the validators whether their committee has a successor.
 const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,7 +80,9 @@ impl GovernanceClient {
     async fn extend_history(&self, history: CommitteeHistory) -> Result<CommitteeHistory> {
         let ledger = history.source();
         let read = self.chain.read_committees(history, &*self.sources[ledger.index()]).await;
-        read.map_err(|error| anyhow!("ledger {ledger}: {error}. {NETWORK_DOWN_HINT}"))
+        read.map_err(|error| {
+            anyhow!("ledger {}: {error}. {NETWORK_DOWN_HINT}", names::ledger(ledger))
+        })
     }
 
     pub async fn submit(&self, ledger: LedgerId, submission: Submission) -> SubmitResult {
@@ -97,9 +100,8 @@ impl GovernanceClient {
         loop {
             match self.submit(ledger, order.clone()).await {
                 SubmitResult::Redundant => return Ok(()),
-                SubmitResult::Invalid(why) => {
-                    Err(anyhow!(why)).context(format!("ledger {ledger} found the order invalid"))?
-                }
+                SubmitResult::Invalid(why) => Err(anyhow!(why))
+                    .context(format!("ledger {} found the order invalid", names::ledger(ledger)))?,
                 verdict => sleep_before_retry(ledger, &verdict, deadline).await?,
             }
         }
@@ -115,7 +117,11 @@ async fn sleep_before_retry(
         SubmitResult::Invalid(why) => why,
         _ => "it still may, and repeating this command is safe",
     };
-    ensure!(Instant::now() < deadline, "ledger {ledger} has not executed the order: {why}");
+    ensure!(
+        Instant::now() < deadline,
+        "ledger {} has not executed the order: {why}",
+        names::ledger(ledger)
+    );
     sleep(POLL_INTERVAL).await;
     Ok(())
 }

@@ -4,6 +4,7 @@
 use indicatif::HumanCount;
 use tidewater_gateway::{LaneHealth, Lanes};
 
+use crate::names;
 use crate::table::{Table, comma_separated};
 
 /// With more ledgers than this, a column for each would not fit on a terminal.
@@ -30,7 +31,7 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
         let figures = [lane.sent, lane.applied, lane.acknowledged, lane.backlog, rate(lane)];
         let oldest = lane.oldest_ms.map(|ms| format!("{} ms", HumanCount(ms)));
         let notes = [oldest.unwrap_or_default(), comma_separated(notes(lane))];
-        let name = format!("{}/{}", lane.source, lane.destination);
+        let name = names::lane(lane.source, lane.destination);
         table.row([name].into_iter().chain(figures.map(count)).chain(notes));
     }
     table
@@ -48,7 +49,7 @@ pub fn matrix(Lanes { ledgers, lanes }: &Lanes) -> Table {
     let columns =
         || ledgers.iter().map(|it| it.ledger).filter(|_| ledgers.len() <= MAX_MATRIX_LEDGERS);
     let heading = ["from", "height", "waiting", "applied/s"].map(String::from);
-    let destinations = columns().map(|to| format!("{:>7}", format!("to {to}")));
+    let destinations = columns().map(|to| format!("{:>7}", format!("to {}", names::ledger(to))));
     let mut table = Table::new(heading.into_iter().chain(destinations));
     for source in ledgers {
         let own = || lanes.iter().filter(|lane| lane.source == source.ledger);
@@ -59,7 +60,7 @@ pub fn matrix(Lanes { ledgers, lanes }: &Lanes) -> Table {
             Some(lane) => count(rate(lane)),
         };
         let totals = [
-            format!("ledger {}", source.ledger),
+            source.name.clone(),
             count(source.height),
             total(own().map(|lane| lane.backlog)),
             total(own().map(rate)),
@@ -76,7 +77,7 @@ pub fn summary(Lanes { ledgers, lanes }: &Lanes) -> String {
         (all(|it| it.applied.or(it.acknowledged)), all(rate), all(|it| it.backlog));
     let mut words = format!("Messages: {applied} applied, {rate} a second, {backlog} waiting.");
     let silent =
-        comma_separated(ledgers.iter().filter(|it| it.height.is_none()).map(|it| it.ledger));
+        comma_separated(ledgers.iter().filter(|it| it.height.is_none()).map(|it| &it.name));
     if !silent.is_empty() {
         words += &format!(" No answer from ledger {silent}.");
     }

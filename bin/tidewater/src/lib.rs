@@ -13,6 +13,7 @@ mod http_listener;
 mod lane_tables;
 mod message_outcome;
 mod message_text;
+mod names;
 mod network_dir;
 mod placement;
 mod query_target;

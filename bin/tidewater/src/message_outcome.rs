@@ -6,6 +6,8 @@ use serde::Serialize;
 use tidewater_gateway::{MessageReceipt, Stage};
 use tidewater_protocol::MessageId;
 
+use crate::names;
+
 #[derive(Serialize)]
 pub struct MessageOutcome {
     #[serde(skip)]
@@ -60,15 +62,17 @@ impl MessageOutcome {
 
 impl fmt::Display for MessageOutcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (ledger, height) = (self.message.lane.destination, self.height);
+        let (ledger, height) = (names::ledger(self.message.lane.destination), self.height);
         match &self.refused {
             Some(reason) => write!(f, "Ledger {ledger} refused it at height {height}: {reason}."),
             None => write!(f, "Ledger {ledger} applied it at height {height}."),
         }?;
         self.fuel_burned.iter().try_for_each(|fuel| write!(f, " It burned {fuel} fuel."))?;
-        self.refund
-            .iter()
-            .try_for_each(|id| write!(f, " Its value is refunded by message {id}."))?;
-        self.reply.iter().try_for_each(|id| write!(f, " The contract replied with message {id}."))
+        self.refund.iter().try_for_each(|id| {
+            write!(f, " Its value is refunded by message {}.", names::message(*id))
+        })?;
+        self.reply.iter().try_for_each(|id| {
+            write!(f, " The contract replied with message {}.", names::message(*id))
+        })
     }
 }

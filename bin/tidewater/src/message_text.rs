@@ -5,9 +5,11 @@
 use tidewater_gateway::{Kind, MessageBody};
 use tidewater_protocol::MessageId;
 
-/// A description such as `a transfer of 5 of asset 0 from 0/1 to 2/3: "rent"`.
+use crate::names;
+
+/// A description such as `a transfer of 12.50 EUR from london/1 to frankfurt/3: "rent"`.
 pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&MessageBody>) -> String {
-    let Some(MessageBody { kind, from, to, asset, amount, of, data, .. }) = body else {
+    let Some(MessageBody { kind, from, to, money, of, data, .. }) = body else {
         return "a malformed message".into();
     };
     let mut words = String::from(match kind {
@@ -18,10 +20,13 @@ pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&Message
         Kind::Reply => "a reply",
         Kind::Announcement => return "an announcement of a new limit".into(),
     });
-    words
-        .extend(amount.zip(*asset).map(|(amount, asset)| format!(" of {amount} of asset {asset}")));
-    words.extend(of.map(|id| format!(" for {id}")));
-    words += &format!(" from {}/{from} to {}/{to}", lane.source, lane.destination);
+    words.extend(money.iter().map(|money| format!(" of {money}")));
+    words.extend(of.map(|id| format!(" for {}", names::message(id))));
+    words += &format!(
+        " from {}/{from} to {}/{to}",
+        names::ledger(lane.source),
+        names::ledger(lane.destination)
+    );
     if data.is_empty() { words } else { format!("{words}: {}", quoted(data)) }
 }
 

@@ -1,12 +1,12 @@
-//! The `--dir` flag, which locates the network, and checks of ledger and message ids against that
-//! network.
+//! The `--dir` flag, which locates the network.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use tidewater_deploy::NetworkDir;
 use tidewater_net::Network;
-use tidewater_protocol::{LedgerId, MessageId};
+
+use crate::names;
 
 const DEFAULT_DIR: &str = ".tidewater";
 
@@ -19,15 +19,19 @@ pub struct NetworkDirArg {
 
 impl NetworkDirArg {
     pub fn open(&self) -> Result<NetworkDir> {
-        Ok(NetworkDir::open(&self.dir)?)
+        let dir = NetworkDir::open(&self.dir)?;
+        names::set_register(dir.network().register());
+        Ok(dir)
     }
 
     /// Loads the network file `file`, or else the one in this directory.
     pub fn network(&self, file: Option<&Path>) -> Result<Network> {
-        Ok(match file {
+        let network = match file {
             Some(file) => Network::load(file)?,
             None => self.open()?.network().clone(),
-        })
+        };
+        names::set_register(network.register());
+        Ok(network)
     }
 
     /// Formats a command line that the user can paste, with the same program and `--dir`.
@@ -42,21 +46,4 @@ impl NetworkDirArg {
         };
         format!("{} {command}{dir}", program.display())
     }
-}
-
-pub fn check_ledger(network: &Network, ledger: LedgerId) -> Result<()> {
-    if network.ledger(ledger).is_none() {
-        let last = network.ledgers().len() - 1;
-        bail!("there is no ledger {ledger}: this network's ledgers are numbered 0 to {last}");
-    }
-    Ok(())
-}
-
-pub fn check_message(network: &Network, MessageId { lane, .. }: MessageId) -> Result<()> {
-    check_ledger(network, lane.source)?;
-    check_ledger(network, lane.destination)?;
-    if lane.source == lane.destination {
-        bail!("there is no lane from ledger {} to itself", lane.source);
-    }
-    Ok(())
 }

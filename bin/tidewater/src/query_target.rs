@@ -1,7 +1,8 @@
 //! The argument of `status` and `proof`: a message id or a transaction id.
 
+use anyhow::{Context, Result};
 use tidewater_ledger_client::TransactionId;
-use tidewater_protocol::MessageId;
+use tidewater_protocol::{MessageId, Register};
 
 #[derive(Clone, Copy)]
 pub enum QueryTarget {
@@ -10,9 +11,18 @@ pub enum QueryTarget {
 }
 
 impl QueryTarget {
-    pub fn parse(text: &str) -> Result<Self, &'static str> {
-        let target = text.parse().map(Self::Message).ok();
-        let target = target.or_else(|| text.parse().map(Self::Transaction).ok());
-        target.ok_or("a message is written like 0/1/17, and a transaction as LEDGER/HASH, with 64 hex digits")
+    pub fn parse(text: &str, register: &Register) -> Result<Self> {
+        Ok(match text.matches('/').count() {
+            2 => Self::Message(register.parse_message(text)?),
+            _ => Self::Transaction(parse_transaction(text, register)?),
+        })
     }
+}
+
+pub fn parse_transaction(text: &str, register: &Register) -> Result<TransactionId> {
+    let parts = text.split_once('/').and_then(|(ledger, hash)| Some((ledger, hash.parse().ok()?)));
+    let (ledger, hash) = parts.context(
+        "a message is written like london/frankfurt/17, and a transaction as LEDGER/HASH, with 64 hex digits",
+    )?;
+    Ok(TransactionId { ledger: register.parse_ledger(ledger)?, hash })
 }

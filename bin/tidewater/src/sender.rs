@@ -26,16 +26,17 @@ use tokio::time::timeout;
 use crate::address::Address;
 use crate::connection::{retry, seconds};
 use crate::deadline::Deadline;
-use crate::network_dir::check_ledger;
+use crate::names;
 
 #[derive(clap::Args)]
 pub struct Sender {
-    /// The account that signs, as LEDGER/NUMBER
+    /// The account that signs, as LEDGER/ADDRESS [default for `send` on a local network: account 0
+    /// of the first ledger that is not the destination]
     #[arg(long, value_name = "ACCOUNT", display_order = 0)]
-    pub from: Address,
+    pub from: Option<String>,
 
     /// The account's key file [default: its key in the network's faucet]
-    #[arg(long, value_name = "FILE", display_order = 90)]
+    #[arg(long, value_name = "FILE", requires = "from", display_order = 90)]
     key: Option<PathBuf>,
 
     /// The nonce to use. Repeating a command with the same one never pays twice [default: the account's next]
@@ -60,29 +61,36 @@ pub struct Sent {
 }
 
 impl Sender {
+    /// The account that `--from` names.
+    pub fn account(&self, dir: &NetworkDir) -> Result<Address> {
+        let text = self.from.as_ref().context("name the account that signs with --from")?;
+        Address::parse(text, dir.network())
+    }
+
     pub async fn send(&self, dir: &NetworkDir, client: &Client, action: Action) -> Result<Sent> {
-        let Address { ledger, account } = self.from;
-        check_ledger(dir.network(), ledger)?;
+        let from @ Address { ledger, account } = self.account(dir)?;
         let key = match &self.key {
             Some(file) => keyfile::read_signing_key(file)?,
-            None => faucet_key(dir, self.from)
+            None => faucet_key(dir, from)
                 .map_err(|why| anyhow!("{why}. Name the account's key with --key"))?,
         };
-        let _lock = if self.nonce.is_none() { Some(self.lock_account(dir).await?) } else { None };
+        let _lock =
+            if self.nonce.is_none() { Some(self.lock_account(from, dir).await?) } else { None };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
         let mut wallet = retry(self.timeout, is_transient, wallet).await?;
         wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
         let mut losses = 0;
         loop {
-            let deadline_ms = self.deadline_ms(client).await?;
+            let deadline_ms = self.deadline_ms(from, client).await?;
             let transaction = wallet.sign_with_deadline(action.clone(), deadline_ms)?;
             let (id, nonce) = (TransactionId::of(&transaction), transaction.nonce());
+            let name = names::transaction(id);
             let undecided = |_| {
                 let deadline =
                     deadline_ms.map(|it| format!(" --deadline @{it}")).unwrap_or_default();
                 anyhow!(
                     "cannot tell after {:?} whether the transaction is final, or will be. To see why, \
-                     run `tidewater status {id}`. To learn how it ends, repeat the command with \
+                     run `tidewater status {name}`. To learn how it ends, repeat the command with \
                      --nonce {nonce}{deadline}: that never pays twice",
                     self.timeout
                 )
@@ -95,7 +103,8 @@ impl Sender {
             let used = match sending.await.map_err(undecided)? {
                 Err(used @ Error::Invalid(Declined::NonceUsed, _)) => used,
                 Err(rejected @ Error::Failed(_)) => {
-                    bail!("{rejected}. It had no effect. For a proof: tidewater proof {id}")
+                    let why = rejected.explain(&names::register());
+                    bail!("{why}. It had no effect. For a proof: tidewater proof {name}")
                 }
                 accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
             };
@@ -115,18 +124,18 @@ impl Sender {
 
     /// The transaction's deadline. With `--nonce` there is no default, so that a repeated command
     /// signs the same bytes.
-    async fn deadline_ms(&self, client: &Client) -> Result<Option<u64>> {
+    async fn deadline_ms(&self, from: Address, client: &Client) -> Result<Option<u64>> {
         let default = self.nonce.is_none().then_some(Deadline::After(self.timeout));
         let Some(deadline) = self.deadline.or(default) else { return Ok(None) };
-        let tip = retry(self.timeout, is_transient, async || client.tip(self.from.ledger).await);
+        let tip = retry(self.timeout, is_transient, async || client.tip(from.ledger).await);
         Ok(Some(deadline.unix_ms(tip.await.context("nothing was sent")?.header().time_ms)))
     }
 
     /// Takes a file lock that serializes this machine's commands for one account. Otherwise two
     /// identical commands could read the same nonce and sign the same transaction, and both would
     /// report success.
-    async fn lock_account(&self, dir: &NetworkDir) -> Result<File> {
-        let (Address { ledger, account }, network) = (self.from, dir.network().id());
+    async fn lock_account(&self, from: Address, dir: &NetworkDir) -> Result<File> {
+        let (Address { ledger, account }, network) = (from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
         let file = File::open(&path).or_else(|_| File::create(&path));
@@ -152,6 +161,7 @@ impl Sender {
         };
         let id = TransactionId { ledger: header.ledger, hash: id };
         if let TransactionResult::Failed(why) = &verdict {
+            let (id, why) = (names::transaction(id), why.explain(&names::register()));
             bail!("nonce {nonce} was used by transaction {id}, which failed on the source: {why}");
         }
         if let (TransactionResult::Accepted(spans), [order]) = (&verdict, ours.requests())
@@ -160,7 +170,12 @@ impl Sender {
         {
             let head = header.lane_head(name.lane.destination);
             let sent = retry(self.timeout, is_transient, async || client.sent(*name, head).await);
-            let unknown = || format!("nonce {nonce} sent message {name}, which cannot be read");
+            let unknown = || {
+                format!(
+                    "nonce {nonce} sent message {}, which cannot be read",
+                    names::message(*name)
+                )
+            };
             let message = sent.await.with_context(unknown)?.only_message()?;
             let timeless = |body| Body { expires_ms: None, ..body };
             if Body::parse(&message.body).map(timeless)
@@ -172,7 +187,8 @@ impl Sender {
         }
         bail!(
             "nonce {nonce} was used for something else, so this command sent nothing: \
-             see `tidewater status {id}`"
+             see `tidewater status {}`",
+            names::transaction(id)
         )
     }
 }

@@ -157,7 +157,7 @@ def test_an_old_nonce_does_not_make_an_earlier_equal_payment_pass_for_a_new_one(
     mallory.says({"next_nonce": sent["nonce"]})
     mallory.says(truth(network, f"transactions/{sent['transaction']}"))
     with pytest.raises(NonceTaken):
-        victim.submit(victim.sign(alice, Send((Order(1, 2, None, Notice(b"rent")),))))
+        victim.submit(victim.sign(alice, Send((Order(1, b"2", None, Notice(b"rent")),))))
 
 
 def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_invalid(
@@ -165,7 +165,7 @@ def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_inv
 ) -> None:
     payer = client.faucet(0, Key.generate())
     mallory.says({"next_nonce": 0})
-    rent, fee = (victim.sign(payer, Send((Order(1, 2, None, Transfer(0, n)),))) for n in (500, 7))
+    rent, fee = (victim.sign(payer, Send((Order(1, b"2", None, Transfer(0, n)),))) for n in (500, 7))
     for payment in rent, fee:
         mallory.says({"type": "/problems/invalid"}, 422)
         with pytest.raises(Invalid):
@@ -182,7 +182,7 @@ def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_inv
     client.submit(victim.sign(payer, rent.action, replaces=rent))
     with pytest.raises(NonceTaken):
         client.submit(rent)
-    assert client.reported_balances(0, payer.number)[0] == 1_000_000 - 507
+    assert client.reported_balances(0, payer.number)["EUR"] * 100 == 1_000_000 - 507
     assert victim.sign(payer, fee.action).nonce == 2
 
 

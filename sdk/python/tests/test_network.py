@@ -5,6 +5,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from decimal import Decimal
 from itertools import islice
 from pathlib import Path
 
@@ -45,24 +46,41 @@ def test_the_readmes_example_runs(network: Network) -> None:
         assert python.stdout
         outcome, contents, followed = islice(python.stdout, 3)
         python.terminate()
-    assert "refused=None" in outcome and "amount=250" in contents and "applied" in followed
+    assert "refused=None" in outcome and "12.50 EUR" in contents and "applied" in followed
 
 
 def test_a_transaction_sent_twice_pays_once(client: Client, alice: Account) -> None:
     client.send(alice, 1, 2, Notice(b"so that the next nonce is known"))
-    transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(1, 70)),)))
-    before = client.reported_balances(1, 2)[1]
+    transaction = client.sign(alice, Send((Order(1, b"2", None, Transfer(1, 70)),)))
+    before = client.reported_balances(1, 2)["USD"]
     verdict = client.submit(transaction)
     assert isinstance(verdict, Accepted) and client.submit(transaction) == verdict
     later = client.send(alice, 1, 2, Notice(b"behind any second payment"))
     assert later.id.sequence == verdict.spans[0].sequences.end
     assert client.wait(later).refused is None
-    assert client.reported_balances(1, 2)[1] == before + 70
+    assert client.reported_balances(1, 2)["USD"] == before + Decimal("0.70")
     status = client.reported_status(later)
     assert (status.stage, status.waiting) == ("applied", None)
     stages = ["submitted", "final", "certified", "applied"]
     assert [step.stage for step in status.timeline][:4] == stages
     assert [step.stage for step in client.reported_status(transaction).timeline] == stages[:2]
+
+
+def test_an_amount_is_exact_or_refused_before_anything_is_signed(
+    client: Client, alice: Account
+) -> None:
+    assert client.units.transfer(Decimal("12.5"), "eur", "INV-7") == Transfer(0, 1250, b"INV-7")
+    assert client.units.money(0, 2**96 - 1) == "792,281,625,142,643,375,935,439,503.35 EUR"
+    for to, amount, asset, words in [
+        ("frankfurt/2", "12.505", "EUR", "finer than EUR allows"),
+        ("frankfurt/2", "0", "EUR", "more than zero"),
+        ("frankfurt/2", "1,5", "EUR", "an amount is a string"),
+        ("frankfurt/2", "1", "CHF", "no asset CHF"),
+        ("paris/2", "1", "EUR", "no ledger paris"),
+        ("frankfurt/" + "x" * 65, "1", "EUR", "1 to 64 bytes"),
+    ]:
+        with pytest.raises(ValueError, match=words):
+            client.pay(alice, to, amount, asset)
 
 
 def test_a_gateway_keeps_taking_transactions(client: Client, alice: Account) -> None:
@@ -87,7 +105,8 @@ def test_a_contract_replies(client: Client, alice: Account) -> None:
 def test_an_overdraft_is_provably_not_sent(client: Client, alice: Account) -> None:
     with pytest.raises(NotSent) as raised:
         client.send(alice, 1, 2, Transfer(3, 2**63))
-    assert raised.value.verdict == Rejected(Overdraft(3, client.reported_balances(0, 1)[3]))
+    yen = int(client.reported_balances("london", 1)["JPY"])
+    assert raised.value.verdict == Rejected(Overdraft(3, yen))
 
 
 def test_a_late_transaction_is_provably_not_sent(
@@ -100,7 +119,7 @@ def test_a_late_transaction_is_provably_not_sent(
         late.send(alice, 1, 2, Transfer(0, 1))
     assert raised.value.verdict == Rejected(DeadlinePassed())
     client.send(alice, 1, 2, Notice(b"so that the next nonce is known"))
-    transaction = client.sign(alice, Send((Order(1, 2, None, Transfer(0, 1)),)), deadline_ms=1)
+    transaction = client.sign(alice, Send((Order(1, b"2", None, Transfer(0, 1)),)), deadline_ms=1)
     (network.folder / "late.proof").write_bytes(encode(client.receipt(transaction)))
     about = f"--accept failed --transaction {transaction.id()}"
     verified = network.command(f"verify late.proof {about}")
@@ -136,7 +155,7 @@ def test_a_key_made_here_works_in_the_command_line(
 def test_following_gives_each_outcome_once_from_the_middle_of_a_receipt(
     client: Client, alice: Account
 ) -> None:
-    orders = tuple(Order(1, 2, 1 if n == 7 else None, Notice(b"")) for n in range(20))
+    orders = tuple(Order(1, b"2", 1 if n == 7 else None, Notice(b"")) for n in range(20))
     verdict = client.execute(alice, Send(orders))
     assert isinstance(verdict, Accepted)
     first = verdict.spans[0].sequences.start
@@ -188,7 +207,7 @@ def test_both_verifiers_name_the_same_outcome_and_exit_alike(
         assert network.command(f"proof {message} --out it.proof")["outcome"] == outcome
         command = [sys.executable, "-m", "tidewater", "verify", "it.proof", "--genesis", "genesis"]
         ran = subprocess.run(command, cwd=network.folder, capture_output=True, text=True)
-        assert f"{message}: {outcome}" in ran.stdout, ran.stderr
+        assert f"london/frankfurt/{message.sequence}: {outcome}" in ran.stdout, ran.stderr
         assert ran.returncode == (0 if outcome == "delivered" else 3)
 
     network.command("nodes stop relayer/0")

@@ -76,7 +76,7 @@ async def enquire(network, customers):
         while (page := json.loads(await ask("evidence", None, f"evidence{after}"))).get("items"):
             after = f"?after={quote(page['next'])}"
 
-    theft = {"source": 0, "from": 0, "destination": 1, "to": 0, "asset": 0, "amount": 1, "memo": ""}
+    theft = {"source": 0, "from": 0, "destination": 1, "to": 0, "asset": "EUR", "amount": "0.01"}
     await asyncio.gather(
         ask("faucet", "transfers", "faucet/transfers", body=theft),
         ask(

@@ -26,6 +26,7 @@ from ..formats import (
     read,
     refund_bytes,
 )  # fmt: skip
+from ..genesis import decimal
 from .books import BEYOND_ROOM
 from .gateway import answers
 
@@ -113,7 +114,7 @@ class Stake:
     def check_report(self, told):
         lane = next(it for it in told["lanes"] if (it["source"], it["destination"]) == (self.other, self.ledger))
         for asset, it in enumerate(lane["assets"]):
-            due = self.positions[asset], self.suspense[asset]
+            due = tuple(decimal(self.history.genesis, asset, sums[asset]) for sums in (self.positions, self.suspense))
             self.expect((it["position"], it["suspense"]) == due, "the gateway gives", it, "and not", due)
 
 

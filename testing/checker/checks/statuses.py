@@ -3,7 +3,8 @@
 from collections import namedtuple
 
 from .. import trust
-from ..formats import CALL, Acknowledged, Outcome, read
+from ..formats import Acknowledged, Outcome, read
+from ..genesis import decimal
 from .cover import out_between, times
 from .gateway import answers, check_message_receipt, check_transaction_receipt, origins
 
@@ -95,12 +96,14 @@ def acknowledgement(history, source, destination, sequence, applied):
                 return block.finality.header
 
 
-def body_as_told(source, destination, data):
+def body_as_told(genesis, source, destination, data):
     body = read("body", data)
     told = {"kind": KINDS[body.kind], "from": str(body.sender), "to": str(body.to), "expires_ms": body.expires_ms}
     of = None if body.of is None else f"{destination}/{source}/{body.of}"
-    amount = None if body.kind == CALL else body.amount
-    return told | dict(asset=body.asset, amount=amount, of=of, data=body.data.hex())
+    asset = amount = None
+    if body.asset is not None:
+        asset, amount = genesis.units[body.asset][0], decimal(genesis, body.asset, body.amount)
+    return told | dict(asset=asset, amount=amount, of=of, data=body.data.hex())
 
 
 def a_messages_stages_are_its_blocks(history, tally):
@@ -122,7 +125,7 @@ def a_messages_stages_are_its_blocks(history, tally):
             stage = "suspended" if history.refusal(back, refusal[2]) else "refunded"
             due.append(step(stage, back.block.finality.header))
         true = dict(message=name, transaction=id and f"{source}/{id.hex()}", stage=stage, acknowledged=True)
-        for field, value in (true | dict(body=body_as_told(source, destination, body))).items():
+        for field, value in (true | dict(body=body_as_told(history.genesis, source, destination, body))).items():
             tally.expect(status[field] == value, name, f"has the {field}", status[field], "and not", value)
         check_message_receipt(history, tally, status["receipt"], run)
         check_timeline(tally, name, answer, due)

@@ -55,4 +55,4 @@ def suspense_is_paid_out_twice(history):
 
 @caught_by(check, "repairs")
 def a_position_is_miscounted(history):
-    reword(history, "limits", lambda told: [lane["assets"][0].update(position=1) for lane in told["lanes"]])
+    reword(history, "limits", lambda told: [lane["assets"][0].update(position="0.01") for lane in told["lanes"]])

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 use tokio::runtime::Runtime;
 
 fn pay(workspace: &Workspace) {
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
 }
 
 fn read<T: Decode>(bytes: &Bytes) -> T {

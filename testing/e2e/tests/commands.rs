@@ -6,7 +6,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
+use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use serde_json::{Value, json};
 use tidewater_ledger_state::OutcomeProof;
 use tidewater_protocol::{Decode, Encode};
@@ -15,18 +15,18 @@ use tidewater_protocol::{Decode, Encode};
 fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
-    let pay = "transfer --from 0/1 --to 1/2 --amount 250 --reference rent --nonce 7";
+    let pay = "transfer --from 0/1 --to 1/2 --amount 2.50 --reference rent --nonce 7";
     let paid = workspace.send(pay);
     assert_eq!((&paid["message"], &paid["stage"]), (&json!("0/1/0"), &json!("applied")));
     assert_eq!(workspace.send(pay), paid);
-    workspace.wait_for("balance 1/2", "/balances/0", OPENING_BALANCE + 250);
+    workspace.wait_for("balance 1/2", "/balances/EUR", eur(OPENING_BALANCE + 250));
     workspace.wait_for("status 0/1/0", "/acknowledged", true);
 
-    let astray = format!("send transfer --from 0/1 --to 1/999 --amount 5 --wait {LONG_TIMEOUT}");
+    let astray = format!("send transfer --from 0/1 --to 1/999 --amount 0.05 --wait {LONG_TIMEOUT}");
     let (succeeded, refused) = workspace.attempt(&astray);
     assert!(!succeeded && refused["receipt"]["refund"] == "1/0/0", "{refused}");
     workspace.wait_for("status 0/1/1", "/stage", "refunded");
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 250);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 250));
     workspace.wait_for("lanes", "/lanes/0/applied", 2);
 
     workspace.run("proof 0/1/0 --out rent.proof");
@@ -39,12 +39,12 @@ fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
     );
     assert_eq!(
         workspace.run("verify aggregate.proof --accept sent")["contents"]["body"]["amount"],
-        250
+        "2.50"
     );
     let contents = &workspace.run("verify rent.proof")["contents"]["body"];
     assert_eq!(
         (&contents["amount"], &contents["data"]),
-        (&json!(250), &json!(hex::encode("rent")))
+        (&json!("2.50"), &json!(hex::encode("rent")))
     );
 
     let mut proof = fs::read(workspace.path("rent.proof")).unwrap();
@@ -53,6 +53,26 @@ fn a_transfer_arrives_once_is_refunded_if_refused_and_can_be_proven_offline() {
     fs::write(workspace.path("bent.proof"), proof).unwrap();
     workspace.assert_fails("verify bent.proof", "proves nothing");
     workspace.assert_fails("balance 0/1", "tidewater up");
+}
+
+#[test]
+fn euros_are_paid_to_a_named_account_and_the_proof_shows_names_and_units_offline() {
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let payee = "frankfurt/DE89370400440532013000";
+    let sent = workspace
+        .send(&format!("transfer --amount 12.50 --asset EUR --to {payee} --reference INV-7"));
+    assert_eq!((&sent["from"], &sent["stage"]), (&json!("0/0"), &json!("applied")));
+    workspace.wait_for(&format!("balance {payee}"), "/balances/EUR", eur(OPENING_BALANCE + 1250));
+    workspace.send(&format!("notice --to {payee} --text hello"));
+    workspace.wait_for("notices frankfurt/0", "/notices/0/text", "hello");
+    workspace.run("audit");
+    workspace.run("proof london/frankfurt/0");
+    drop(up);
+    let verified = workspace.command("verify london-frankfurt-0.proof").output().unwrap();
+    let said = String::from_utf8(verified.stdout).unwrap();
+    let due = format!("a transfer of 12.50 EUR from london/0 to {payee}: \"INV-7\"");
+    assert!(verified.status.success() && said.contains(&due), "{said}");
 }
 
 #[test]
@@ -93,23 +113,31 @@ fn bad_input_gets_a_clear_error_and_costs_nothing() {
     workspace.run("keys new stranger.key");
     fs::write(workspace.path("large"), vec![0; (1 << 20) + 1]).unwrap();
     for (line, words) in [
-        ("transfer --to 1/0 --amount 1000000000001", "holds only"),
-        ("transfer --to 1/0 --amount 1 --asset 99", "no asset 99"),
-        ("transfer --to 1/0 --amount 1 --key stranger.key", "does not sign for"),
-        ("transfer --to 2/0 --amount 1", "no ledger 2"),
-        ("transfer --to 0/1 --amount 1", "between ledgers"),
+        ("transfer --to 1/0 --amount 10000000000.01", "holds only 10,000,000,000.00 EUR"),
+        ("transfer --to 1/0 --amount 12.505", "12.505 is finer than EUR allows"),
+        ("transfer --to 1/0 --amount 0.5 --asset JPY", "it has 0 decimals"),
+        ("transfer --to 1/0 --amount 0.00", "more than zero"),
+        ("transfer --to 1/0 --amount -1", "an amount is written"),
+        ("transfer --to 1/0 --amount 1000000000000000000000000000", "too large"),
+        ("transfer --to 1/0 --amount 1 --asset CHF", "no asset CHF: this network has EUR, USD"),
+        ("transfer --to paris/0 --amount 1", "no ledger paris: this network has london, frankfurt"),
+        (&format!("transfer --to 1/{} --amount 1", "x".repeat(65)), "may have at most 64"),
+        ("transfer --to 1/0 --amount 0.01 --asset 99", "no asset 99"),
+        ("transfer --to 1/0 --amount 0.01 --key stranger.key", "does not sign for"),
+        ("transfer --to 2/0 --amount 0.01", "no ledger 2"),
+        ("transfer --to 0/1 --amount 0.01", "between ledgers"),
         ("notice --to 1/0 --file large", "at most"),
         ("call --to 1/100 --hex xyz", "not hexadecimal"),
     ] {
         workspace.assert_fails(&format!("send {line} --from 0/0 {LONG_TIMEOUT}"), words);
     }
     workspace.assert_fails("deploy large --from 0/0", "cannot be deployed");
-    workspace.assert_fails("status 0/1/0", "no message 0/1/0");
+    workspace.assert_fails("status 0/1/0", "no message london/frankfurt/0");
     workspace.assert_fails("balance 0/999", "no account 999");
     workspace.assert_fails("verify large", "not a proof");
     workspace.assert_fails("keys new stranger.key", "exists");
     workspace.assert_fails("nodes stop validator/4", "does not run here");
-    workspace.wait_for("balance 0/0", "/balances/0", OPENING_BALANCE);
+    workspace.wait_for("balance 0/0", "/balances/EUR", eur(OPENING_BALANCE));
 }
 
 #[test]
@@ -124,10 +152,10 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
         OutcomeProof::from_bytes(fs::read(workspace.path("it.proof")).unwrap().into()).unwrap()
     };
     workspace.run("nodes stop relayer/0");
-    for what in ["transfer --amount 5", "transfer --amount 6", "notice --text lost"] {
+    for what in ["transfer --amount 0.05", "transfer --amount 0.06", "notice --text lost"] {
         workspace.run(&format!("send {what} --from 0/1 --to 1/999 {LONG_TIMEOUT}"));
     }
-    workspace.run(&format!("send transfer --amount 7 --from 0/1 --to 1/2 {LONG_TIMEOUT}"));
+    workspace.run(&format!("send transfer --amount 0.07 --from 0/1 --to 1/2 {LONG_TIMEOUT}"));
     proves("0/1/0", "sent, outcome not shown", "sent");
     workspace.run("nodes start relayer/0");
     let first = proves("0/1/0", "failed and refunded", "refunded");
@@ -152,7 +180,7 @@ fn a_proof_says_what_became_of_the_message_and_only_delivery_exits_with_zero() {
 fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
-    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 250 {LONG_TIMEOUT}");
+    let pay = format!("send transfer --from 0/1 --to 1/2 --amount 2.50 {LONG_TIMEOUT}");
     let timely = workspace.run(&pay)["transaction"].as_str().unwrap().to_owned();
     let (succeeded, late) = workspace.attempt(&format!("{pay} --deadline @1"));
     let error = late["error"].as_str().unwrap();
@@ -160,7 +188,7 @@ fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
     let late = error.rsplit(' ').next().unwrap();
     workspace.run(&format!("proof {late} --out late"));
     workspace.run(&format!("proof {timely} --out timely"));
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 250);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 250));
     drop(up);
     let verify = |file, outcome, id| format!("verify {file} --accept {outcome} --transaction {id}");
     assert_eq!(workspace.run(&verify("late", "failed", late))["reason"], "its deadline had passed");
@@ -176,11 +204,11 @@ fn a_sender_can_prove_offline_that_a_late_transaction_had_no_effect() {
 fn a_repeated_command_with_an_expiry_reports_the_payment_that_was_made() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
-    let pay = "transfer --from 0/1 --to 1/2 --amount 250 --expires-in 600 --nonce 0";
+    let pay = "transfer --from 0/1 --to 1/2 --amount 2.50 --expires-in 600 --nonce 0";
     assert_eq!(workspace.send(pay), workspace.send(pay));
     workspace
-        .assert_fails(&format!("send {}", pay.replace("250", "251")), "used for something else");
-    assert_eq!(workspace.run("balance 0/1")["balances"][0], OPENING_BALANCE - 250);
+        .assert_fails(&format!("send {}", pay.replace("2.50", "2.51")), "used for something else");
+    assert_eq!(workspace.run("balance 0/1")["balances"]["EUR"], eur(OPENING_BALANCE - 250));
 }
 
 #[test]
@@ -188,13 +216,13 @@ fn equal_commands_at_once_each_pay_and_their_nonces_leave_no_gap() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
     let pay =
-        || workspace.send("transfer --from 0/1 --to 1/2 --amount 1")["nonce"].as_u64().unwrap();
+        || workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01")["nonce"].as_u64().unwrap();
     let mut nonces = std::thread::scope(|scope| {
         [(); 6].map(|()| scope.spawn(pay)).map(|command| command.join().unwrap())
     });
     nonces.sort_unstable();
     assert_eq!(nonces, [0, 1, 2, 3, 4, 5]);
-    workspace.wait_for("balance 1/2", "/balances/0", OPENING_BALANCE + 6);
+    workspace.wait_for("balance 1/2", "/balances/EUR", eur(OPENING_BALANCE + 6));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use driver::{OPENING_BALANCE, SMALL, Up, Workspace, eventually, play};
+use driver::{OPENING_BALANCE, SMALL, Up, Workspace, eur, eventually, play};
 use tidewater_deploy::Host;
 use tidewater_net::{NodeName, checksummed_file};
 
@@ -20,7 +20,7 @@ fn victim() -> NodeName {
 }
 
 fn pay(workspace: &Workspace) {
-    workspace.send("transfer --from 0/1 --to 1/1 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/1 --amount 0.01");
 }
 
 /// A network that has carried three payments, with the victim stopped.
@@ -37,8 +37,8 @@ fn rely_on_the_victim(workspace: &Workspace) {
     pay(workspace);
     workspace.run("nodes stop ledger/0/1");
     pay(workspace);
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 5);
-    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 5);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 5));
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 5));
 }
 
 fn files(folder: &Path) -> impl Iterator<Item = PathBuf> {
@@ -85,8 +85,8 @@ fn a_flipped_bit_on_each_of_three_running_replicas_is_found_reported_and_repaire
     }
     workspace.run("nodes stop ledger/0/3");
     pay(&workspace);
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 4);
-    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 4);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 4));
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 4));
 }
 
 /// By then the first blocks are pruned, and one sound replica cannot vouch for a snapshot alone.

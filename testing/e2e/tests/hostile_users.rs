@@ -89,7 +89,7 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
     ));
     assert_eq!(workspace.run("limits show 1")["lanes"][0]["fuel_per_s"], 16_000_000);
     // This follows the announcement on its lane.
-    workspace.send("transfer --from 1/1 --to 0/2 --amount 1");
+    workspace.send("transfer --from 1/1 --to 0/2 --amount 0.01");
     let (dir, ledger) = (workspace.network_dir(), LedgerId(0));
     let key = dir.faucet().unwrap().key(ledger, 7);
     let mut wallet =
@@ -110,12 +110,12 @@ fn a_sender_over_its_rate_is_slowed_and_loses_nothing_while_others_pay() {
         let client = client.clone();
         runtime.spawn(async move { client.send(transaction).await.map(drop) })
     }));
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     sendings.into_iter().for_each(|sending| runtime.block_on(sending).unwrap().unwrap());
     // The budget that was announced lets out one such transaction a second, after the first two.
     assert!(start.elapsed() > Duration::from_millis(7500), "{:?}", start.elapsed());
     // This is behind all the calls.
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
 }
 
 #[test]

@@ -43,7 +43,7 @@ fn answers(dialer: &Dialer, node: &Contact) -> bool {
 fn a_closed_network_carries_a_listed_clients_payment_and_shows_the_public_nothing() {
     let workspace = Workspace::new();
     let _up = with_public(&workspace, |_| "closed".into());
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     workspace.run("health");
     let dir = workspace.network_dir();
     let unlisted = Dialer::new(&SigningKey::from_seed([7; 32]));

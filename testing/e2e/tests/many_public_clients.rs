@@ -168,7 +168,7 @@ async fn refusals_that_wait_behind_an_unread_one_count_against_the_publics_memor
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
     let dir = workspace.network_dir();
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     // An empty transaction takes two bytes, and its refusal about two hundred.
     let batch = async |count| {
         sleep(Duration::from_millis(500)).await;
@@ -184,7 +184,7 @@ async fn refusals_that_wait_behind_an_unread_one_count_against_the_publics_memor
 async fn calls_that_stay_open_count_against_the_publics_memory() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     let replica = workspace.network_dir().network().replica_contacts(HOME).remove(0);
     let pid = up.ready["pids"][&replica.name].as_u64().unwrap();
     let (before, mut open) = (resident_mib(pid), Vec::new());

@@ -52,7 +52,7 @@ fn a_forgery_that_was_accepted_while_no_relayer_watched_is_found_afterwards() {
 fn a_relayer_that_holds_no_evidence_has_no_file_for_a_power_loss_to_damage() {
     let workspace = Workspace::new();
     let _up = workspace.up("--ledgers 2 --validators 4 --relayers 1 --accounts 200");
-    workspace.send("transfer --from 0/0 --to 1/0 --amount 1");
+    workspace.send("transfer --from 0/0 --to 1/0 --amount 0.01");
     workspace.wait_for("status 0/1/0", "/acknowledged", true);
     workspace.run("nodes stop relayer/0");
     let files = fs::read_dir(workspace.host().data(NodeName::Relayer(0))).expect("its folder");
@@ -70,9 +70,9 @@ fn relayers_that_divide_the_sources_each_carry_only_their_own() {
         fs::write(&file, format!("{text}sources = [{source}]\n")).expect("it is writable");
     }
     workspace.run("nodes start relayer/0");
-    workspace.run(&format!("send transfer --from 1/0 --to 0/0 --amount 1 {LONG_TIMEOUT}"));
+    workspace.run(&format!("send transfer --from 1/0 --to 0/0 --amount 0.01 {LONG_TIMEOUT}"));
     for _ in 0..3 {
-        workspace.send("transfer --from 0/0 --to 1/0 --amount 1");
+        workspace.send("transfer --from 0/0 --to 1/0 --amount 0.01");
     }
     workspace.wait_for("status 1/0/0", "/stage", "certified");
 

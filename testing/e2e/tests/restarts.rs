@@ -7,7 +7,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
-use driver::{OPENING_BALANCE, SMALL, Workspace, eventually};
+use driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use serde_json::Value;
 use tidewater_net::{NodeName, checksummed_file};
 use tidewater_protocol::SignedHeader;
@@ -19,7 +19,8 @@ fn name(node: &str) -> NodeName {
 }
 
 fn pay(workspace: &Workspace, amount: u64) -> Value {
-    workspace.send(&format!("transfer --from 0/1 --to 1/1 --amount {amount} --expires-in 170"))
+    workspace
+        .send(&format!("transfer --from 0/1 --to 1/1 --amount {} --expires-in 170", eur(amount)))
 }
 
 /// What `health` prints for people.
@@ -62,20 +63,20 @@ fn a_restored_ledger_refuses_to_sign_says_why_and_goes_on_with_one_replicas_newe
     let workspace = &Workspace::new();
     let _up = workspace.up(SMALL);
     restore_an_old_backup(workspace);
-    eventually(|| health(workspace).contains("Ledger 0 was restored from an old backup"));
+    eventually(|| health(workspace).contains("Ledger london was restored from an old backup"));
     assert!(!workspace.attempt("health").0);
     let log = fs::read_to_string(workspace.host().log(name(REPLICAS[0]))).unwrap();
     assert!(log.contains("restore from a backup"), "{log}");
     assert!(
-        !workspace.attempt("send transfer --from 0/1 --to 1/1 --amount 100 --wait --timeout 3").0
+        !workspace.attempt("send transfer --from 0/1 --to 1/1 --amount 1.00 --wait --timeout 3").0
     );
 
     workspace.run("nodes stop ledger/0/3");
     copy(workspace, REPLICAS[3], "new", "");
     workspace.run("nodes start ledger/0/3");
     pay(workspace, 1000);
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 1011);
-    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 1011);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
     assert_eq!(workspace.run("evidence list")["evidence"], Value::Array(Vec::new()));
 }
 
@@ -92,8 +93,8 @@ fn a_restored_ledger_goes_on_at_once_in_a_new_era_when_its_governors_order_it() 
     }
     pay(workspace, 1000);
     // The payment of 10 was credited, and its debit is lost with the blocks.
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 1001);
-    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 1011);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1001));
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
 
     // The validators' headers of the old era do not hold up the next start.
     workspace.run("nodes stop ledger/0/0..3");
@@ -150,7 +151,7 @@ fn a_ledger_that_boots_an_hour_fast_keeps_the_right_time_and_its_receipts() {
 
     workspace.run("nodes start ledger/1/0..3");
     pay(workspace, 100);
-    workspace.wait_for("balance 1/1", "/balances/0", OPENING_BALANCE + 111);
+    workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 111));
     assert!(workspace.host().data(name("ledger/1/0")).join("store/history-1-1").exists());
     assert!(!health(workspace).contains("clock"));
 }

@@ -22,7 +22,7 @@ where
 {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
-    let pay = || workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    let pay = || workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     pay();
     let network = workspace.network_dir().network().clone();
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();

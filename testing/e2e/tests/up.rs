@@ -6,13 +6,13 @@ mod driver;
 use std::fs;
 use std::net::{Ipv4Addr, TcpListener};
 
-use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually, is_alive, signal};
+use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually, is_alive, signal};
 use rustix::process::Signal;
 use tidewater_deploy::{Shape, Topology};
 use tidewater_protocol::VerifyingKey;
 
 const SHAPE: Shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
-const PAY: &str = "send transfer --from 0/0 --to 1/0 --amount 1";
+const PAY: &str = "send transfer --from 0/0 --to 1/0 --amount 0.01";
 
 #[test]
 fn a_killed_network_leaves_no_process_and_resumes_with_the_message_that_was_stuck() {
@@ -34,7 +34,7 @@ fn a_killed_network_leaves_no_process_and_resumes_with_the_message_that_was_stuc
     workspace.assert_fails("up --validators 5", "--fresh");
     let mut again = workspace.up(SMALL);
     assert_eq!(again.ready["network"], up.ready["network"]);
-    workspace.wait_for("balance 1/0", "/balances/0", OPENING_BALANCE + 2);
+    workspace.wait_for("balance 1/0", "/balances/EUR", eur(OPENING_BALANCE + 2));
 
     signal(again.process.id().into(), Signal::INT);
     assert!(again.process.wait().unwrap().success());
@@ -120,8 +120,8 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     for ledger in [0, 1] {
         workspace.wait_for(
             &format!("balance {ledger}/0 --dir net"),
-            "/balances/0",
-            OPENING_BALANCE,
+            "/balances/EUR",
+            eur(OPENING_BALANCE),
         );
     }
     assert_eq!(
@@ -130,7 +130,7 @@ fn two_hosts_make_one_network_though_one_operator_keeps_its_keys_to_itself() {
     );
 
     let pay_back =
-        format!("send transfer --from 1/0 --to 0/0 --amount 1 --wait --dir net {LONG_TIMEOUT}");
+        format!("send transfer --from 1/0 --to 0/0 --amount 0.01 --wait --dir net {LONG_TIMEOUT}");
     assert!(!workspace.attempt(&pay_back).0, "the faucet owns nothing on their ledger");
     assert_eq!(workspace.run(&format!("{pay_back} --key owner.key"))["stage"], "applied");
 }

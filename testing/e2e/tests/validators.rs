@@ -52,7 +52,7 @@ fn oversized_headers_stop_no_other_lane_though_the_validators_have_no_history_to
 }
 
 fn pay(workspace: &Workspace) {
-    workspace.send("transfer --from 0/1 --to 1/1 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/1 --amount 0.01");
 }
 
 fn metrics(address: SocketAddr) -> String {
@@ -118,12 +118,12 @@ fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
         });
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
-                workspace.attempt("send transfer --from 0/2 --to 1/2 --amount 1");
+                workspace.attempt("send transfer --from 0/2 --to 1/2 --amount 0.01");
             }
         });
         sleep(Duration::from_secs(3));
         let attempts = [(); 3].map(|()| {
-            let (_, sent) = workspace.attempt("send transfer --from 0/1 --to 1/1 --amount 1");
+            let (_, sent) = workspace.attempt("send transfer --from 0/1 --to 1/1 --amount 0.01");
             workspace
                 .attempt(&format!("proof {} --aggregate", sent["message"].as_str().unwrap_or("?")))
         });

@@ -10,6 +10,7 @@ use tidewater_ledger_state::{Action, TransactionResult, assemble};
 
 use crate::address::Address;
 use crate::connection::with_client;
+use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::sender::Sender;
 
@@ -34,8 +35,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         let TransactionResult::Deployed(account) = sent.accepted.verdict else {
             bail!("the ledger deployed no contract");
         };
-        let contract = Address { ledger: args.sender.from.ledger, account };
-        let caller = u16::from(contract.ledger.0 == 0);
+        let contract = Address { ledger: args.sender.account(dir)?.ledger, account };
+        let caller = names::ledger(u16::from(contract.ledger.0 == 0));
         let call = args
             .dir_arg
             .suggest(&format!("send call --from {caller}/0 --to {contract} --hex INPUT --wait"));

@@ -15,6 +15,7 @@ use tidewater_protocol::{Decode, Offence, OfflineEvidence};
 
 use crate::connection::{with_client, with_observer};
 use crate::governance::GovernanceClient;
+use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::table::{Table, comma_separated};
 
@@ -88,12 +89,12 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
         };
         let EvidenceSummary { id, source, epoch, height, offence, held_by, .. } = summary;
         let cells =
-            [format!("{id:.16}"), source.to_string(), epoch.to_string(), height.to_string()];
+            [format!("{id:.16}"), names::ledger(*source), epoch.to_string(), height.to_string()];
         table.row(cells.into_iter().chain([
             offence.to_string(),
             offender_names(summary),
             effect.into(),
-            comma_separated(held_by),
+            comma_separated(held_by.iter().copied().map(names::ledger)),
         ]));
         let mut row = serde_json::to_value(summary)?;
         row["effect"] = json!(effect);
@@ -110,7 +111,10 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
         }
     };
     if !record.silent.is_empty() {
-        text += &format!("\nNo complete answer from ledger {}.", comma_separated(&record.silent));
+        text += &format!(
+            "\nNo complete answer from ledger {}.",
+            comma_separated(record.silent.iter().copied().map(names::ledger))
+        );
     }
     let unchecked = Vec::from_iter(record.unchecked.keys());
     if !unchecked.is_empty() {
@@ -177,6 +181,7 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
 
 fn describe(summary: &EvidenceSummary) -> String {
     let EvidenceSummary { id, source, epoch, height, kind, clash, .. } = summary;
+    let source = names::ledger(*source);
     let mut text = format!(
         "Evidence {id:.16} is valid: {kind} contradict each other.\n\
          They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"

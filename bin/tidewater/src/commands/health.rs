@@ -10,6 +10,7 @@ use tidewater_cli::Output;
 use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
 
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
+use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::table::comma_separated;
 
@@ -71,35 +72,37 @@ fn recoveries(health: &Health) -> impl Iterator<Item = String> {
     health.pending_recoveries.iter().map(|it| {
         format!(
             "Ledger {}'s governors have ordered era {} with committee {:.16}, which begins in {} s.",
-            it.ledger, it.era, it.committee, it.due_ms.saturating_sub(health.time_ms) / 1000
+            names::ledger(it.ledger), it.era, it.committee, it.due_ms.saturating_sub(health.time_ms) / 1000
         )
     })
 }
 
-fn replica_margin(LedgerHealth { ledger, not_ready, margin, .. }: &LedgerHealth) -> Option<String> {
+fn replica_margin(
+    LedgerHealth { ledger, name, not_ready, margin, .. }: &LedgerHealth,
+) -> Option<String> {
     let margin_text = match margin {
         1.. => format!("can lose {margin} more"),
         0 => "has no spare replica".to_owned(),
         _ => "has too few replicas".to_owned(),
     };
     let names = not_ready.iter().map(|replica| format!("ledger/{ledger}/{replica}"));
-    line(&format!("Ledger {ledger} {margin_text}. Not ready"), comma_separated(names))
+    line(&format!("Ledger {name} {margin_text}. Not ready"), comma_separated(names))
 }
 
 fn problems(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
-    let down = ledgers.iter().filter(|it| !it.live).map(|it| it.ledger);
+    let down = ledgers.iter().filter(|it| !it.live).map(|it| &it.name);
     let paused = lanes.iter().filter_map(|it| {
-        Some(format!("{}/{} ({})", it.source, it.destination, it.paused.as_ref()?.reason))
+        Some(format!("{} ({})", names::lane(it.source, it.destination), it.paused.as_ref()?.reason))
     });
     let unadopted = lanes.iter().filter(|it| it.unadopted_era.is_some());
-    let unadopted = unadopted.map(|it| format!("{}/{}", it.source, it.destination));
+    let unadopted = unadopted.map(|it| names::lane(it.source, it.destination));
     let late = lanes.iter().filter(|it| it.paused.is_none()).filter_map(|it| {
         let waited = match it.oldest_ms {
             Some(waited) if waited > LATE_MS => format!("{} s", waited / 1000),
             None if it.backlog > Some(0) => "age unknown".to_owned(),
             _ => return None,
         };
-        Some(format!("{}/{} ({waited})", it.source, it.destination))
+        Some(format!("{} ({waited})", names::lane(it.source, it.destination)))
     });
     let lines = [
         line("Ledgers that are unreachable or produce no blocks", comma_separated(down)),
@@ -122,6 +125,7 @@ fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
             .filter(|it| it.ledger == *ledger && it.overloaded && is_ready(&it.name));
         let ReplicaCondition { name, leader, failed_views, skipped_leaders, .. } =
             reports.nth(usize::try_from(*margin).unwrap_or(0))?;
+        let ledger = names::ledger(*ledger);
         Some(format!(
             "Ledger {ledger} cannot keep up: its load exceeds the capacity of its links, disks or processors. \
              {name} reports that replica {leader} is the leader, that {failed_views} views have timed out, \
@@ -136,7 +140,7 @@ fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
     for lane in lanes.iter().filter(|it| it.frozen) {
         let cause = lane.freeze.as_ref().map_or("evidence", |freeze| &freeze.cause);
-        by_cause.entry(cause).or_default().push(format!("{}/{}", lane.source, lane.destination));
+        by_cause.entry(cause).or_default().push(names::lane(lane.source, lane.destination));
     }
     let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", comma_separated(lanes));
     by_cause.into_iter().map(line).collect()
@@ -151,6 +155,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let own = conditions.iter().filter(|it| it.ledger == *ledger);
         let (lost, held) = own.filter_map(|it| Some((it.lost_height?, it.height))).max()?;
+        let ledger = names::ledger(*ledger);
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
              height {lost} final, and its replicas end at {held}. Start a replica that has the newer \

@@ -15,7 +15,7 @@ use tidewater_protocol::{SigningKey, VerifyingKey};
 
 use crate::address::Address;
 use crate::connection::with_client;
-use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::network_dir::NetworkDirArg;
 use crate::sender::{Sender, faucet_key};
 
 #[derive(clap::Args)]
@@ -49,8 +49,8 @@ enum Subcommand {
     },
     /// Write a genesis account's key to a file, from the network's faucet
     Export {
-        /// The account, as LEDGER/NUMBER
-        account: Address,
+        /// The account, as LEDGER/ADDRESS
+        account: String,
         /// The file to create
         file: PathBuf,
     },
@@ -71,7 +71,7 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         Subcommand::Open { owner, sender } => open(owner, &sender, &dir_arg, out),
         Subcommand::Export { account, file } => {
             let dir = dir_arg.open()?;
-            check_ledger(dir.network(), account.ledger)?;
+            let account = Address::parse(&account, dir.network())?;
             save(&faucet_key(&dir, account)?, &file, out)
         }
         Subcommand::Host { folder, nodes } => host(&folder, nodes, out),
@@ -100,7 +100,7 @@ fn open(key: VerifyingKey, sender: &Sender, dir_arg: &NetworkDirArg, out: Output
         let TransactionResult::Opened(account) = sent.accepted.verdict else {
             bail!("the ledger opened no account");
         };
-        let account = Address { ledger: sender.from.ledger, account };
+        let account = Address { ledger: sender.account(dir)?.ledger, account };
         let text =
             format!("Account {account} is open. Send from it with --from {account} --key FILE.");
         out.result(

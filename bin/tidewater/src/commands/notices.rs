@@ -11,12 +11,13 @@ use tidewater_ledger_client::Notice;
 use crate::address::Address;
 use crate::connection::with_client;
 use crate::message_text::{quoted, text};
-use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::names;
+use crate::network_dir::NetworkDirArg;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The recipient, as LEDGER/NUMBER
-    account: Address,
+    /// The recipient, as LEDGER/ADDRESS
+    account: String,
 
     /// Keep printing new notices as they arrive. With --json, print one object on each line
     #[arg(long, short)]
@@ -27,9 +28,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
-    let Address { ledger, account } = args.account;
     with_client(&args.dir_arg, async |dir, client| {
-        check_ledger(dir.network(), ledger)?;
+        let recipient @ Address { ledger, account } = Address::parse(&args.account, dir.network())?;
         client.account(ledger, account).await?;
         if args.follow {
             let mut notices = client.follow_notices(ledger, account, None)?;
@@ -47,9 +47,9 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         }
         let (values, mut lines): (Vec<_>, Vec<_>) = notices.iter().map(show).unzip();
         if lines.is_empty() {
-            lines.push(format!("{} has no notices within the ledger's retention.", args.account));
+            lines.push(format!("{recipient} has no notices within the ledger's retention."));
         }
-        out.result(&json!({ "account": args.account, "notices": values }), lines.join("\n"))?;
+        out.result(&json!({ "account": recipient, "notices": values }), lines.join("\n"))?;
         Ok(ExitCode::SUCCESS)
     })
 }
@@ -58,5 +58,7 @@ fn show(notice: &Notice) -> (Value, String) {
     let Notice { id, height, text: data, .. } = notice;
     let from = format!("{}/{}", id.lane.source, notice.from);
     let value = json!({ "message": id, "height": height, "from": from, "text": text(data), "data": hex::encode(data) });
-    (value, format!("{id} from {from}, at height {height}: {}", quoted(data)))
+    let (source, id) = (names::ledger(id.lane.source), names::message(*id));
+    let from = notice.from;
+    (value, format!("{id} from {source}/{from}, at height {height}: {}", quoted(data)))
 }

@@ -10,20 +10,22 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
+use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
-use tidewater_ledger_client::{Error, TransactionId};
+use tidewater_ledger_client::{Client, Error, TransactionId};
 use tidewater_protocol::{Encode, MessageId};
 
 use super::verify::transaction_outcome;
 use crate::connection::with_client;
-use crate::network_dir::{NetworkDirArg, check_message};
+use crate::names;
+use crate::network_dir::NetworkDirArg;
 use crate::query_target::QueryTarget;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
-    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = QueryTarget::parse)]
-    target: QueryTarget,
+    #[arg(value_name = "MESSAGE|TRANSACTION")]
+    target: String,
 
     /// The file to write [default: SOURCE-DESTINATION-SEQUENCE.proof, or the start of the id]
     #[arg(long, short, value_name = "FILE")]
@@ -38,55 +40,63 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    match args.target {
-        QueryTarget::Message(message) => for_message(message, args, out),
-        QueryTarget::Transaction(id) => for_transaction(id, args, out),
-    }
+    with_client(&args.dir_arg, async |dir, client| {
+        match QueryTarget::parse(&args.target, dir.network().register())? {
+            QueryTarget::Message(message) => for_message(message, &args, dir, client, out).await,
+            QueryTarget::Transaction(id) => for_transaction(id, &args, dir, client, out).await,
+        }
+    })
 }
 
-fn for_transaction(id: TransactionId, args: Args, out: Output) -> Result<ExitCode> {
+async fn for_transaction(
+    id: TransactionId,
+    args: &Args,
+    dir: &NetworkDir,
+    client: &Client,
+    out: Output,
+) -> Result<ExitCode> {
     ensure!(!args.aggregate, "the committee signs for messages, not for transactions");
-    let path = args.out.unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
-    with_client(&args.dir_arg, async |dir, client| {
-        let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
+    let path =
+        args.out.clone().unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
+    let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
             Error::Ledger(LedgerError::NotYet) => anyhow!(
-                "transaction {id:.16} is not final yet. Send it again: after its deadline, that yields a receipt of its failure"
+                "transaction {} is not final yet. Send it again: after its deadline, that yields a receipt of its failure", names::transaction(id)
             ),
             error => error.into(),
         })?;
-        let (_, outcome, _) =
-            transaction_outcome(&receipt).context("the receipt is for something else")?;
-        let proof = dir.network().with_admission(&receipt, id.ledger);
-        let (proof, result) = (proof.to_bytes(), json!({ "transaction": id.to_string() }));
-        write(&path, &proof, outcome, result, &args.dir_arg, out)
-    })
+    let (_, outcome, _) =
+        transaction_outcome(&receipt).context("the receipt is for something else")?;
+    let proof = dir.network().with_admission(&receipt, id.ledger);
+    let (proof, result) = (proof.to_bytes(), json!({ "transaction": id.to_string() }));
+    write(&path, &proof, outcome, result, &args.dir_arg, out)
 }
 
-fn for_message(message: MessageId, args: Args, out: Output) -> Result<ExitCode> {
-    let path = args.out.unwrap_or_else(|| format!("{message}.proof").replace('/', "-").into());
-    with_client(&args.dir_arg, async |dir, client| {
-        check_message(dir.network(), message)?;
-        let proof = if args.aggregate {
-            Observer::new(dir.network(), dir.dialer()).prove_with_aggregate(message).await
-        } else {
-            client.prove(message).await
-        };
-        let proof = proof.map_err(|error| match error {
-            Error::Ledger(LedgerError::NotYet) => anyhow!("there is no message {message} yet"),
-            error => error.into(),
-        })?;
-        let outcome = proof.verify(dir.network().genesis())?.outcome;
-        let newest = message.lane.source.max(message.lane.destination);
-        let proof = dir.network().with_admission(proof, newest).to_bytes();
-        write(
-            &path,
-            &proof,
-            &outcome.to_string(),
-            json!({ "message": message }),
-            &args.dir_arg,
-            out,
-        )
-    })
+async fn for_message(
+    message: MessageId,
+    args: &Args,
+    dir: &NetworkDir,
+    client: &Client,
+    out: Output,
+) -> Result<ExitCode> {
+    let path = args
+        .out
+        .clone()
+        .unwrap_or_else(|| format!("{}.proof", args.target).replace('/', "-").into());
+    let proof = if args.aggregate {
+        Observer::new(dir.network(), dir.dialer()).prove_with_aggregate(message).await
+    } else {
+        client.prove(message).await
+    };
+    let proof = proof.map_err(|error| match error {
+        Error::Ledger(LedgerError::NotYet) => {
+            anyhow!("there is no message {} yet", names::message(message))
+        }
+        error => error.into(),
+    })?;
+    let outcome = proof.verify(dir.network().genesis())?.outcome;
+    let newest = message.lane.source.max(message.lane.destination);
+    let proof = dir.network().with_admission(proof, newest).to_bytes();
+    write(&path, &proof, &outcome.to_string(), json!({ "message": message }), &args.dir_arg, out)
 }
 
 /// Writes the proof to `path`, and prints `result` with the outcome, file name and size added.

@@ -11,14 +11,15 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_deploy::NetworkDir;
 use tidewater_gateway::{MessageReceipt, Stage};
-use tidewater_ledger_state::{Action, AssetId, MAX_DATA, Payload, SendRequest};
-use tidewater_protocol::Bytes;
+use tidewater_ledger_state::{Action, MAX_DATA, Payload, SendRequest};
+use tidewater_protocol::{Bytes, LedgerId, LedgerKind};
 
-use crate::address::Address;
 use crate::connection::{seconds, with_client};
 use crate::message_outcome::MessageOutcome;
-use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::names;
+use crate::network_dir::NetworkDirArg;
 use crate::sender::Sender;
 
 #[derive(clap::Args)]
@@ -32,15 +33,15 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Kind {
-    /// Transfer an asset: it is burned on the source and minted on the destination
+    /// Transfer an asset. Its home ledger locks and releases it, and the others burn and mint it
     Transfer {
-        /// The amount, in the asset's smallest unit
-        #[arg(long, display_order = 2)]
-        amount: u128,
-        /// The asset's number
-        #[arg(long, default_value = "0", display_order = 3)]
-        asset: AssetId,
-        /// A reference to send with the transfer
+        /// The amount, like 12.50, with no more decimals than the asset has
+        #[arg(long, allow_negative_numbers = true, display_order = 2)]
+        amount: String,
+        /// The asset's name or number [default: the network's first asset]
+        #[arg(long, default_value = "0", hide_default_value = true, display_order = 3)]
+        asset: String,
+        /// A payment reference for the recipient, such as an invoice number
         #[arg(long, default_value = "", hide_default_value = true, display_order = 4)]
         reference: String,
         #[command(flatten)]
@@ -75,9 +76,9 @@ struct SendArgs {
     #[command(flatten)]
     sender: Sender,
 
-    /// The recipient, on another ledger, as LEDGER/NUMBER
+    /// The recipient, on another ledger, as LEDGER/ADDRESS
     #[arg(long, value_name = "ACCOUNT", display_order = 1)]
-    to: Address,
+    to: String,
 
     /// Wait for the receipt from the destination
     #[arg(long, display_order = 10)]
@@ -125,32 +126,49 @@ fn check_size(data: Vec<u8>) -> Result<Bytes> {
     Ok(data.into())
 }
 
-pub fn run(args: Args, out: Output) -> Result<ExitCode> {
-    let (payload, SendArgs { sender, to, wait, expires_in }) = match args.kind {
-        Kind::Transfer { amount, asset, reference, send } => {
-            (Payload::Transfer { asset, amount, reference: check_size(reference.into())? }, send)
-        }
-        Kind::Notice { data, send } => (Payload::Notice { text: data.bytes()? }, send),
-        Kind::Call { data, fuel, send } => (Payload::Call { fuel, input: data.bytes()? }, send),
+/// Sends from a local network's faucet if the command names no account.
+fn default_sender(dir: &NetworkDir, destination: LedgerId) -> Option<String> {
+    dir.faucet().ok()?;
+    let network = dir.network();
+    let is_funded = |id| {
+        network.ledger(id).is_some_and(|it| it.kind == LedgerKind::Reference && it.accounts > 0)
     };
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
-    let expires_ms =
-        expires_in.map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
-    let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
-    let order = SendRequest { destination: to.ledger, to: to.account.into(), expires_ms, payload };
-    let source = sender.from.ledger;
-    ensure!(
-        to.ledger != source,
-        "messages go between ledgers: choose a recipient outside ledger {source}"
-    );
+    network.ledgers().find(|id| *id != destination && is_funded(*id)).map(|id| format!("{id}/0"))
+}
 
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     with_client(&args.dir_arg, async |dir, client| {
-        check_ledger(dir.network(), to.ledger)?;
+        let register = dir.network().register();
+        let (payload, SendArgs { mut sender, to, wait, expires_in }) = match args.kind {
+            Kind::Transfer { amount, asset, reference, send } => {
+                let (asset, amount) = register.parse_payment(&asset, &amount)?;
+                (
+                    Payload::Transfer { asset, amount, reference: check_size(reference.into())? },
+                    send,
+                )
+            }
+            Kind::Notice { data, send } => (Payload::Notice { text: data.bytes()? }, send),
+            Kind::Call { data, fuel, send } => (Payload::Call { fuel, input: data.bytes()? }, send),
+        };
+        let now = SystemTime::UNIX_EPOCH.elapsed()?;
+        let expires_ms = expires_in
+            .map(|span| now.saturating_add(span).as_millis().try_into().unwrap_or(u64::MAX));
+        let granted = if let Payload::Call { fuel, .. } = payload { fuel } else { 0 };
+        let (destination, to) = register.parse_account(&to)?;
+        let order = SendRequest { destination, to, expires_ms, payload };
+        sender.from = sender.from.or_else(|| default_sender(dir, destination));
+        let from = sender.account(dir)?;
+        let source = names::ledger(from.ledger);
+        ensure!(
+            destination != from.ledger,
+            "messages go between ledgers: choose a recipient outside ledger {source}"
+        );
+
         let began = Instant::now();
         let sent = sender.send(dir, client, Action::Send(vec![order])).await?;
         let (height, message) = (sent.accepted.height, sent.accepted.messages.first());
         let bytes = message.context("the ledger sent no message")?;
-        let message = bytes.id;
+        let (id, message) = (bytes.id, names::message(bytes.id));
         let next = |command| args.dir_arg.suggest(&format!("{command} {message}"));
         let mut text =
             format!("Message {message} is final on ledger {source}, at height {height}.\n");
@@ -166,7 +184,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
             let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
             let outcome = outcome.insert(MessageOutcome::of(
-                message,
+                id,
                 &receipt.context("the receipt is for something else")?,
             ));
             let took = began.elapsed().as_millis();
@@ -180,7 +198,8 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         }
         let stage = outcome.as_ref().map_or(Stage::Final, MessageOutcome::stage);
         let result = json!({
-            "message": message,
+            "message": id,
+            "from": from,
             "stage": stage,
             "transaction": sent.id.to_string(),
             "nonce": sent.nonce,

@@ -7,40 +7,44 @@ use anyhow::{Result, anyhow};
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_gateway::{Clock, Span, Stage, Status, Step, TransactionStatus, Waiting};
-use tidewater_ledger_client::Error;
+use tidewater_ledger_client::{Error, TransactionId};
 
 use crate::connection::with_observer;
 use crate::message_outcome::MessageOutcome;
 use crate::message_text::describe_message;
-use crate::network_dir::{NetworkDirArg, check_message};
+use crate::names;
+use crate::network_dir::NetworkDirArg;
 use crate::query_target::QueryTarget;
 use crate::table::{Table, comma_separated};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A message, as SOURCE/DESTINATION/SEQUENCE, or a transaction, as LEDGER/HASH
-    #[arg(value_name = "MESSAGE|TRANSACTION", value_parser = QueryTarget::parse)]
-    target: QueryTarget,
+    #[arg(value_name = "MESSAGE|TRANSACTION")]
+    target: String,
 
     #[command(flatten)]
     dir_arg: NetworkDirArg,
 }
 
 pub fn run(Args { target, dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    with_observer(&dir_arg, async |network, observer| match target {
-        QueryTarget::Message(message) => {
-            check_message(network, message)?;
-            let status = observer.status(message).await.map_err(explain_not_yet(format!(
-                "there is no message {message} yet: `tidewater lanes` shows how many each lane has"
-            )))?;
-            out.result(&status, for_message(&status))
-        }
-        QueryTarget::Transaction(id) => {
-            let status = observer.transaction_status(id).await;
-            let status = status.map_err(explain_not_yet(format!(
-                "transaction {id:.16} is not final yet, and no replica reports it as pending"
-            )))?;
-            out.result(&status, for_transaction(&status))
+    with_observer(&dir_arg, async |network, observer| {
+        match QueryTarget::parse(&target, network.register())? {
+            QueryTarget::Message(message) => {
+                let status = observer.status(message).await.map_err(explain_not_yet(format!(
+                    "there is no message {} yet: `tidewater lanes` shows how many each lane has",
+                    names::message(message)
+                )))?;
+                out.result(&status, for_message(&status))
+            }
+            QueryTarget::Transaction(id) => {
+                let status = observer.transaction_status(id).await;
+                let status = status.map_err(explain_not_yet(format!(
+                    "transaction {} is not final yet, and no replica reports it as pending",
+                    names::transaction(id)
+                )))?;
+                out.result(&status, for_transaction(id, &status))
+            }
         }
     })?;
     Ok(ExitCode::SUCCESS)
@@ -54,11 +58,11 @@ fn explain_not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
 }
 
 fn for_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
-    let mut lines = vec![headline(&format!("message {message}"), *stage)];
+    let mut lines = vec![headline(&format!("message {}", names::message(*message)), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
             "Ledger {} applied another message under its sequence number, so it has had no effect.",
-            message.lane.destination
+            names::ledger(message.lane.destination)
         )),
         Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),
         _ => None,
@@ -70,22 +74,25 @@ fn for_message(Status { message, stage, timeline, waiting, body, receipt, .. }: 
     with_timeline(lines, *stage, waiting.as_ref(), timeline)
 }
 
-fn for_transaction(status: &TransactionStatus) -> String {
-    let TransactionStatus { transaction, stage, timeline, waiting, receipt } = status;
-    let mut lines = vec![headline(&format!("transaction {transaction:.18}"), *stage)];
+fn for_transaction(id: TransactionId, status: &TransactionStatus) -> String {
+    let TransactionStatus { stage, timeline, waiting, receipt, .. } = status;
+    let mut lines = vec![headline(
+        &format!("transaction {}/{:.16}", names::ledger(id.ledger), id.hash),
+        *stage,
+    )];
     if let Some(receipt) = receipt {
-        let ledger = receipt.ledger;
-        let names = |&Span { destination, start, end }| match end.saturating_sub(start) {
-            1 => format!("{ledger}/{destination}/{start}"),
-            _ => format!(
-                "{ledger}/{destination}/{start} to {ledger}/{destination}/{}",
-                end.saturating_sub(1)
-            ),
+        let ledger = names::ledger(receipt.ledger);
+        let range = |&Span { destination, start, end }| {
+            let lane = names::lane(receipt.ledger, destination);
+            match end.saturating_sub(start) {
+                1 => format!("{lane}/{start}"),
+                _ => format!("{lane}/{start} to {lane}/{}", end.saturating_sub(1)),
+            }
         };
         lines.push(match (&receipt.reason, receipt.created) {
             (Some(reason), _) => format!("It failed on the source: {reason}."),
             (_, Some(number)) => format!("It created account {ledger}/{number}."),
-            _ => format!("It sent {}.", comma_separated(receipt.spans.iter().map(names))),
+            _ => format!("It sent {}.", comma_separated(receipt.spans.iter().map(range))),
         });
     }
     with_timeline(lines, *stage, waiting.as_ref(), timeline)
@@ -118,7 +125,7 @@ fn with_timeline(
         };
         steps.row([
             stage_name(*stage),
-            ledger.to_string(),
+            names::ledger(*ledger),
             height,
             time_of_day(*time_ms),
             clock.into(),

@@ -15,7 +15,7 @@ use crate::sender::Sender;
 #[derive(clap::Args)]
 pub struct Args {
     /// The contract, as LEDGER/NUMBER. Only the account that deployed it may remove it
-    contract: Address,
+    contract: String,
 
     #[command(flatten)]
     sender: Sender,
@@ -25,8 +25,12 @@ pub struct Args {
 }
 
 pub fn run(Args { contract, sender, dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    ensure!(contract.ledger == sender.from.ledger, "{contract} is not on the ledger of --from");
     with_client(&dir_arg, async |dir, client| {
+        let contract = Address::parse(&contract, dir.network())?;
+        ensure!(
+            contract.ledger == sender.account(dir)?.ledger,
+            "{contract} is not on the ledger of --from"
+        );
         let sent = sender.send(dir, client, Action::Remove { contract: contract.account }).await?;
         let result = json!({ "contract": contract, "transaction": sent.id.to_string(), "nonce": sent.nonce, "height": sent.accepted.height });
         out.result(&result, format!("Contract {contract} and its storage are removed."))?;

@@ -17,10 +17,12 @@ use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
     TransactionResult, VerifiedOutcome,
 };
-use tidewater_protocol::{Bytes, Decode, Era, Genesis, WithAdmission};
+use tidewater_protocol::{Bytes, Committee, Decode, Era, Genesis, WithAdmission};
 
 use crate::message_text::describe_message;
+use crate::names;
 use crate::network_dir::NetworkDirArg;
+use crate::query_target::parse_transaction;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +35,7 @@ pub struct Args {
 
     /// The transaction that the file must be about, as LEDGER/HASH
     #[arg(long, value_name = "ID", required_if_eq_any = [("accept", "accepted"), ("accept", "failed")])]
-    transaction: Option<TransactionId>,
+    transaction: Option<String>,
 
     /// The network file to trust [default: network.toml in --dir]
     #[arg(long, value_name = "FILE")]
@@ -92,11 +94,22 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let VerifiedOutcome { message, outcome, attester } =
         proof.verify(&genesis).with_context(invalid)?;
 
+    // The proof's own committee names the ledgers and assets that were added since genesis,
+    // unless one ledger's governors installed it.
+    let committee = certifying_committee(&proof, network.genesis());
+    let register = match &attester {
+        Attester::Committee(it) if it.checkpoint().era == Era(0) => {
+            network.genesis().at(committee).register
+        }
+        _ => network.register().clone(),
+    };
+    names::set_register(&register);
+
     let (checkpoint, signers, attestation) = match &attester {
         Attester::Committee(certified) => {
             let (checkpoint, signers) =
                 (certified.checkpoint().clone(), certified.certificate().signers.count());
-            let (size, epoch) = (committee_size(&proof, network.genesis()), checkpoint.epoch);
+            let (size, epoch) = (committee.len(), checkpoint.epoch);
             let words = format!("Certified by {signers} of {size} validators (epoch {epoch})");
             (checkpoint, Some(signers), words)
         }
@@ -104,21 +117,22 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             (finality.header().checkpoint(), None, "Signed by a quorum of its replicas".into())
         }
     };
-    let (contents, reason) = (Contents::of(message.id, &message.body), outcome.reason());
+    let (contents, reason) = (Contents::of(message.id, &message.body, &register), outcome.reason());
     let rests_on_governors = signers.is_some() && checkpoint.era > Era(0);
     let mut text = format!(
         "Message {}: {outcome}{}.\nIt is {}\nSent by ledger {} at or before height {}. {attestation}, on network {:.16}.",
-        message.id,
+        names::message(message.id),
         reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
         describe_message(message.id, contents.body.as_ref()),
-        checkpoint.source,
+        names::ledger(checkpoint.source),
         checkpoint.height,
         checkpoint.network,
     );
     if rests_on_governors {
         text += &format!(
             "\nThis proof trusts ledger {}'s governors, who installed that committee in a governance recovery (era {}).",
-            checkpoint.source, checkpoint.era
+            names::ledger(checkpoint.source),
+            checkpoint.era
         );
     }
     let result = json!({
@@ -137,15 +151,15 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     Ok(if is_accepted { ExitCode::SUCCESS } else { ExitCode::from(OTHER_OUTCOME) })
 }
 
-/// The size of the committee that a verified proof's chain of handovers leads to.
-fn committee_size(proof: &OutcomeProof, genesis: &Genesis) -> usize {
+/// The committee that a verified proof's chain of handovers leads to.
+fn certifying_committee<'a>(proof: &'a OutcomeProof, genesis: &'a Genesis) -> &'a Committee {
     let successor = match proof {
         OutcomeProof::Certified(certified) | OutcomeProof::Settled { certified, .. } => {
             certified.chain.committees().last()
         }
         OutcomeProof::Sent { .. } => None,
     };
-    successor.unwrap_or(&genesis.committee).len()
+    successor.unwrap_or(&genesis.committee)
 }
 
 /// The transaction's id, "accepted" or "failed", and the reason for a failure. `None` if
@@ -166,19 +180,23 @@ pub fn transaction_outcome(
 fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<ExitCode> {
     let (id, outcome, reason) =
         transaction_outcome(verified).context("this receipt is not a transaction's")?;
-    let (asked, header) = (args.transaction.unwrap_or(id), &verified.signed_header.header);
-    ensure!(id == asked, "this receipt is about {id}, and proves nothing about {asked}");
+    let (register, header) = (names::register(), &verified.signed_header.header);
+    let (name, reason) = (names::transaction(id), reason.map(|it| it.explain(&register)));
+    if let Some(asked) = &args.transaction {
+        let is_same = parse_transaction(asked, &register)? == id;
+        ensure!(is_same, "this receipt is about {name}, and proves nothing about {asked}");
+    }
     let text = format!(
-        "Transaction {id}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
-        reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
-        header.ledger,
+        "Transaction {name}: {outcome}{}.\nFinal on ledger {} at height {}. Signed by a quorum of its replicas, on network {:.16}.",
+        reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default(),
+        names::ledger(header.ledger),
         header.height,
         header.network,
     );
     let result = json!({
         "transaction": id.to_string(),
         "outcome": outcome,
-        "reason": reason.map(ToString::to_string),
+        "reason": reason,
         "network": header.network,
         "ledger": header.ledger,
         "height": header.height,

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_ledger_state::{Body, Content};
-use tidewater_protocol::{Lane, MessageId, display_address};
+use tidewater_protocol::{Decimal, Lane, MessageId, Register, display_address};
 use utoipa::ToSchema;
 
 /// The kind of a message.
@@ -23,16 +23,21 @@ pub enum Kind {
 pub struct MessageBody {
     /// The kind of message.
     pub kind: Kind,
-    /// The sender, on the lane's source.
+    /// The sender's address on the lane's source. One that is not printable ASCII is shown as `0x`
+    /// and hex.
     pub from: String,
-    /// The recipient, on the lane's destination.
+    /// The recipient's address on the lane's destination.
     pub to: String,
     /// The last block time at which the message may take effect.
     pub expires_ms: Option<u64>,
-    /// For a transfer or a refund.
-    pub asset: Option<u32>,
-    /// For a transfer or a refund.
-    pub amount: Option<u128>,
+    /// For a transfer or a refund, the asset's name. An unknown asset is shown as its number.
+    pub asset: Option<String>,
+    /// For a transfer or a refund, the amount as a decimal string, such as `12.50`.
+    #[schema(value_type = Option<String>)]
+    pub amount: Option<Decimal>,
+    /// The amount and the asset as people read them.
+    #[serde(skip)]
+    pub money: Option<String>,
     /// The message that a refund returns, or that a reply answers.
     #[schema(value_type = Option<String>)]
     pub of: Option<MessageId>,
@@ -54,14 +59,14 @@ pub struct Contents {
 
 impl Contents {
     /// Reads a message's bytes.
-    pub fn of(message: MessageId, bytes: &[u8]) -> Self {
-        Self { message, body: MessageBody::parse(message.lane, bytes) }
+    pub fn of(message: MessageId, bytes: &[u8], register: &Register) -> Self {
+        Self { message, body: MessageBody::parse(message.lane, bytes, register) }
     }
 }
 
 impl MessageBody {
     /// Parses a body. Returns `None` if the bytes are not a valid body.
-    pub(crate) fn parse(lane: Lane, bytes: &[u8]) -> Option<Self> {
+    pub(crate) fn parse(lane: Lane, bytes: &[u8], register: &Register) -> Option<Self> {
         let Body { from, to, expires_ms, content } = Body::parse(bytes)?;
         let (kind, value, of) = match content {
             Content::Transfer { asset, amount, .. } => {
@@ -80,8 +85,9 @@ impl MessageBody {
             from: display_address(from).to_string(),
             to: display_address(to).to_string(),
             expires_ms,
-            asset: value.map(|(asset, _)| asset.0),
-            amount: value.map(|(_, amount)| amount),
+            asset: value.map(|(asset, _)| register.asset_name(asset)),
+            amount: value.map(|(asset, amount)| register.decimal(asset, amount)),
+            money: value.map(|(asset, amount)| register.money(asset, amount)),
             of: of.map(|sequence| MessageId { lane: lane.reverse(), sequence }),
             data: content.data().to_vec(),
         })

@@ -6,7 +6,7 @@ use tidewater_ledger_client::TransactionId;
 use tidewater_ledger_state::{
     BoundReceipt, LedgerEvent, MessageFailure, Receipt, TransactionEvent, TransactionResult,
 };
-use tidewater_protocol::{Encode, Lane, MessageId, Sequence};
+use tidewater_protocol::{Encode, Lane, MessageId, Register, Sequence};
 use utoipa::ToSchema;
 
 /// The receipt for consecutive messages that one block applied. Every message that is not listed as
@@ -163,7 +163,7 @@ pub struct Span {
 
 impl TransactionReceipt {
     /// Converts a receipt. Returns `None` if it proves another kind of event.
-    pub fn of(receipt: &Receipt) -> Option<Self> {
+    pub fn of(receipt: &Receipt, register: &Register) -> Option<Self> {
         let LedgerEvent::Transaction(TransactionEvent { account, nonce, result: verdict, .. }) =
             &receipt.event
         else {
@@ -177,7 +177,7 @@ impl TransactionReceipt {
             TransactionResult::Opened(account) => (Outcome::Opened, &[][..], Some(account.0), None),
             TransactionResult::Removed(_) => (Outcome::Removed, &[][..], None, None),
             TransactionResult::Failed(why) => {
-                (Outcome::Failed, &[][..], None, Some(why.to_string()))
+                (Outcome::Failed, &[][..], None, Some(why.explain(register)))
             }
         };
         let spans = spans.iter().map(|span| Span {

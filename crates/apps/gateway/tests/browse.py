@@ -43,24 +43,31 @@ def send(page, **fields):
     page.get_by_role("button", name="Send").click()
 
 
-def a_hostile_memo_stays_text_and_its_proof_verifies(page):
-    send(page, memo=HOSTILE)
-    sees(page, "took effect on ledger 1", "applied")
+def a_hostile_reference_stays_text_and_its_proof_verifies(page):
+    send(page, reference=HOSTILE, amount="12.50")
+    sees(page, "12.50 EUR")
+    sees(page, "frankfurt/DE89370400440532013000")
+    sees(page, "took effect on ledger frankfurt", "applied")
     sees(page, HOSTILE[:-1] + r"\u{202e}")
     expect(page.locator("main img, main script")).to_have_count(0)
     with page.expect_download() as download:
         page.get_by_role("link", name="Download the proof").click()
     tidewater("verify", download.value.path())
-    page.get_by_role("link", name="0 → 1").click()
+    page.get_by_role("link", name="london → frankfurt").click()
     sees(page, "<img src=x", "lane")
 
 
 def one_box_finds_accounts_transactions_and_messages(page):
+    send(page, amount="12.505")
+    sees(page, "12.505 is finer than EUR allows")
     send(page, amount="18446744073709551615")
     sees(page, "the account holds only", "transaction")
     transaction = page.url.split("#/transaction/")[1]
     for query, text in [
-        ("1/7", "1,000,000,000,000"),
+        ("1/7", "10,000,000,000.00 EUR"),
+        ("frankfurt/DE89370400440532013000", "10,000,000,012.50 EUR"),
+        ("london/frankfurt/0", "12.50 EUR"),
+        ("london/paris/0", "there is no ledger paris"),
         (transaction, "failed"),
         ("0/1/0", "transfer"),
         ("0/1/99999", "there is no message"),
@@ -80,7 +87,7 @@ def a_stuck_message_says_why_and_moves_on_by_itself(page):
     sees(page, re.compile("Only 2 validators are voting.*See why"), "halted")
     page.locator(".banner a").click()
     tidewater("nodes", "start", "validator/0..1")
-    sees(page, "its value is back on ledger 0", "refunded")
+    sees(page, "its value is back on ledger london", "refunded")
 
 
 def a_transaction_that_no_block_holds_says_why(page):
@@ -88,22 +95,22 @@ def a_transaction_that_no_block_holds_says_why(page):
     send(page)
     sees(page, "cannot tell whether transaction")
     search(page, re.search("0/[0-9a-f]{64}", page.locator("main").inner_text())[0])
-    sees(page, "ledger 0 has made no block", "submitted")
+    sees(page, "ledger london has made no block", "submitted")
     tidewater("nodes", "start", "ledger/0/0..1")
     sees(page, "accepted")
 
 
 def a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out(page):
     keys = [f"--key={os.environ['TIDEWATER_DIR']}/faucet/governor-0-{index}.key" for index in (0, 1)]
-    tidewater("send", "transfer", "--from", "1/5", "--to", "0/5", "--amount", "1000000000", "--wait")
+    tidewater("send", "transfer", "--from", "1/5", "--to", "0/5", "--amount", "10000000.00", "--wait")
     tidewater("limits", "set", "1/0", "--cap", "0", *keys)
-    send(page, to="1/99999999", amount="777")
-    sees(page, "its value awaits a pay-out by the governors of ledger 0", "suspended")
+    send(page, to="1/99999999", amount="7.77")
+    sees(page, "its value awaits a pay-out by the governors of ledger london", "suspended")
     page.get_by_role("link", name="Limits").click()
-    sees(page, "777 to pay out", "limits")
-    tidewater("limits", "pay-out", "1/0", "--to", "1", "--amount", "777", *keys)
+    sees(page, "7.77 EUR to pay out", "limits")
+    tidewater("limits", "pay-out", "1/0", "--to", "1", "--amount", "7.77", *keys)
     expect(page.locator("main")).not_to_contain_text("to pay out")
-    tidewater("limits", "set", "1/0", "--cap", "1000000000000", *keys)
+    tidewater("limits", "set", "1/0", "--cap", "10000000000.00", *keys)
 
 
 def evidence_names_its_validator_and_verifies(page):
@@ -135,12 +142,12 @@ with sync_playwright() as playwright:
     page.set_default_timeout(180_000)
     complaints = []
     page.on("pageerror", complaints.append)
-    page.on("console", lambda it: "status of 404" in it.text or complaints.append(it.text))
+    page.on("console", lambda it: re.search("status of 4(04|22)", it.text) or complaints.append(it.text))
     page.on("request", lambda it: it.url.startswith(url) or complaints.append(it.url))
     page.goto(url)
     sees(page, "4 of 4 vote")
     claims = [
-        a_hostile_memo_stays_text_and_its_proof_verifies,
+        a_hostile_reference_stays_text_and_its_proof_verifies,
         one_box_finds_accounts_transactions_and_messages,
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,

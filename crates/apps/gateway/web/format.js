@@ -5,6 +5,9 @@ const short = new Intl.NumberFormat("en", { notation: "compact", maximumFraction
 
 export const count = (number) => (number == null ? "–" : whole.format(number));
 export const compact = (number) => (number == null ? "–" : short.format(number));
+// A decimal string from the API, with its digits grouped. It never becomes a double, which would round it.
+export const decimal = (text) => text.replace(/\d+/, (digits) => digits.replace(/\B(?=(\d{3})+$)/g, ","));
+export const money = (amount, asset) => (/^\d+$/.test(asset) ? `${amount} minor units of the unknown asset ${asset}` : `${decimal(amount)} ${asset}`);
 export const moment = (ms) => new Date(Number(ms)).toJSON()?.replace("T", " ").replace("Z", " UTC") ?? `${ms} ms`;
 
 export function duration(ms) {

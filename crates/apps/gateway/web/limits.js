@@ -2,7 +2,8 @@
 
 import { ask } from "./api.js";
 import { badge, banner, card, heading, html, link, quiet, table } from "./dom.js";
-import { count } from "./format.js";
+import { money } from "./format.js";
+import { laneName, ledgerName } from "./names.js";
 
 const share = ({ position, cap }) => (cap > 0 ? Math.max(0, Number(position)) / Number(cap) : 1);
 
@@ -11,34 +12,34 @@ const gauge = (asset) => [
   ` ${Math.floor(100 * share(asset))}%`,
 ];
 
-const figures = (asset, number) => [
-  number,
-  count(asset.position),
-  count(asset.cap),
+const figures = (asset) => [
+  asset.asset,
+  money(asset.position, asset.asset),
+  money(asset.cap, asset.asset),
   gauge(asset),
-  asset.suspense > 0 ? badge("warn", `${count(asset.suspense)} to pay out`) : quiet("empty"),
+  asset.suspense > 0 ? badge("warn", `${money(asset.suspense, asset.asset)} to pay out`) : quiet("empty"),
 ];
 
 const TITLES = ["Asset", "Position", "Cap", "Cap used", "Suspense account"];
 
 export const pauseBanner = ({ source, destination, paused }) =>
-  paused && banner("bad", html("b", {}, `Lane ${source} → ${destination} is paused: `), paused.reason);
+  paused && banner("bad", html("b", {}, `Lane ${laneName(source, destination)} is paused: `), paused.reason);
 
 export async function limits({ ledgers }) {
   const { lanes, silent } = await ask("limits");
   const rows = (lane) =>
-    lane.assets.map((asset, number) => [number ? "" : link(`lane/${lane.source}/${lane.destination}`, `ledger ${lane.source}`), ...figures(asset, number)]);
-  const ledger = (_, id) =>
+    lane.assets.map((asset, number) => [number ? "" : link(`lane/${lane.source}/${lane.destination}`, ledgerName(lane.source)), ...figures(asset)]);
+  const ledger = ({ name }, id) =>
     card(
-      `Ledger ${id}`,
+      `Ledger ${name}`,
       "a position is what it has credited from a source, less what it has sent there",
       table(["From", ...TITLES], lanes.filter((it) => it.destination === id).flatMap(rows), silent.includes(id) ? "It does not answer." : "It has no lanes."),
     );
-  return [heading("", "Limits"), lanes.map(pauseBanner), Array.from({ length: ledgers }, ledger)];
+  return [heading("", "Limits"), lanes.map(pauseBanner), ledgers.map(ledger)];
 }
 
 // The card of one lane's page.
 export async function laneLimits(source, destination) {
   const lane = (await ask("limits")).lanes.find((it) => it.source == source && it.destination == destination);
-  return lane && card("Limits", `set by the governors of ledger ${destination}`, table(TITLES, lane.assets.map(figures)));
+  return lane && card("Limits", `set by the governors of ledger ${ledgerName(destination)}`, table(TITLES, lane.assets.map(figures)));
 }

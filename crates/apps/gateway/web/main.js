@@ -4,6 +4,7 @@ import { ask, isProblem } from "./api.js";
 import { card, html, patch } from "./dom.js";
 import { limits } from "./limits.js";
 import { message } from "./message.js";
+import { setLedgers } from "./names.js";
 import { overview } from "./overview.js";
 import { account, evidence, lane, transaction } from "./records.js";
 import { send } from "./send.js";
@@ -11,10 +12,10 @@ import { send } from "./send.js";
 const REFRESH_MS = 1000;
 const PAGES = [
   [/^$/, overview],
-  [/^message\/(\d+)\/(\d+)\/(\d+)$/, message],
-  [/^lane\/(\d+)\/(\d+)$/, lane],
-  [/^account\/(\d+)\/(\d+)(?:\/([\d-]+))?$/, account],
-  [/^transaction\/(\d+\/[\da-f]{64})$/i, transaction],
+  [/^message\/([\w-]+)\/([\w-]+)\/(\d+)$/, message],
+  [/^lane\/([\w-]+)\/([\w-]+)$/, lane],
+  [/^account\/([\w-]+)\/([^/]+)(?:\/([\d-]+))?$/, account],
+  [/^transaction\/([\w-]+\/[\da-f]{64})$/i, transaction],
   [/^evidence(?:\/([\da-f]+))?$/, evidence],
   [/^limits$/, limits],
   [/^send$/, send],
@@ -22,15 +23,16 @@ const PAGES = [
 
 const find = (selector) => document.querySelector(selector);
 const notice = (title, text) => card(title, "", html("p", {}, text));
-let network;
 let [turn, timer] = [0];
 
 async function render(route) {
-  network ??= await ask("network");
+  // Ledgers and assets can be added at any time.
+  const network = await ask("network");
+  setLedgers(network.ledgers);
   find("#send").hidden = !network.faucet;
   find("footer").textContent = `Network ${network.id.slice(0, 16)}`;
   const [pattern, page] = PAGES.find(([pattern]) => pattern.test(route)) ?? [];
-  if (!page) return notice("Nothing found", "A message is written 0/1/17 and an account 0/7. A transaction's id is its ledger, a slash and 64 hex digits.");
+  if (!page) return notice("Nothing found", "A message is written london/frankfurt/17 and an account london/7. A transaction's id is its ledger, a slash and 64 hex digits.");
   return page(network, ...route.match(pattern).slice(1));
 }
 

@@ -2,6 +2,7 @@
 
 import { html, svg } from "./dom.js";
 import { compact, count, duration } from "./format.js";
+import { ledgerName } from "./names.js";
 
 const [CENTRE, RADIUS] = [160, 126];
 const [SLOW_MS, LATE_MS] = [2000, 10_000];
@@ -24,13 +25,13 @@ export function ring({ ledgers, lanes }) {
     const width = (1 + (1.4 * (lane.rate ?? 0)) / busiest).toFixed(1);
     return svg("path", { d: `M${x1},${y1} Q${bend} ${x2},${y2}`, class: tone(lane), "stroke-width": width });
   };
-  const node = ({ ledger, height, live }) =>
+  const node = ({ ledger, name, height, live }) =>
     svg(
       "g",
       { transform: `translate(${place(ledger)})`, class: live ? "good" : "bad" },
-      svg("title", {}, `Ledger ${ledger}, at height ${count(height)}`),
-      svg("circle", { r: 25 }),
-      svg("text", { y: 1, class: "name" }, ledger),
+      svg("title", {}, `Ledger ${name}, at height ${count(height)}`),
+      svg("circle", { r: 30 }),
+      svg("text", { y: 1, class: "name" }, name.length > 10 ? `${name.slice(0, 9)}…` : name),
       svg("text", { y: 14 }, live ? `#${compact(height)}` : "down"),
     );
   const attributes = { class: "ring", viewBox: `0 0 ${2 * CENTRE} ${2 * CENTRE}`, role: "img", "aria-label": "The ledgers and their lanes" };
@@ -46,7 +47,7 @@ export function grid({ ledgers, lanes }) {
     return html("td", {}, html("a", { href: `#/lane/${from}/${to}`, class: `tile ${tone(lane)}` }, figures));
   };
   const ids = ledgers.map(({ ledger }) => ledger);
-  const titles = html("tr", {}, html("th"), ids.map((to) => html("th", {}, `to ${to}`)));
-  const rows = ids.map((from) => html("tr", {}, html("th", {}, `from ${from}`), ids.map((to) => cell(from, to))));
+  const titles = html("tr", {}, html("th"), ids.map((to) => html("th", {}, `to ${ledgerName(to)}`)));
+  const rows = ids.map((from) => html("tr", {}, html("th", {}, `from ${ledgerName(from)}`), ids.map((to) => cell(from, to))));
   return html("table", { class: "grid" }, titles, rows);
 }

@@ -2,7 +2,8 @@
 
 import { ask } from "./api.js";
 import { accountLink, badge, banner, card, facts, heading, html, link, messageLink } from "./dom.js";
-import { count, data, moment } from "./format.js";
+import { count, data, moment, money } from "./format.js";
+import { laneName, ledgerId, messageName } from "./names.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
 const TONES = { applied: "good", refused: "bad", displaced: "bad", refunded: "warn", suspended: "bad" };
@@ -16,21 +17,21 @@ export async function message(_, source, destination, sequence) {
   const reply = receipt?.replies.find((it) => it.sequence == sequence);
   const burned = receipt?.burned.find((it) => it.sequence == sequence);
   const contents = facts({
-    Lane: link(`lane/${source}/${destination}`, `${source} → ${destination}`),
+    Lane: link(`lane/${source}/${destination}`, laneName(ledgerId(source), ledgerId(destination))),
     Transaction: status.transaction && link(`transaction/${status.transaction}`, status.transaction.slice(0, 12)),
     Kind: body?.kind ?? "pruned, out of reach or unreadable",
     From: body && accountLink(source, body.from),
     To: body && accountLink(destination, body.to),
-    Amount: body?.amount == null ? null : `${count(body.amount)} of asset ${body.asset}`,
+    Amount: body?.amount == null ? null : money(body.amount, body.asset),
     Answers: body?.of && messageLink(body.of),
     Expires: body?.expires_ms && moment(body.expires_ms),
-    Data: body?.data ? untrusted(body.data, 2000) : null,
+    [body?.kind === "transfer" ? "Reference" : "Data"]: body?.data ? untrusted(body.data, 2000) : null,
     Refund: refusal?.refund && messageLink(refusal.refund),
     "Fuel burned": burned && count(burned.fuel),
     Reply: reply && messageLink(reply.reply),
   });
   return [
-    heading("Message", status.message, badge(TONES[stage] ?? "idle", stage)),
+    heading("Message", messageName(status.message), badge(TONES[stage] ?? "idle", stage)),
     whyItWaits(status),
     stage === "displaced" && banner("bad", html("b", {}, "Displaced: "), "its destination applied another message under this number, so this one has had no effect."),
     stage === "pruned" && banner("warn", html("b", {}, "Too old to know: "), "its number was applied, and the record of the outcome has been pruned."),

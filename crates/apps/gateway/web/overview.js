@@ -31,7 +31,7 @@ function troubles({ ledgers, lanes, margin, quorum }) {
   const [worst] = lanes.filter((lane) => lane.applied != null && lane.backlog && tone(lane) === "bad").sort((a, b) => b.oldest_ms - a.oldest_ms);
   const lines = [
     margin < 0 && `Only ${quorum + margin} validators are voting, and ${quorum} must. Every lane stands still, and nothing is lost.`,
-    ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.ledger} is unreachable or makes no blocks.`),
+    ...ledgers.filter((it) => !it.live).map((it) => `Ledger ${it.name} is unreachable or makes no blocks.`),
     ...new Set(lanes.filter((lane) => lane.frozen).map((lane) => `Lanes are frozen by ${lane.freeze?.cause ?? "evidence"}.`)),
     lanes.some((lane) => lane.paused) && "Some lanes are paused.",
     worst && ["See why ", messageLink(`${worst.source}/${worst.destination}/${worst.applied}`), " waits."],

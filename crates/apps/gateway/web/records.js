@@ -2,20 +2,22 @@
 
 import { ask } from "./api.js";
 import { accountLink, badge, card, download, facts, heading, html, link, messageLink, table } from "./dom.js";
-import { count, duration } from "./format.js";
+import { count, duration, money } from "./format.js";
 import { laneLimits, pauseBanner } from "./limits.js";
 import { untrusted } from "./message.js";
+import { laneName, ledgerId, ledgerName } from "./names.js";
 import { timeline, whyItWaits } from "./timeline.js";
 
 const ROWS = 20;
 
-export async function lane(_, source, destination) {
+export async function lane(_, from, to) {
+  const [source, destination] = [from, to].map(ledgerId);
   const health = (await ask("health")).lanes.find((it) => it.source == source && it.destination == destination);
   const after = health?.sent > ROWS ? `&after=${health.sent - ROWS - 1}` : "";
-  const { items } = await ask(`lanes/${source}/${destination}/messages?limit=${ROWS}${after}`);
+  const { items } = await ask(`lanes/${from}/${to}/messages?limit=${ROWS}${after}`);
   const row = ({ message, body }) => [
     messageLink(message),
-    body ? [body.kind, accountLink(source, body.from), accountLink(destination, body.to), count(body.amount), untrusted(body.data, 48)] : "unreadable",
+    body ? [body.kind, accountLink(source, body.from), accountLink(destination, body.to), body.amount ? money(body.amount, body.asset) : "–", untrusted(body.data, 48)] : "unreadable",
   ];
   const standing = facts({
     Sent: count(health.sent),
@@ -25,7 +27,7 @@ export async function lane(_, source, destination) {
   });
   const titles = ["Message", "Kind", "From", "To", "Amount", "Data"];
   return [
-    heading("Lane", `${source} → ${destination}`, health.frozen && badge("bad", `frozen by ${health.freeze?.cause ?? "evidence"}`)),
+    heading("Lane", laneName(source, destination), health.frozen && badge("bad", `frozen by ${health.freeze?.cause ?? "evidence"}`)),
     pauseBanner(health),
     card("Standing", "", standing),
     await laneLimits(source, destination),
@@ -37,10 +39,10 @@ export async function account(_, ledger, number, after) {
   const path = `ledgers/${ledger}/accounts/${number}`;
   const paging = `limit=${ROWS}${after ? `&after=${after}` : ""}`;
   const [found, { items, next }] = await Promise.all([ask(path), ask(`${path}/notices?${paging}`)]);
-  const balances = Object.fromEntries(found.balances.map((balance, asset) => [`Asset ${asset}`, count(balance)]));
+  const balances = Object.fromEntries(Object.entries(found.balances).map(([asset, balance]) => [asset, money(balance, asset)]));
   const row = (it) => [messageLink(it.message), accountLink(it.message.split("/")[0], it.from), untrusted(it.data, 120)];
   return [
-    heading(found.key ? "Account" : "Contract", `${ledger}/${number}`),
+    heading(found.key ? "Account" : "Contract", `${ledgerName(found.ledger)}/${decodeURIComponent(number)}`),
     card("Holdings", "", facts({ ...balances, Key: found.key && html("code", {}, found.key), "Next nonce": String(found.next_nonce) })),
     card(
       "Notices",
@@ -84,7 +86,7 @@ export async function evidence(_, after) {
     card(
       id.slice(0, 16),
       freezes && badge("bad", "enough to freeze"),
-      facts({ About: `ledger ${source}, at height ${count(height)}`, Offence: offence.replace("-", " "), Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) || "nobody is named" }),
+      facts({ About: `ledger ${ledgerName(source)}, at height ${count(height)}`, Offence: offence.replace("-", " "), Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) || "nobody is named" }),
       html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence`)),
       download("Download the evidence", `${id.slice(0, 16)}.evidence`, evidence),
     );

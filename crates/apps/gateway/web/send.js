@@ -3,7 +3,8 @@
 import { post } from "./api.js";
 import { banner, card, heading, html } from "./dom.js";
 
-export function send({ ledgers, accounts }) {
+export function send({ ledgers, assets }) {
+  const [first, second] = ledgers;
   const field = (title, name, value, pattern, hint) =>
     html("label", {}, title, html("input", { name, value, pattern, title: hint, required: "" }));
   const outcome = html("div", { role: "status" });
@@ -11,11 +12,11 @@ export function send({ ledgers, accounts }) {
   const form = html(
     "form",
     { class: "transfer" },
-    field("From", "from", "0/0", "\\d+/\\d+", "LEDGER/ACCOUNT"),
-    field("To", "to", "1/0", "\\d+/\\d+", "LEDGER/ACCOUNT"),
-    field("Amount", "amount", "100", "\\d+", "a whole number"),
-    field("Asset", "asset", "0", "\\d+", "a whole number"),
-    html("label", {}, "Memo", html("input", { name: "memo" })),
+    field("From", "from", `${first.name}/0`, ".+/.+", "LEDGER/ADDRESS"),
+    field("To", "to", `${second.name}/${Object.keys(second.addresses)[0] ?? 0}`, ".+/.+", "LEDGER/ADDRESS"),
+    field("Amount", "amount", "100", "\\d+(\\.\\d+)?", "a number like 12.50"),
+    field("Asset", "asset", assets[0].name, ".+", names(assets)),
+    html("label", {}, "Reference", html("input", { name: "reference" })),
     button,
   );
   form.addEventListener("submit", async (event) => {
@@ -29,15 +30,15 @@ export function send({ ledgers, accounts }) {
     }
     button.disabled = false;
   });
-  const help = `Accounts are written LEDGER/NUMBER. Ledgers 0 to ${ledgers - 1} each opened with accounts 0 to ${accounts[0] - 1}, and this local network holds their keys.`;
+  const help = `An account is written LEDGER/ADDRESS. The ledgers are ${names(ledgers)}, and the assets are ${names(assets)}. This local network holds the keys of accounts 0 to ${first.accounts - 1} on ${first.name}.`;
   return [heading("", "Send a transfer"), card("From one ledger to another", "", html("p", {}, help), form), outcome];
 }
 
+const names = (entries) => entries.map((it) => it.name).join(", ");
+
 async function transfer(fields) {
-  const [[source, from], [destination, to]] = [fields.from.split("/"), fields.to.split("/")];
-  const numbers = Object.entries({ source, from, destination, to, asset: fields.asset, amount: fields.amount });
-  // Written out by hand, since a double would round a large amount.
-  const body = `{${numbers.map(([name, digits]) => `"${name}":${BigInt(digits)},`).join("")}"memo":${JSON.stringify(fields.memo)}}`;
+  const [[source, from], [destination, to]] = [fields.from, fields.to].map((account) => account.match(/(.*?)\/(.*)/).slice(1));
+  const body = JSON.stringify({ ...fields, source, from, destination, to });
   const { id, ledger, spans: [span] } = await post("faucet/transfers", body);
   return span ? `#/message/${ledger}/${span.destination}/${span.start}` : `#/transaction/${id}`;
 }

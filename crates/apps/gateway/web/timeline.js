@@ -2,6 +2,7 @@
 
 import { banner, card, html, quiet } from "./dom.js";
 import { count, duration, moment } from "./format.js";
+import { ledgerName } from "./names.js";
 
 const MEANINGS = {
   submitted: "reached a replica of ledger",
@@ -29,7 +30,7 @@ export function timeline({ stage, timeline, waiting }, expected) {
       { class: ["refused", "displaced", "suspended"].includes(stage) ? "bad" : "good" },
       html("b", {}, stage),
       html("time", { title: moment(time_ms) }, index && began.clock !== "bound" ? `+${duration(Math.max(0, time_ms - began.time_ms))}` : moment(time_ms)),
-      html("div", {}, quiet(`${MEANINGS[stage]} ${ledger}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),
+      html("div", {}, quiet(`${MEANINGS[stage]} ${ledgerName(ledger)}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),
     );
   const ahead = waiting && stage !== "unknown" ? expected.filter((stage) => !timeline.some((step) => step.stage === stage)) : [];
   return card("Timeline", "", html("ol", { class: "timeline" }, timeline.map(reached), ahead.map((it) => html("li", { class: "idle" }, quiet(it)))));

@@ -136,9 +136,11 @@ pub enum VerifyError {
     InvalidShare { account: u64 },
     #[error("the quotas would come to {excess} bytes more than the ledger can hold")]
     QuotasTooLarge { excess: u64 },
-    #[error("the order pays out {amount}, and the suspense account holds {suspense}")]
+    #[error("the order pays out {amount} minor units, and the suspense account holds {suspense}")]
     SuspenseTooLow { amount: u128, suspense: u128 },
-    #[error("the order pays out {amount}, and this ledger, the asset's home, has locked {locked}")]
+    #[error(
+        "the order pays out {amount} minor units, and this ledger, the asset's home, has locked {locked}"
+    )]
     LockedTooLow { amount: u128, locked: u128 },
     #[error("the payee does not exist, is a contract, or cannot hold so much")]
     InvalidPayee,

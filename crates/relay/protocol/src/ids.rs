@@ -43,6 +43,13 @@ number! {
     /// A ledger's index in the register.
     LedgerId(u16)
 }
+
+impl From<u16> for LedgerId {
+    fn from(index: u16) -> Self {
+        Self(index)
+    }
+}
+
 number! {
     /// An asset's index in the register.
     AssetId(u32)

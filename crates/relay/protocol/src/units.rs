@@ -4,6 +4,7 @@
 //! between those and text. A number is valid wherever a name is, and an id that the register lacks
 //! is shown as its number. No amount is ever rounded.
 
+use alloc::collections::BTreeMap;
 use alloc::format;
 use alloc::string::{String, ToString};
 use core::fmt;
@@ -45,13 +46,6 @@ pub struct Decimal {
     pub minor: u128,
     /// The number of digits after the decimal point.
     pub decimals: u8,
-}
-
-impl Decimal {
-    /// The approximate value in minor units, for metrics.
-    pub fn minor_f64(self) -> f64 {
-        if self.is_negative { -(self.minor as f64) } else { self.minor as f64 }
-    }
 }
 
 impl fmt::Display for Decimal {
@@ -107,6 +101,12 @@ impl Register {
     /// Like [`decimal`](Self::decimal), for an amount that may be negative.
     pub fn signed_decimal(&self, asset: AssetId, minor: i128) -> Decimal {
         Decimal { is_negative: minor < 0, ..self.decimal(asset, minor.unsigned_abs()) }
+    }
+
+    /// Balances that are indexed by asset, as decimal numbers by the asset's name.
+    pub fn balances(&self, minor: &[u128]) -> BTreeMap<String, Decimal> {
+        let pairs = (0..).map(AssetId).zip(minor);
+        pairs.map(|(asset, minor)| (self.asset_name(asset), self.decimal(asset, *minor))).collect()
     }
 
     /// An amount with its asset, such as `1,234.50 EUR`.

@@ -358,6 +358,14 @@ impl Network {
         Ok(Self { network_file, genesis, path: None, latest })
     }
 
+    /// The number of the account that has this `address` on a reference ledger: the number that the
+    /// address spells, or the one that it names. The account need not exist.
+    pub fn account_number(&self, ledger: LedgerId, address: &AccountAddress) -> Option<u64> {
+        let text = address.to_string();
+        let spelled = text.parse().ok().filter(|number: &u64| number.to_string() == text);
+        spelled.or_else(|| self.ledger(ledger)?.addresses.get(address).copied())
+    }
+
     /// The number of genesis accounts on the founding ledgers other than `ledger`. Their opening
     /// balances count as locked at each asset's home.
     pub fn accounts_elsewhere(&self, ledger: LedgerId) -> u64 {

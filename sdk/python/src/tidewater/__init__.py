@@ -14,6 +14,7 @@ from .outcome import OutcomeProof
 from .receipt import Receipt
 from .status import Status
 from .transaction import Account, Call, Notice, Order, Transaction, Transfer
+from .units import Units
 from .verify_error import VerifyError
 
 __all__ = [
@@ -47,6 +48,7 @@ __all__ = [
     "Transaction",
     "Transfer",
     "Undecided",
+    "Units",
     "Unreplaced",
     "decode",
     "encode",

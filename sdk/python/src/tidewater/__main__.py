@@ -10,6 +10,7 @@ from pathlib import Path
 from .encoding import decode
 from .genesis import Genesis
 from .outcome import OutcomeProof
+from .units import Units
 from .verify_error import VerifyError
 
 ACCEPTS = {
@@ -39,10 +40,12 @@ def main() -> int:
         print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)
         return 1
     reason = f" ({proven.reason})" if proven.reason else ""
-    print(f"Message {proven.message.id}: {proven.outcome}{reason}.")
-    print(f"Its body is {proven.message.body.hex()}")
+    units = Units(genesis)
+    print(f"Message {units.message_name(proven.message.id)}: {proven.outcome}{reason}.")
+    print(f"It is {units.describe(proven.message)}")
     if proof.rests_on_governors:
-        print(f"This rests on the word of ledger {proven.message.id.source}'s governors.")
+        source = units.ledger_name(proven.message.id.source)
+        print(f"This rests on the word of ledger {source}'s governors.")
     return 0 if proven.outcome.startswith(tuple(ACCEPTS[name] for name in accepted)) else 3
 
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any, Self
 
 from .body import Body
@@ -25,6 +26,7 @@ from .outcome import BatchWithProof, BoundReceipt, OutcomeProof
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
+from .units import Units, address
 from .verify_error import VerifyError, require
 
 
@@ -61,6 +63,7 @@ class Client:
         What `send` and `execute` sign can take effect for `deadline_s`, by this machine's clock.
         """
         self.genesis = genesis
+        self.units = Units(genesis)
         self._deadline_s = deadline_s
         self._gateway = Gateway(url, patience_s)
         self._nonce_lock = threading.Lock()
@@ -155,17 +158,32 @@ class Client:
             with self._nonce_lock:
                 self._next_nonce[key] = max(self._next_nonce.get(key, 0), reported)
 
+    def pay(
+        self,
+        account: Account,
+        to: str,
+        amount: str | Decimal,
+        asset: int | str,
+        reference: str = "",
+        replaces: Transaction | None = None,
+    ) -> Message:
+        """Sends a transfer to `LEDGER/ADDRESS`. Raises `ValueError` before signing, or as `send`."""
+        destination, _, recipient = to.partition("/")
+        transfer = self.units.transfer(amount, asset, reference)
+        return self.send(account, destination, recipient, transfer, replaces=replaces)
+
     def send(
         self,
         account: Account,
-        destination: int,
-        to: int,
+        destination: int | str,
+        to: int | str | bytes,
         payload: Transfer | Notice | Call,
         expires_ms: int | None = None,
         replaces: Transaction | None = None,
     ) -> Message:
         """Returns once the message is final on its source. Raises `NotSent`, or as `submit`."""
-        order = Order(destination, b"%d" % to, expires_ms, payload)
+        destination = self.units.ledger(destination)
+        order = Order(destination, address(to), expires_ms, payload)
         verdict = self.execute(account, Send((order,)), replaces)
         if not isinstance(verdict, Accepted):
             raise NotSent(verdict)
@@ -191,11 +209,14 @@ class Client:
             raise Displaced(name)
         return outcome
 
-    def follow(self, source: int, destination: int, start: int = 0) -> Iterator[Outcome]:
+    def follow(
+        self, source: int | str, destination: int | str, start: int = 0
+    ) -> Iterator[Outcome]:
         """A lane's outcomes from `start` on, for ever: in order, each once, none left out.
 
         They are by number, and show no bytes. A sender learns of its own message from `wait`.
         """
+        source, destination = self.units.ledger(source), self.units.ledger(destination)
         path = f"/v1/lanes/{source}/{destination}/receipts"
         while True:
             for answer in self._gateway.events(path, **{"from": start}):
@@ -219,13 +240,16 @@ class Client:
         for item in self._gateway.pages("/v1/evidence"):
             yield decode(OfflineEvidence, hexadecimal(item, "evidence")).verify(self.genesis)
 
-    def faucet(self, ledger: int, key: Key) -> Account:
+    def faucet(self, ledger: int | str, key: Key) -> Account:
         """A funded account on a local network. Its number is the gateway's word."""
+        ledger = self.units.ledger(ledger)
         post = {"ledger": ledger, "key": key.public.hex()}
         return Account(ledger, int(self._gateway.ask("/v1/faucet/accounts", post)["account"]), key)
 
-    def reported_balances(self, ledger: int, account: int) -> list[int]:
-        return list(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["balances"])
+    def reported_balances(self, ledger: int | str, account: int | str) -> dict[str, Decimal]:
+        """An account's balances, by the asset's name."""
+        balances = self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["balances"]
+        return {asset: Decimal(amount) for asset, amount in balances.items()}
 
     def reported_status(self, subject: Message | MessageId | Transaction) -> Status:
         """How far it has come, when it reached each stage, and what it waits for."""

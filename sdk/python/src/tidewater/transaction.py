@@ -18,6 +18,8 @@ HOPS = 4
 
 @dataclass(frozen=True)
 class Transfer:
+    """`amount` is in minor units. `Units.transfer` makes one from a decimal amount."""
+
     asset: U32
     amount: U128
     reference: bytes = b""

@@ -3,7 +3,7 @@
 use tidewater_protocol::{Checkpoint, Height};
 
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eur};
 use crate::{THREE_LEDGERS, pay};
 
 #[test]
@@ -16,13 +16,13 @@ fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
     colluders.show(&colluders.forged_delivery(&far));
     workspace.wait_for("lanes", "/lanes/0/applied", 2);
 
-    let payment = format!("send transfer --from 0/5 --to 1/5 --amount 10 --wait {LONG_TIMEOUT}");
-    workspace.assert_fails(&payment, "message 0/1/1 was displaced");
+    let payment = format!("send transfer --from 0/5 --to 1/5 --amount 0.10 --wait {LONG_TIMEOUT}");
+    workspace.assert_fails(&payment, "message london/frankfurt/1 was displaced");
     workspace.wait_for("status 0/1/1", "/stage", "displaced");
     let status = workspace.run("status 0/1/1");
-    assert!(status["receipt"].is_null() && status["body"]["amount"] == 10, "{status}");
+    assert!(status["receipt"].is_null() && status["body"]["amount"] == "0.10", "{status}");
     workspace.run("proof 0/1/1 --out it.proof");
     let (succeeded, verified) = workspace.attempt("verify it.proof");
     assert!(!succeeded && verified["outcome"] == "sent, outcome not shown", "{verified}");
-    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 1);
+    assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 1));
 }

@@ -38,7 +38,7 @@ fn a_ledger_that_contradicts_a_true_certificate_freezes_itself_and_gets_no_valid
 
     let (fork, _) = Evidence::find(&genesis, first, second, None, &[]).unwrap();
     attacker.show(&Submission::Evidence(fork));
-    await_freeze(workspace, "fork", "0/1/1", "a fork of ledger 0");
+    await_freeze(workspace, "fork", "0/1/1", "a fork of ledger london");
     workspace.wait_for("evidence list", "/evidence/1/held_by", json!([0, 1, 2]));
     let listed = workspace.run("evidence list")["evidence"].clone();
     assert!(each(&listed, "validators").iter().all(|named| **named == json!([])), "{listed:#}");

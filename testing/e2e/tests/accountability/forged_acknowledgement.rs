@@ -8,7 +8,7 @@ use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transactio
 use tidewater_protocol::*;
 
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{OPENING_BALANCE, Workspace, eventually};
+use crate::driver::{OPENING_BALANCE, Workspace, eur, eventually};
 use crate::pay;
 
 /// Notices of 16,000 bytes that fill a 32 MiB file of a lane, which is the least that is ever pruned.
@@ -71,5 +71,5 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
     outlive_the_retention();
 
     workspace.run("nodes start relayer/0");
-    workspace.wait_for("balance 0/5", "/balances/0", OPENING_BALANCE + 10);
+    workspace.wait_for("balance 0/5", "/balances/EUR", eur(OPENING_BALANCE + 10));
 }

@@ -136,14 +136,13 @@ fn a_forked_ledger_goes_on_in_a_new_era_with_the_same_committee() {
     assert_eq!(govern(workspace, "order", 0)["in_effect"], true);
     let adopted = govern(workspace, "adopt", 1);
     assert_eq!(
-        adopted["lanes"][0]["report"]["worth"]["0"],
-        json!({ "forged": "10", "displaced": "100" })
+        adopted["lanes"][0]["report"]["worth"]["EUR"],
+        json!({ "forged": "0.10", "displaced": "1.00" })
     );
     govern(workspace, "adopt", 2);
 
     pay(workspace, 0, 1, 7, "--wait");
-    let amount =
-        |account| workspace.run(&format!("balance {account}"))["balances"][0].as_u64().unwrap();
+    let amount = |account| crate::driver::cents(&workspace.run(&format!("balance {account}")));
     // Every payment of the surviving branch has arrived once, and that of the other is not undone.
     assert_eq!(amount("1/5") - OPENING_BALANCE, OPENING_BALANCE - amount("0/5") + 10);
     pay(workspace, 0, 2, 1, "--wait");

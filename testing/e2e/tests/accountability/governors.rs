@@ -16,7 +16,7 @@ pub fn govern(workspace: &Workspace, step: &str, ledger: u16) -> Value {
 }
 
 fn balance(workspace: &Workspace) -> u64 {
-    workspace.run("balance 1/5")["balances"][0].as_u64().unwrap() - OPENING_BALANCE
+    crate::driver::cents(&workspace.run("balance 1/5")) - OPENING_BALANCE
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
 
     pay(workspace, 0, 1, 10, "");
     workspace.wait_for("status 0/1/1", "/waiting/cause", "adoption");
-    workspace.send("transfer --from 1/6 --to 0/6 --amount 1");
+    workspace.send("transfer --from 1/6 --to 0/6 --amount 0.01");
     assert_eq!(balance(workspace), 1);
 
     // Ledger 1's governors try to have the first message applied again.
@@ -101,7 +101,7 @@ fn a_ledger_that_missed_a_handover_returns_by_a_recovery() {
     let keys = [0, 1, 2].map(vote_key).join(" ");
     workspace.run(&format!("committee approve next.toml {LONG_TIMEOUT} --key {keys}"));
     workspace.wait_for("committee show", "/ledgers/1/epoch", 1);
-    workspace.send("transfer --from 1/6 --to 2/6 --amount 1");
+    workspace.send("transfer --from 1/6 --to 2/6 --amount 0.01");
 
     // Without the leavers, nobody can certify ledger 0's handover, or confirm its data.
     workspace.run("nodes stop validator/0..1");

@@ -25,7 +25,7 @@ mod rotation_under_faults;
 mod stolen_keys;
 mod valid_handovers;
 
-use driver::{LONG_TIMEOUT, Workspace, eventually};
+use driver::{LONG_TIMEOUT, Workspace, eur, eventually};
 use serde_json::Value;
 
 const THREE_LEDGERS: &str = "--ledgers 3 --validators 4 --relayers 1 --accounts 300";
@@ -36,7 +36,8 @@ fn vote_key(number: u16) -> String {
 
 /// Pays account 5 of another ledger from account 5 of this one.
 fn pay(workspace: &Workspace, from: u16, to: u16, amount: u64, flags: &str) -> Value {
-    let line = format!("send transfer --from {from}/5 --to {to}/5 --amount {amount} {flags}");
+    let line =
+        format!("send transfer --from {from}/5 --to {to}/5 --amount {} {flags}", eur(amount));
     workspace.run(&format!("{line} {LONG_TIMEOUT}"))
 }
 
@@ -74,5 +75,9 @@ fn await_freeze(workspace: &Workspace, offence: &str, message: &str, words: &str
     assert!(status["waiting"]["reason"].as_str().unwrap().contains(words), "{status:#}");
     let health = workspace.command("health").output().unwrap();
     let text = String::from_utf8(health.stdout).unwrap();
-    assert!(!health.status.success() && text.contains(&format!("0/1, 0/2, by {words}")), "{text}");
+    assert!(
+        !health.status.success()
+            && text.contains(&format!("london/frankfurt, london/new-york, by {words}")),
+        "{text}"
+    );
 }

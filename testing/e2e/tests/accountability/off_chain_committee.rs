@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_byzantine::forged_handover::{attacker_committee, attacker_key};
 use tidewater_protocol::*;
 
-use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use crate::governors::govern;
 use crate::stolen_keys::StolenKeys;
 use crate::{THREE_LEDGERS, pay, vote_key};
@@ -59,7 +59,7 @@ fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_
     workspace.run("recovery propose plan.toml");
     govern(workspace, "order", 0);
     eventually(|| govern(workspace, "adopt", 1)["lanes"][0]["stage"] == "adopted");
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 1);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 1));
 }
 
 #[test]
@@ -82,8 +82,8 @@ fn a_relayer_delivers_under_a_recoverys_committee_only_once_its_operator_has_ado
     eventually(|| govern(workspace, "adopt", 1)["lanes"][0]["stage"] == "adopted");
     pay(workspace, 0, 1, 1, "");
     workspace.wait_for("status 0/1/0", "/waiting/cause", "relayer");
-    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE);
+    assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE));
 
     std::fs::rename(workspace.path("anchor"), &anchor).unwrap();
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 1);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 1));
 }

@@ -10,7 +10,7 @@ use tidewater_protocol::Epoch;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 use tokio::net::TcpStream;
 
-use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use crate::stolen_keys::StolenKeys;
 use crate::{pay, vote_key};
 
@@ -63,5 +63,5 @@ fn votes_on_an_old_checkpoint_do_not_displace_those_on_an_idle_sources_last() {
     }
 
     holder.runtime.spawn(serve_as_proxy(proxy));
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 11);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 11));
 }

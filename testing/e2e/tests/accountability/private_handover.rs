@@ -8,7 +8,7 @@ use tidewater_net::tonic::service::Routes;
 use tidewater_net::{NodeName, keyfile, listen, serve};
 use tidewater_protocol::{Encode, Epoch};
 
-use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use crate::stolen_keys::StolenKeys;
 use crate::{pay, vote_key};
 
@@ -67,6 +67,6 @@ fn a_validator_that_one_replica_shows_a_private_certificate_still_signs_the_hand
     workspace.run("nodes stop validator/3");
     std::fs::write(host.config(victim), config).unwrap();
     workspace.run("nodes start validator/3");
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 11);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 11));
     workspace.wait_for("committee show", "/ledgers/0/outstanding", serde_json::json!([]));
 }

@@ -8,7 +8,7 @@ use tidewater_protocol::{
 };
 
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eventually};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, Workspace, eur, eventually};
 use crate::{THREE_LEDGERS, await_offence, each, pay, vote_key};
 
 /// In what `lanes` prints: the lanes from ledger 0.
@@ -103,7 +103,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     let [forged, sound] = [0, 1].map(|lane| &examined["lanes"][lane]);
     assert_eq!([&forged["applied"], &forged["compared"], &sound["compared"]], [2, 2, 1]);
     assert_eq!(each(&forged["differences"], "forged")[0]["message"], "0/1/1");
-    assert_eq!(forged["worth"], json!({ "0": { "forged": "1000000", "displaced": "10" } }));
+    assert_eq!(forged["worth"], json!({ "EUR": { "forged": "10000.00", "displaced": "0.10" } }));
     assert_eq!(sound["differences"], json!([]));
 
     recover(workspace);
@@ -118,8 +118,8 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     workspace.wait_for("lanes", "/lanes/0/applied", 4);
     assert!(matches!(colluders.show(&relapse), SubmitResult::Invalid(_)));
     pay(workspace, 0, 1, 100_000, "--wait");
-    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 111_111);
-    assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE + 1_000_000);
+    assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 111_111));
+    assert_eq!(workspace.run("balance 1/0")["balances"]["EUR"], eur(OPENING_BALANCE + 1_000_000));
     for number in 0..5 {
         assert_eq!(workspace.run(&format!("status 0/1/{number}"))["stage"], "applied");
     }
@@ -192,7 +192,7 @@ fn a_lane_that_was_led_away_by_forged_handovers_is_recovered_and_rotates_again()
     workspace.run(&format!("committee approve next.toml {LONG_TIMEOUT} --key {keys}"));
     workspace.wait_for("committee show", "/settled", true);
     pay(workspace, 0, 1, 100, "--wait");
-    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 111);
+    assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 111));
     workspace.run("proof 0/1/2 --out last.proof");
     assert_eq!(workspace.run("verify last.proof")["epoch"], 2);
 }
@@ -211,7 +211,7 @@ fn a_forged_acknowledgement_that_came_alone_while_no_relayer_watched_is_found() 
     pay(workspace, 1, 2, 1, "");
     workspace.run("nodes stop ledger/1/0..3");
     workspace.run("nodes start ledger/1/0..3");
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE - 2);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE - 2));
     workspace.run("nodes start relayer/0");
     FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
 }

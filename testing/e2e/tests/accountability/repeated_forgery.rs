@@ -4,7 +4,7 @@
 use tidewater_protocol::*;
 
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{OPENING_BALANCE, Workspace};
+use crate::driver::{OPENING_BALANCE, Workspace, eur};
 use crate::recovery::sign;
 use crate::{THREE_LEDGERS, pay};
 
@@ -34,8 +34,8 @@ fn a_payment_that_a_repeated_forgery_displaced_is_applied_after_the_next_recover
     }
     workspace.run("nodes start relayer/0");
     pay(workspace, 0, 1, 100, "--wait");
-    assert_eq!(workspace.run("balance 1/5")["balances"][0], OPENING_BALANCE + 111);
-    assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE + 1_000_000);
+    assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 111));
+    assert_eq!(workspace.run("balance 1/0")["balances"]["EUR"], eur(OPENING_BALANCE + 1_000_000));
 }
 
 /// Each message that is passed over ends an entry, so one delivery makes tens of thousands.
@@ -59,5 +59,5 @@ fn a_forgery_that_repeats_every_other_message_does_not_keep_the_governors_from_r
         recover(workspace);
     }
     workspace.run("nodes start relayer/0");
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 10);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 10));
 }

@@ -17,7 +17,7 @@ use tidewater_net::{Dialer, NodeName};
 use tidewater_protocol::{Checkpoint, Epoch, Height};
 
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use crate::{THREE_LEDGERS, each, pay, vote_key};
 
 pub fn propose(workspace: &Workspace, file: &str, leavers: &str, newcomers: &[u16]) {
@@ -85,7 +85,7 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
     assert_eq!(each(&shown["members"], "name"), names.each_ref().map(String::as_str));
     eventually(|| (0..4).all(|founder| !workspace.path(vote_key(founder)).exists()));
     workspace.run("nodes stop validator/0..3");
-    workspace.wait_for("balance 1/5", "/balances/0", OPENING_BALANCE + 110);
+    workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 110));
     workspace.wait_for("status 1/0/0", "/stage", "applied");
     pay(workspace, 1, 2, 1, "--wait");
 
@@ -97,7 +97,7 @@ fn one_of_two_rival_proposals_takes_effect_and_a_ledger_that_missed_three_handov
             SubmitResult::Invalid(_)
         ));
     }
-    assert_eq!(workspace.run("balance 1/0")["balances"][0], OPENING_BALANCE);
+    assert_eq!(workspace.run("balance 1/0")["balances"]["EUR"], eur(OPENING_BALANCE));
 }
 
 /// An attacker's process. Dropping it stops it.
@@ -295,7 +295,7 @@ fn one_relayer_carries_a_change_past_two_byzantine_validators_and_a_dead_ledger(
     }
     eventually(|| !workspace.path(vote_key(2)).exists());
     pay(workspace, 1, 2, 10, "--wait");
-    assert_eq!(workspace.run("balance 2/5")["balances"][0], OPENING_BALANCE + 11);
+    assert_eq!(workspace.run("balance 2/5")["balances"]["EUR"], eur(OPENING_BALANCE + 11));
     assert!((3..8).all(|member| workspace.path(vote_key(member)).exists()));
     assert!(attackers.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
 }

@@ -15,7 +15,7 @@ use tidewater_net::{Dialer, keyfile};
 use tidewater_protocol::{CommitteeChange, Digest, Encode, Epoch, Proposal, QuorumSignature};
 use tokio::{runtime::Runtime, time::sleep};
 
-use crate::driver::{OPENING_BALANCE, Workspace, eventually};
+use crate::driver::{OPENING_BALANCE, Workspace, eur, eventually};
 use crate::rotation::{Attacker, approval, propose, takes_effect};
 use crate::{pay, vote_key};
 
@@ -110,7 +110,7 @@ fn a_committee_changes_and_a_key_is_erased_despite_f_byzantine_validators_a_dead
     eventually(|| !workspace.path(vote_key(2)).exists());
     pay(workspace, 1, 2, 10, "--wait");
     pay(workspace, 2, 1, 1, "--wait");
-    assert_eq!(workspace.run("balance 2/5")["balances"][0], OPENING_BALANCE + 9);
+    assert_eq!(workspace.run("balance 2/5")["balances"]["EUR"], eur(OPENING_BALANCE + 9));
     assert!((3..8).all(|member| workspace.path(vote_key(member)).exists()));
     assert!(attackers.iter_mut().all(|it| it.0.try_wait().unwrap().is_none()));
 }

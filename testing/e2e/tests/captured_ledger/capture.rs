@@ -138,7 +138,7 @@ impl Capture {
     /// Pays from one honest ledger to the other, and says how long that took.
     pub fn honest_payment(&self) -> Duration {
         let began = std::time::Instant::now();
-        self.workspace.send("transfer --from 1/5 --to 2/5 --amount 1");
+        self.workspace.send("transfer --from 1/5 --to 2/5 --amount 0.01");
         began.elapsed()
     }
 }

@@ -63,8 +63,9 @@ fn one_ledger_cannot_keep_the_gateway_from_reporting_on_the_others() {
 /// In a release build, a panic ends the process.
 #[test]
 fn a_header_from_the_end_of_time_does_not_crash_the_gateway() {
-    let capture =
-        Capture::after(|workspace| _ = workspace.send("transfer --from 0/1 --to 1/2 --amount 5"));
+    let capture = Capture::after(|workspace| {
+        _ = workspace.send("transfer --from 0/1 --to 1/2 --amount 0.05")
+    });
     stand_at(&capture, &Header { time_ms: u64::MAX, ..capture.tip.clone() }, 1);
     assert_eq!(Gateway::of(&capture.up).get("/v1/messages/0/1/0").ok()["stage"], "applied");
 }

@@ -28,7 +28,7 @@ fn governors_adopt_only_the_ledgers_that_they_name_and_no_other_can_keep_them_fr
     let unnamed = "recovery adopt plan.toml --key .tidewater/faucet/governor-2-0.key";
     assert!(!workspace.command(unnamed).output().unwrap().status.success());
     eventually(|| govern(workspace, 2, "adopt plan.toml --from 1")[1].1["in_effect"] == true);
-    workspace.send("transfer --from 1/5 --to 2/5 --amount 1");
+    workspace.send("transfer --from 1/5 --to 2/5 --amount 0.01");
     assert_eq!(workspace.run("lanes")["lanes"][1]["unadopted_era"], 1);
 
     workspace.run("nodes stop ledger/0/0..3");

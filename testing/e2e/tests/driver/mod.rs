@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tidewater_deploy::{Host, NetworkDir};
 
 pub const SMALL: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
-/// What each funded account starts with.
+/// What each funded account starts with, in minor units.
 pub const OPENING_BALANCE: u64 = 1_000_000_000_000;
 /// Long enough for the slowest machine: no test here measures speed.
 pub const LONG_TIMEOUT: &str = "--timeout 180";
@@ -186,4 +186,19 @@ fn holds_in_time(mut claim: impl FnMut() -> bool) -> bool {
         std::thread::sleep(Duration::from_millis(100));
     }
     true
+}
+
+/// An amount of euros as the commands and the JSON write it.
+pub fn eur(cents: u64) -> String {
+    format!("{}.{:02}", cents / 100, cents % 100)
+}
+
+/// The euros in the result of `balance`, in cents.
+pub fn cents(account: &Value) -> u64 {
+    account["balances"]["EUR"]
+        .as_str()
+        .expect("a balance")
+        .replace('.', "")
+        .parse()
+        .expect("a decimal")
 }

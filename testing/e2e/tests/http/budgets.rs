@@ -33,7 +33,7 @@ fn ten_thousand_long_polls_leave_room_for_everything_else_and_are_all_answered()
 
     assert_eq!(gateway.get("/metrics").status, 200);
     gateway.get("/v1/ledgers/1/accounts/2").ok();
-    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": "0.05" });
     gateway.post("/v1/faucet/transfers", &transfer).ok();
     for socket in waiting {
         assert_eq!(Response::read(socket).ok()["end"], 1);
@@ -97,7 +97,7 @@ fn uploads_that_never_end_stop_no_payment() {
     // The first `Content-Length` promises a body that never comes.
     let stall = |_| gateway.begin("POST /v1/transactions", "Content-Length: 100\r\n\r\n", "");
     let _stalled = Vec::from_iter((0..600).map(stall));
-    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": "0.05" });
     for _ in 0..3 {
         gateway.post("/v1/faucet/transfers", &transfer).ok();
     }

@@ -107,7 +107,7 @@ fn a_captured_ledger_cannot_answer_for_another_ledgers_transaction() {
     let (workspace, runtime) = (Workspace::new(), Runtime::new().unwrap());
     let up = workspace.up(SMALL);
     let (gateway, dir) = (Gateway::of(&up), workspace.network_dir());
-    let sent = workspace.send("transfer --from 0/1 --to 1/2 --amount 5");
+    let sent = workspace.send("transfer --from 0/1 --to 1/2 --amount 0.05");
     let id = sent["transaction"].as_str().unwrap();
     let applied = gateway.get("/v1/messages/0/1/0/receipt").ok();
     let applied = hex::decode(applied["receipt"].as_str().unwrap()).unwrap();

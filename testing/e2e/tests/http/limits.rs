@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use crate::client::Gateway;
-use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 
 fn key(ledger: u16, governor: u16) -> String {
     format!("--key .tidewater/faucet/governor-{ledger}-{governor}.key")
@@ -24,28 +24,26 @@ fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_rest
     let pay = |rest: &str| format!("send transfer {rest} {LONG_TIMEOUT}");
 
     // The source learns the cap, and refuses what exceeds its room.
-    govern(workspace, "set 0/1 --cap 100");
+    govern(workspace, "set 0/1 --cap 1.00");
     workspace.wait_for("status 1/0/0", "/stage", "applied");
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 90");
-    workspace.assert_fails(
-        &pay("--from 0/1 --to 1/2 --amount 11"),
-        "leaves room for only 10 of asset 0",
-    );
-    workspace.wait_for("limits show 0", "/lanes/0/assets/0/reverse_room", 10);
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.90");
+    workspace
+        .assert_fails(&pay("--from 0/1 --to 1/2 --amount 0.11"), "leaves room for only 0.10 EUR");
+    workspace.wait_for("limits show 0", "/lanes/0/assets/0/reverse_room", "0.10");
 
     // A transfer that was on its way when the cap fell is refused and refunded.
     govern(workspace, "pause 0/1");
-    workspace.run(&pay("--from 0/1 --to 1/2 --amount 10"));
-    govern(workspace, "set 0/1 --cap 60");
+    workspace.run(&pay("--from 0/1 --to 1/2 --amount 0.10"));
+    govern(workspace, "set 0/1 --cap 0.60");
     govern(workspace, "resume 0/1");
     workspace.wait_for("status 0/1/1", "/stage", "refunded");
     workspace.run("proof 0/1/1 --out refunded.proof");
     let verified = workspace.run("verify refunded.proof --accept refunded");
     assert_eq!(verified["reason"], "the transfer would exceed the destination's cap on its source");
-    workspace.wait_for("balance 0/1", "/balances/0", OPENING_BALANCE - 90);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 90));
 
     // This takes the position to 50, and its refund would take it back to 90.
-    let astray = workspace.run(&pay("--from 1/3 --to 0/999999 --amount 40"));
+    let astray = workspace.run(&pay("--from 1/3 --to 0/999999 --amount 0.40"));
     let astray = astray["message"].as_str().unwrap();
     workspace.wait_for(&format!("status {astray}"), "/stage", "suspended");
     drop(up);
@@ -54,12 +52,11 @@ fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_rest
     let has = |position: u64, suspense: u64| {
         let limits = gateway.get("/v1/limits").ok();
         let room = OPENING_BALANCE + position + suspense;
-        let due =
-            json!({ "position": position, "cap": 60, "suspense": suspense, "reverse_room": room });
+        let due = json!({ "asset": "EUR", "position": eur(position), "cap": "0.60", "suspense": eur(suspense), "reverse_room": eur(room) });
         limits["lanes"][1]["assets"][0] == due
     };
     eventually(|| has(50, 40));
-    workspace.wait_for("balance 1/3", "/balances/0", OPENING_BALANCE - 40);
+    workspace.wait_for("balance 1/3", "/balances/EUR", eur(OPENING_BALANCE - 40));
     eventually(|| gateway.get(&format!("/v1/messages/{astray}")).ok()["stage"] == "suspended");
     let refusal = gateway.get("/v1/messages/0/1/2/receipt").ok()["refusals"][0].clone();
     assert!(
@@ -78,10 +75,10 @@ fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_rest
 
     let pay_out =
         |rest| format!("limits pay-out 0/1 {rest} {} {} {LONG_TIMEOUT}", key(1, 0), key(1, 1));
-    workspace.assert_fails(&pay_out("--to 3 --amount 41"), "the suspense account holds 40");
-    workspace.assert_fails(&pay_out("--to 999999 --amount 40"), "account 999999 does not exist");
-    govern(workspace, "pay-out 0/1 --to 3 --amount 40");
-    workspace.wait_for("balance 1/3", "/balances/0", OPENING_BALANCE);
+    workspace.assert_fails(&pay_out("--to 3 --amount 0.41"), "the suspense account holds 40");
+    workspace.assert_fails(&pay_out("--to 999999 --amount 0.40"), "the payee does not exist");
+    govern(workspace, "pay-out 0/1 --to 3 --amount 0.40");
+    workspace.wait_for("balance 1/3", "/balances/EUR", eur(OPENING_BALANCE));
     eventually(|| has(90, 0));
     workspace.run("audit");
 }
@@ -100,10 +97,10 @@ fn governors_pause_and_resume_their_own_lane() {
     let approve = format!("limits approve pause.order {} {LONG_TIMEOUT}", key(1, 2));
     assert_eq!(workspace.run(&approve)["in_effect"], true);
 
-    workspace.run(&format!("send transfer --from 0/1 --to 1/2 --amount 5 {LONG_TIMEOUT}"));
+    workspace.run(&format!("send transfer --from 0/1 --to 1/2 --amount 0.05 {LONG_TIMEOUT}"));
     workspace.wait_for("status 0/1/0", "/waiting/cause", "paused");
     workspace.wait_for("health", "/lanes/0/paused/cause", "governors");
-    workspace.send("transfer --from 1/3 --to 0/3 --amount 1");
+    workspace.send("transfer --from 1/3 --to 0/3 --amount 0.01");
     workspace.wait_for("status 1/0/0", "/acknowledged", true);
     assert_eq!(workspace.run("lanes")["lanes"][0]["applied"], 0);
 

@@ -18,7 +18,7 @@ use tidewater_protocol::LedgerId;
 use tokio::runtime::Runtime;
 
 use crate::client::Gateway;
-use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eventually};
+use crate::driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use crate::partition::Partition;
 
 fn reconfigure(workspace: &Workspace, node: &str, change: impl FnOnce(String) -> String) {
@@ -40,7 +40,7 @@ fn route_replica_0_through(workspace: &Workspace, ledger: u16, partition: &Parti
 fn a_source_that_is_restored_from_a_backup_shows_no_sender_another_messages_receipt() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
-    let pay = |amount: u64| format!("transfer --from 0/1 --to 1/2 --amount {amount}");
+    let pay = |amount: u64| format!("transfer --from 0/1 --to 1/2 --amount {}", eur(amount));
     let while_stopped = |script: &str| {
         workspace.run("nodes stop ledger/0/0..3");
         for replica in 0..4 {
@@ -62,7 +62,7 @@ fn a_source_that_is_restored_from_a_backup_shows_no_sender_another_messages_rece
         Gateway::of(&up).get("/v1/messages/0/1/1/receipt").refused(409, "displaced");
         assert_eq!(workspace.run("proof 0/1/1")["outcome"], "sent, outcome not shown");
     }
-    assert_eq!(workspace.run("balance 1/2")["balances"][0], OPENING_BALANCE + 11);
+    assert_eq!(workspace.run("balance 1/2")["balances"]["EUR"], eur(OPENING_BALANCE + 11));
 }
 
 #[test]
@@ -71,14 +71,14 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     route_replica_0_through(&workspace, 1, &partition);
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     workspace.wait_for("health", "/ledgers/1/margin", 1);
     let nodes = workspace.run("nodes");
     let victim = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/1/0");
     let victim = Gateway::at(victim.unwrap()["metrics"].as_str().unwrap());
 
     partition.cut();
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 2");
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.02");
     for _ in 0..12 {
         gateway.get("/v1/messages/0/1/1/receipt").ok();
         assert_eq!(gateway.get("/v1/messages/0/1/1").ok()["stage"], "applied");
@@ -86,7 +86,7 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     eventually(|| victim.get("/readyz").status == 503);
     workspace.wait_for("health", "/ledgers/1/not_ready", json!([0]));
     let said = || String::from_utf8(workspace.command("health").output().unwrap().stdout).unwrap();
-    eventually(|| said().contains("Ledger 1 has no spare replica. Not ready: ledger/1/0."));
+    eventually(|| said().contains("Ledger frankfurt has no spare replica. Not ready: ledger/1/0."));
 
     // With only the stale replica left, there is no answer at all.
     workspace.run("nodes stop ledger/1/1..3");
@@ -104,8 +104,8 @@ fn a_settled_payment_is_unknown_and_does_not_wait_while_a_ledger_does_not_answer
     let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
     let status = |message: &str| gateway.get(&format!("/v1/messages/{message}")).ok();
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
-    workspace.run(&format!("send transfer --from 0/1 --to 1/999 --amount 1 {LONG_TIMEOUT}"));
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
+    workspace.run(&format!("send transfer --from 0/1 --to 1/999 --amount 0.01 {LONG_TIMEOUT}"));
     workspace.wait_for("status 0/1/1", "/stage", "refunded");
 
     workspace.run("nodes stop ledger/1/0..3");
@@ -201,7 +201,9 @@ fn after_the_retention_a_payment_is_too_old_to_know_and_neither_failed_nor_pendi
     gateway.post("/v1/transactions", &signed).refused(410, "pruned");
     gateway.get("/v1/ledgers/0/accounts/1/transactions/0").refused(410, "pruned");
     gateway.get("/v1/ledgers/0/accounts/1/transactions/99999").refused(404, "not-yet");
-    workspace
-        .assert_fails("send transfer --from 0/1 --to 1/2 --amount 5 --nonce 0", "too old to know");
-    assert_eq!(workspace.run("balance 0/1")["balances"][0], OPENING_BALANCE - 5);
+    workspace.assert_fails(
+        "send transfer --from 0/1 --to 1/2 --amount 0.05 --nonce 0",
+        "too old to know",
+    );
+    assert_eq!(workspace.run("balance 0/1")["balances"]["EUR"], eur(OPENING_BALANCE - 5));
 }

@@ -10,7 +10,7 @@ use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Decode, LedgerId, SigningKey};
 
 use crate::client::Gateway;
-use crate::driver::{SMALL, Workspace, eventually};
+use crate::driver::{SMALL, Workspace, eur, eventually};
 
 fn decode<T: Decode>(field: &Value) -> T {
     T::from_bytes(hex::decode(field.as_str().expect("hex")).expect("hex").into()).expect("a value")
@@ -38,7 +38,7 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     let applicant = json!({ "ledger": 0, "key": key.verifying_key() });
     let account = gateway.post("/v1/faucet/accounts", &applicant).ok()["account"].as_u64().unwrap();
     let own = format!("/v1/ledgers/0/accounts/{account}");
-    assert_eq!(gateway.get(&own).ok()["balances"][0], 1_000_000);
+    assert_eq!(gateway.get(&own).ok()["balances"]["EUR"], eur(1_000_000));
 
     let signed = notice(&network, account, 0, "hello", &key);
     let sent = gateway.post("/v1/transactions", &signed).ok();
@@ -82,7 +82,7 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
 fn a_reader_that_is_behind_gets_many_receipts_in_one_round_trip() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
-    (0..5).for_each(|_| _ = workspace.send("transfer --from 0/1 --to 1/2 --amount 1"));
+    (0..5).for_each(|_| _ = workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01"));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime
         .block_on(async { Client::new(workspace.network_dir().network(), &Dialer::anonymous()) });
@@ -141,6 +141,9 @@ fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
     for (path, status, kind) in [
         ("/nowhere", 404, "not-found"),
         ("/v1/messages/0/0/0", 404, "not-found"),
+        ("/v1/messages/london/paris/0", 404, "not-found"),
+        ("/v1/messages/london/frankfurt/0/proof", 404, "not-yet"),
+        ("/v1/ledgers/london/accounts/DE89370400440532013000", 404, "not-found"),
         ("/v1/ledgers/0/accounts/999", 404, "not-found"),
         ("/v1/messages/0/1/18446744073709551615", 404, "not-yet"),
         ("/v1/messages/0/1/0/receipt?wait_ms=1", 404, "not-yet"),
@@ -154,7 +157,7 @@ fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
     gateway.post("/v1/transactions", &json!({ "transaction": "00" })).refused(400, "malformed");
 
     let theft =
-        json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 }).to_string();
+        json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": "0.05" }).to_string();
     let post = |headers| gateway.send("POST /v1/faucet/transfers", headers, &theft);
     post("Host: evil.example\r\nContent-Type: application/json\r\n").refused(403, "forbidden");
     for proxied in [
@@ -169,12 +172,40 @@ fn every_error_has_one_shape_and_no_foreign_page_reaches_the_faucet() {
 }
 
 #[test]
+fn the_api_takes_names_and_decimal_strings_and_refuses_dust() {
+    let workspace = Workspace::new();
+    let up = workspace.up(SMALL);
+    let (gateway, iban) = (Gateway::of(&up), "DE89370400440532013000");
+    let network = gateway.get("/v1/network").ok();
+    assert_eq!(network["assets"][0], json!({ "name": "EUR", "home": "frankfurt", "decimals": 2 }));
+    assert_eq!(network["ledgers"][1]["addresses"][iban], 0);
+    let pay = |field: &str, value: serde_json::Value| {
+        let mut transfer = json!({
+            "source": "london", "from": "1", "destination": "frankfurt", "to": iban,
+            "asset": "EUR", "amount": "12.50", "reference": "INV-7",
+        });
+        transfer[field] = value;
+        gateway.post("/v1/faucet/transfers", &transfer)
+    };
+    pay("amount", json!("12.505")).refused(422, "invalid");
+    pay("amount", json!(1250)).refused(400, "malformed");
+    pay("asset", json!("CHF")).refused(422, "invalid");
+    pay("to", json!("x".repeat(65))).refused(422, "invalid");
+    pay("asset", json!(0)).ok();
+    gateway.get("/v1/messages/london/frankfurt/0/receipt?wait_ms=30000").ok();
+    let body = &gateway.get("/v1/messages/london/frankfurt/0").ok()["body"];
+    assert_eq!([&body["to"], &body["asset"], &body["amount"]], [iban, "EUR", "12.50"]);
+    let account = gateway.get(&format!("/v1/ledgers/frankfurt/accounts/{iban}")).ok();
+    assert_eq!(account["balances"]["EUR"], "10000000012.50");
+}
+
+#[test]
 fn equal_faucet_requests_each_pay_and_their_nonces_leave_no_gap() {
     let workspace = Workspace::new();
     let up = workspace.up(SMALL);
     let gateway = Gateway::of(&up);
-    workspace.send("transfer --from 0/1 --to 1/2 --amount 1");
-    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": 5 });
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
+    let transfer = json!({ "source": 0, "from": 1, "destination": 1, "to": 2, "amount": "0.05" });
     let pay = || gateway.post("/v1/faucet/transfers", &transfer).ok()["nonce"].as_u64();
     let mut nonces = std::thread::scope(|scope| {
         [(); 4].map(|()| scope.spawn(pay)).map(|request| request.join().unwrap().unwrap())

@@ -67,7 +67,7 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
     workspace.run("nodes stop relayer/0");
     workspace.wait_for("health", "/margin", -1);
     assert!(!workspace.attempt("health").0);
-    workspace.run(&format!("send transfer --from 0/0 --to 1/999 --amount 5 {LONG_TIMEOUT}"));
+    workspace.run(&format!("send transfer --from 0/0 --to 1/999 --amount 0.05 {LONG_TIMEOUT}"));
     waits_for("quorum", "2 of 3 votes, missing validator/0, validator/1");
 
     workspace.run("nodes start validator/0");
@@ -81,7 +81,7 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
     workspace.run("nodes start ledger/0/0..3");
 
     workspace.run("nodes stop ledger/1/0..1");
-    waits_for("destination", "ledger 1 has made no block for");
+    waits_for("destination", "ledger frankfurt has made no block for");
     workspace.run("nodes stop ledger/1/2..3");
     waits_for("destination", "destination unreachable");
 
@@ -101,7 +101,7 @@ fn each_thing_that_holds_a_message_up_is_named_in_turn() {
     let replica = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/0/0");
     let replica = Gateway::at(replica.unwrap()["metrics"].as_str().unwrap());
     workspace.assert_fails(
-        "send transfer --from 0/0 --to 1/0 --amount 9999999999999 --timeout 180",
+        "send transfer --from 0/0 --to 1/0 --amount 99999999999.99 --timeout 180",
         "holds only",
     );
     let overdrafts = "tidewater_transactions_failed_total{reason=\"Overdraft\"} 1";

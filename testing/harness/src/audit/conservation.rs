@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ledger_state::AssetId;
+use tidewater_ledger_state::{AssetId, is_funded};
 
 use super::ledger_contents::address_key;
 use super::{AuditInputs, Findings, Inbox, Kind, Ledger, MessageSummary, Promise, ReplicaReport};
@@ -18,13 +18,20 @@ fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u128>)
     ledger.witnesses.iter().filter(is_current).filter_map(|it| Some((it, it.balances.as_ref()?)))
 }
 
+/// The first balance of `asset` in each genesis account of `ledger`.
+fn opening_balance(case: AuditInputs, ledger: &Ledger, asset: AssetId) -> i128 {
+    let is_funded = is_funded(case.network.register(), ledger.id, asset);
+    i128::from(is_funded) * i128::from(case.network.file().parameters.opening_balance)
+}
+
 /// Computes every balance from the ledger's messages, and compares each replica's balances with the
 /// result.
 pub(super) fn check_balances(case: AuditInputs, ledger: &Ledger, findings: &mut Findings) {
     let description = case.network.file();
     let assets = description.assets.len();
     let funded = description.ledgers[ledger.id.index()].accounts as usize * assets;
-    let mut due = vec![i128::from(description.parameters.opening_balance); funded];
+    let opening = |place| opening_balance(case, ledger, AssetId((place % assets) as u32));
+    let mut due = Vec::from_iter((0..funded).map(opening));
     due.resize(at_rest(ledger).map(|(_, balances)| balances.len()).fold(funded, usize::max), 0);
     let names = description.ledgers[ledger.id.index()].addresses.iter();
     let named = BTreeMap::from_iter(names.map(|(name, number)| (address_key(name), *number)));
@@ -116,9 +123,11 @@ pub(super) fn check_conservation(case: AuditInputs, findings: &mut Findings) -> 
             total[place % assets] += balance as i128;
         }
     }
-    let accounts: u64 = description.ledgers.iter().map(|ledger| ledger.accounts).sum();
-    let genesis = i128::from(accounts) * i128::from(description.parameters.opening_balance);
     for (asset, (total, forged)) in total.iter().zip(&forged).enumerate() {
+        let issued = contents.ledgers.iter().zip(&description.ledgers).map(|(ledger, entry)| {
+            i128::from(entry.accounts) * opening_balance(case, ledger, AssetId(asset as u32))
+        });
+        let genesis: i128 = issued.sum();
         if *total != genesis + forged {
             findings.add(Promise::Conserved, || format!("asset {asset} is {total}, not {genesis}"));
         }

@@ -13,6 +13,7 @@ use tidewater_protocol::{Committee, Digest, Epoch, LedgerId};
 
 use crate::connection::NETWORK_DOWN_HINT;
 use crate::governance::GovernanceClient;
+use crate::names;
 use crate::table::{Table, comma_separated};
 
 /// How far one source ledger has come in handing over to the current committee.
@@ -35,7 +36,7 @@ impl LedgerProgress {
         let destinations = |words: &str, test: &dyn Fn(&InboundLane) -> bool| {
             let ours = |lane: &InboundLane| lane.source == ledger && test(lane);
             let found = inbound.iter().filter(|(_, lanes)| lanes.iter().any(ours));
-            let found = comma_separated(found.map(|(destination, _)| destination));
+            let found = comma_separated(found.map(|(destination, _)| names::ledger(*destination)));
             (!found.is_empty()).then(|| format!("{words} ledger {found}"))
         };
         let outstanding = [
@@ -86,7 +87,11 @@ pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) ->
     let mut progress = Table::new(["ledger", "epoch", "state"]).left_aligned();
     for LedgerProgress { ledger, epoch, outstanding, .. } in &ledger_progress {
         let state = if outstanding.is_empty() { "settled".into() } else { outstanding.join("; ") };
-        progress.row([ledger.to_string(), epoch.map_or("?".into(), |it| it.to_string()), state]);
+        progress.row([
+            names::ledger(*ledger),
+            epoch.map_or("?".into(), |it| it.to_string()),
+            state,
+        ]);
     }
     let (size, quorum, faults) = (committee.len(), committee.quorum(), committee.faults());
     let text = format!(

@@ -8,7 +8,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use tidewater_cli::Output;
-use tidewater_protocol::{AccountAddress, AssetId, Budget, Lane, LedgerId, LimitChange, Share};
+use tidewater_net::Network;
+use tidewater_protocol::{AccountAddress, Budget, LimitChange, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -33,19 +34,19 @@ enum Subcommand {
     /// Show positions, caps, suspense accounts and budgets. This is the default
     Show {
         /// Show only the lanes into this ledger
-        ledger: Option<u16>,
+        ledger: Option<String>,
     },
     /// As governors, set the cap of one asset
     Set {
         #[command(flatten)]
         target: Target,
-        /// The asset's number
-        #[arg(long, default_value = "0")]
-        asset: AssetId,
+        /// The asset's name or number [default: the network's first asset]
+        #[arg(long, default_value = "0", hide_default_value = true)]
+        asset: String,
         /// The cap on the position, which is the value credited from the source minus the value
-        /// sent to it
+        /// sent to it. It is written like 50000.00
         #[arg(long, value_name = "AMOUNT")]
-        cap: u128,
+        cap: String,
     },
     /// As governors, set the rate that a ledger accepts from a source. The lane N/N sets it for the
     /// ledger's own users
@@ -63,7 +64,7 @@ enum Subcommand {
     /// accounts that it opens
     Share {
         /// The genesis account, as LEDGER/NUMBER
-        sponsor: Address,
+        sponsor: String,
         /// The sponsor's weight when a budget is contended. Every sponsor starts with 1
         #[arg(long)]
         weight: u16,
@@ -86,15 +87,15 @@ enum Subcommand {
     PayOut {
         #[command(flatten)]
         target: Target,
-        /// The asset's number
-        #[arg(long, default_value = "0")]
-        asset: AssetId,
-        /// The account's number, on the lane's destination
-        #[arg(long, value_name = "NUMBER")]
+        /// The asset's name or number [default: the network's first asset]
+        #[arg(long, default_value = "0", hide_default_value = true)]
+        asset: String,
+        /// The account's address on the lane's destination
+        #[arg(long, value_name = "ADDRESS")]
         to: AccountAddress,
-        /// The amount, in the asset's smallest unit
+        /// The amount, like 12.50
         #[arg(long)]
-        amount: u128,
+        amount: String,
     },
     /// As a governor, add your signature to another governor's order
     Approve {
@@ -108,8 +109,7 @@ enum Subcommand {
 #[derive(clap::Args)]
 struct Target {
     /// The lane, as SOURCE/DESTINATION
-    #[arg(value_parser = lane)]
-    lane: Lane,
+    lane: String,
     /// Write the order to this new file, for other governors to approve
     #[arg(long, value_name = "FILE")]
     order: Option<std::path::PathBuf>,
@@ -117,32 +117,32 @@ struct Target {
     signing: SigningArgs,
 }
 
-fn lane(text: &str) -> Result<Lane, &'static str> {
-    let ends = text.split_once('/').and_then(|(a, b)| a.parse().ok().zip(b.parse().ok()));
-    ends.map(|(a, b)| Lane { source: LedgerId(a), destination: LedgerId(b) })
-        .ok_or("a lane is written SOURCE/DESTINATION, like 0/1")
-}
-
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    let create = |target, change| order::create(target, change, &dir_arg, out);
+    let create = |target, change: &dyn Fn(&Network) -> Result<LimitChange>| {
+        order::create(target, change, &dir_arg, out)
+    };
     match subcommand.unwrap_or(Subcommand::Show { ledger: None }) {
-        Subcommand::Show { ledger } => show::limits(ledger.map(LedgerId), &dir_arg, out),
-        Subcommand::Set { target, asset, cap } => {
-            create(target, LimitChange::SetCap { asset, cap })
-        }
+        Subcommand::Show { ledger } => show::limits(ledger.as_deref(), &dir_arg, out),
+        Subcommand::Set { target, asset, cap } => create(target, &|network| {
+            let asset = network.register().parse_asset(&asset)?;
+            Ok(LimitChange::SetCap { asset, cap: network.register().parse_amount(asset, &cap)? })
+        }),
         Subcommand::Budget { target, bytes_per_s, fuel_per_s } => {
-            create(target, LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s }))
+            create(target, &|_| Ok(LimitChange::SetBudget(Budget { bytes_per_s, fuel_per_s })))
         }
         Subcommand::Share { sponsor, weight, quota, order, signing } => {
-            let lane = Lane { source: sponsor.ledger, destination: sponsor.ledger };
-            let shares = vec![Share { sponsor: sponsor.account.0, weight, quota }];
-            create(Target { lane, order, signing }, LimitChange::SetShares { shares })
+            let ledger = sponsor.split('/').next().unwrap_or_default();
+            create(Target { lane: format!("{ledger}/{ledger}"), order, signing }, &|network| {
+                let sponsor = Address::parse(&sponsor, network)?.account.0;
+                Ok(LimitChange::SetShares { shares: vec![Share { sponsor, weight, quota }] })
+            })
         }
-        Subcommand::Pause(target) => create(target, LimitChange::Pause),
-        Subcommand::Resume(target) => create(target, LimitChange::Resume),
-        Subcommand::PayOut { target, asset, to, amount } => {
-            create(target, LimitChange::PayOut { asset, to, amount })
-        }
+        Subcommand::Pause(target) => create(target, &|_| Ok(LimitChange::Pause)),
+        Subcommand::Resume(target) => create(target, &|_| Ok(LimitChange::Resume)),
+        Subcommand::PayOut { target, asset, to, amount } => create(target, &|network| {
+            let (asset, amount) = network.register().parse_payment(&asset, &amount)?;
+            Ok(LimitChange::PayOut { asset, to, amount })
+        }),
         Subcommand::Approve { file, signing } => order::approve(&file, &signing, &dir_arg, out),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -5,17 +5,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
-use tidewater_net::keyfile;
+use tidewater_net::{Network, keyfile};
 use tidewater_protocol::{Decode, Encode, Genesis, LimitChange, LimitOrder, Share, Submission};
 
 use super::Target;
-use super::show::with_separators;
 use crate::connection::{retry, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
-use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::names;
+use crate::network_dir::NetworkDirArg;
 use crate::sender::is_transient;
 
 #[derive(clap::Args)]
@@ -30,7 +31,7 @@ pub struct SigningArgs {
 /// Creates and signs the lane's next order.
 pub(super) fn create(
     Target { lane, order: file, signing }: Target,
-    change: LimitChange,
+    change: impl FnOnce(&Network) -> Result<LimitChange>,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
@@ -38,7 +39,7 @@ pub(super) fn create(
         ensure!(!file.exists(), "{} exists: name a new file, or `approve` it", file.display());
     }
     with_client(dir_arg, async |dir, client| {
-        check_ledger(dir.network(), lane.source)?;
+        let (lane, change) = (dir.network().register().parse_lane(&lane)?, change(dir.network())?);
         let ask = async || client.limits(lane.destination).await;
         let lanes = retry(signing.wait.timeout, is_transient, ask).await?;
         let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
@@ -75,7 +76,8 @@ async fn sign(
         written.with_context(|| format!("cannot write {}", file.display()))?;
     }
     let (lane, number, what) = (order.lane, order.number, describe(&order.change));
-    let mut text = format!("Order {number} for lane {lane}: {what}.\n");
+    let mut text =
+        format!("Order {number} for lane {}: {what}.\n", names::lane(lane.source, ledger));
     if signed < needed {
         let file = file.with_context(|| {
             format!("the order needs {needed} governors: give more keys, or add --order FILE")
@@ -89,7 +91,7 @@ async fn sign(
         GovernanceClient::of(dir)
             .submit_until_executed(ledger, Submission::LimitOrder(order), signing.wait)
             .await?;
-        text += &format!("Ledger {ledger} has executed it.");
+        text += &format!("Ledger {} has executed it.", names::ledger(ledger));
     }
     let result = json!({
         "lane": lane, "number": number, "order": what, "signed": signed, "needed": needed,
@@ -102,7 +104,11 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
     let (key, ledger) = (keyfile::read_signing_key(file)?, order.lane.destination);
     let index = genesis.ledger(ledger)?.governors.iter().position(|it| *it == key.verifying_key());
     let index = index.with_context(|| {
-        format!("{} is not the key of a governor of ledger {ledger}", file.display())
+        format!(
+            "{} is not the key of a governor of ledger {}",
+            file.display(),
+            names::ledger(ledger)
+        )
     })?;
     order.approve(genesis.network, index as u16, &key);
     Ok(())
@@ -111,18 +117,17 @@ fn add_approval(order: &mut LimitOrder, file: &Path, genesis: &Genesis) -> Resul
 fn describe(change: &LimitChange) -> String {
     match *change {
         LimitChange::SetCap { asset, cap } => {
-            format!("cap asset {asset} at {}", with_separators(cap))
+            format!("set the cap to {}", names::register().money(asset, cap))
         }
         LimitChange::SetBudget(budget) => {
-            let (bytes, fuel) =
-                (with_separators(budget.bytes_per_s), with_separators(budget.fuel_per_s));
+            let (bytes, fuel) = (HumanCount(budget.bytes_per_s), HumanCount(budget.fuel_per_s));
             format!("accept {bytes} bytes and {fuel} fuel a second")
         }
         LimitChange::SetShares { ref shares } => {
             let each = shares.iter().map(|Share { sponsor, weight, quota }| {
                 format!(
                     "account {sponsor} a weight of {weight} and a quota of {} bytes",
-                    with_separators(quota)
+                    HumanCount(*quota)
                 )
             });
             format!("give {}", Vec::from_iter(each).join(", "))
@@ -131,8 +136,8 @@ fn describe(change: &LimitChange) -> String {
         LimitChange::Resume => "resume the lane".into(),
         LimitChange::PayOut { asset, to, amount } => {
             format!(
-                "pay {} of asset {asset} from the suspense account to account {to}",
-                with_separators(amount)
+                "pay {} from the suspense account to account {to}",
+                names::register().money(asset, amount)
             )
         }
     }

@@ -18,6 +18,7 @@ use super::SigningArgs;
 use super::plan::Plan;
 use super::report::Report;
 use crate::governance::GovernanceClient;
+use crate::names;
 
 #[derive(Serialize)]
 struct Outcome {
@@ -113,7 +114,7 @@ async fn to_adopt(
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Lane { source, destination } = self.lane;
+        let [source, destination] = [self.lane.source, self.lane.destination].map(names::ledger);
         self.report.iter().try_for_each(|report| report.fmt(f))?;
         if self.unlisted > 0 {
             writeln!(

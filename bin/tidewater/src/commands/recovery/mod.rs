@@ -28,7 +28,7 @@ use self::report::Report;
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::with_client;
 use crate::governance::{GovernanceClient, TimeoutArg};
-use crate::network_dir::{NetworkDirArg, check_ledger};
+use crate::network_dir::NetworkDirArg;
 use crate::table::comma_separated;
 
 #[derive(clap::Args)]
@@ -45,11 +45,11 @@ enum Subcommand {
     /// Show the messages that a ledger applied but their source never sent, and their value
     Examine {
         /// The ledger that may have applied forged messages
-        ledger: u16,
+        ledger: String,
         /// Examine only the lanes from these ledgers, so that the others need not be reachable
         /// [default: all]
         #[arg(long, value_name = "LEDGERS", num_args = 1..)]
-        from: Vec<u16>,
+        from: Vec<String>,
     },
     /// Write a recovery plan that names the new era's committee: the current one, with any changes
     Propose {
@@ -68,7 +68,7 @@ enum Subcommand {
         /// The ledgers whose recoveries you adopt. Name them with care: any ledger can start an era
         /// with a plan's committee
         #[arg(long, value_name = "LEDGERS", num_args = 1.., required = true)]
-        from: Vec<u16>,
+        from: Vec<String>,
     },
     /// As a validator's operator, make the plan's committee your nodes' trust anchor
     Trust(trust::Args),
@@ -83,14 +83,16 @@ struct SigningArgs {
     key: PathBuf,
     /// The ledger, if the key governs several
     #[arg(long)]
-    ledger: Option<u16>,
+    ledger: Option<String>,
     #[command(flatten)]
     wait: TimeoutArg,
 }
 
 impl SigningArgs {
     fn open(&self, genesis: &Genesis) -> Result<(Plan, Governor)> {
-        let governor = Governor::load(&self.key, self.ledger.map(LedgerId), genesis)?;
+        let ledger =
+            self.ledger.as_ref().map(|it| genesis.register.parse_ledger(it)).transpose()?;
+        let governor = Governor::load(&self.key, ledger, genesis)?;
         Ok((Plan::load(&self.plan, genesis)?, governor))
     }
 }
@@ -100,8 +102,8 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         let governance = &GovernanceClient::of(dir);
         match subcommand {
             Subcommand::Examine { ledger, from } => {
-                check_ledger(dir.network(), LedgerId(ledger))?;
-                examine(LedgerId(ledger), &sources(dir, &from)?, client, out).await
+                let ledger = dir.network().register().parse_ledger(&ledger)?;
+                examine(ledger, &sources(dir, &from)?, client, out).await
             }
             Subcommand::Propose { plan, change_args } => {
                 propose(&plan, &change_args, governance, &dir_arg, out).await
@@ -119,9 +121,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
 }
 
 /// The ledgers that `--from` names, in order. An empty list selects all ledgers.
-fn sources(dir: &NetworkDir, from: &[u16]) -> Result<Vec<LedgerId>> {
-    from.iter().try_for_each(|it| check_ledger(dir.network(), LedgerId(*it)))?;
-    Ok(dir.network().ledgers().filter(|it| from.is_empty() || from.contains(&it.0)).collect())
+fn sources(dir: &NetworkDir, from: &[String]) -> Result<Vec<LedgerId>> {
+    let named = from.iter().map(|it| dir.network().register().parse_ledger(it));
+    let from = named.collect::<Result<Vec<_>, _>>()?;
+    Ok(dir.network().ledgers().filter(|it| from.is_empty() || from.contains(it)).collect())
 }
 
 async fn examine(

@@ -13,6 +13,7 @@ use super::SigningArgs;
 use crate::committee_change::CommitteeDiff;
 use crate::connection::retry;
 use crate::governance::GovernanceClient;
+use crate::names;
 use crate::network_dir::NetworkDirArg;
 
 pub async fn run(
@@ -25,6 +26,7 @@ pub async fn run(
     let (file, genesis) = (&signing.plan, &governance.genesis);
     let (mut plan, governor) = signing.open(genesis)?;
     let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
+    let name = names::ledger(source);
     committee.check_size(genesis.min_committee)?;
 
     // A ledger that has lost blocks serves only the signed header that proves the loss. With that
@@ -39,7 +41,7 @@ pub async fn run(
                 Observer::new(&governance.network, &governance.dialer).lost_header(source).await;
             let lost = lost.ok_or(error)?.proof().clone();
             let text = format!(
-                "Ledger {source} has lost its blocks up to height {}. This recovery abandons them permanently.\n",
+                "Ledger {name} has lost its blocks up to height {}. This recovery abandons them permanently.\n",
                 lost.header.height
             );
             (lost.header.era, None, Some(lost), text)
@@ -49,7 +51,7 @@ pub async fn run(
     let (epoch, approvals) = (plan.epoch, Vec::new());
     let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
     if current >= era {
-        ensure!(lost.is_none(), "ledger {source} has used this plan's era: propose a new plan");
+        ensure!(lost.is_none(), "ledger {name} has used this plan's era: propose a new plan");
         text.clear();
     } else {
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
@@ -57,7 +59,7 @@ pub async fn run(
         let (signed, needed) = (recovery.approvals.len(), governor.quorum);
         if signed < needed {
             text += &format!(
-                "Ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
+                "Ledger {name}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
                 file.display()
             );
             let result =
@@ -72,12 +74,12 @@ pub async fn run(
     let due_ms = retry(signing.wait.timeout, |_| true, outcome).await?;
     text += &match due_ms {
         Some(due_ms) => format!(
-            "The order is pending, and `tidewater health` shows when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {source}. Then"
+            "The order is pending, and `tidewater health` shows when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {name}. Then"
         ),
-        None => format!("Ledger {source} has begun era {era}. Now"),
+        None => format!("Ledger {name} has begun era {era}. Now"),
     };
     let adopt = dir_arg
-        .suggest(&format!("recovery adopt {} --from {source} --key GOVERNOR_KEY", file.display()));
+        .suggest(&format!("recovery adopt {} --from {name} --key GOVERNOR_KEY", file.display()));
     text += &format!(
         " its messages wait until each other ledger's governors have adopted the recovery:\n  {adopt}"
     );
@@ -96,10 +98,10 @@ async fn due_ms(recovery: &Recovery, client: &Client) -> Result<Option<u64>> {
     if let Some(scheduled) = client.scheduled_recovery(source).await?.filter(is_ours) {
         return Ok(Some(scheduled.due_ms));
     }
-    let current = client.tip(source).await?.header().era;
+    let (name, current) = (names::ledger(source), client.tip(source).await?.header().era);
     ensure!(
         current == era,
-        "ledger {source} is in era {current}: another order has replaced this one"
+        "ledger {name} is in era {current}: another order has replaced this one"
     );
     Ok(None)
 }

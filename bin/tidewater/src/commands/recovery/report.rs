@@ -8,9 +8,10 @@ use serde::Serialize;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::{Difference, LaneDiff};
 use tidewater_ledger_state::{Body, Content};
-use tidewater_protocol::{Bytes, Height, Lane, MessageId};
+use tidewater_protocol::{AssetId, Bytes, Decimal, Height, Lane, MessageId};
 
 use crate::message_text::describe_message;
+use crate::names;
 use crate::table::Table;
 
 #[derive(Serialize)]
@@ -19,8 +20,8 @@ pub struct Report {
     applied: u64,
     compared: u64,
     differences: Vec<Row>,
-    /// The total value of those messages, by asset.
-    worth: BTreeMap<u32, Totals>,
+    /// The total value of those messages, by the asset's name.
+    worth: BTreeMap<String, Totals>,
 }
 
 #[derive(Serialize)]
@@ -35,36 +36,31 @@ struct Row {
     displaced: Option<Contents>,
 }
 
-/// Totals for one asset. Forged amounts can exceed any balance, so the JSON has them as strings.
-#[derive(Default, Serialize)]
+/// Totals for one asset.
+#[derive(Serialize)]
 struct Totals {
-    /// Value that forged messages minted, on the destination or through their refunds.
-    #[serde(serialize_with = "as_text")]
-    forged: u128,
-    /// Value that was burned on the source and has not been minted on the destination.
-    #[serde(serialize_with = "as_text")]
-    displaced: u128,
-}
-
-fn as_text<S: serde::Serializer>(amount: &u128, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(amount)
+    /// Value that forged messages created, on the destination or through their refunds.
+    forged: Decimal,
+    /// Value that was debited on the source and has not been credited on the destination.
+    displaced: Decimal,
 }
 
 impl Report {
     pub fn of(&LaneDiff { lane, applied, compared, ref differences, .. }: &LaneDiff) -> Self {
-        let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, Totals>::new());
+        let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, [u128; 2]>::new());
+        let register = names::register();
         for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
             let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());
             if let Some((asset, amount)) = value(forged).filter(|_| made_value) {
-                let sum = &mut worth.entry(asset).or_default().forged;
+                let sum = &mut worth.entry(asset).or_default()[0];
                 *sum = sum.saturating_add(amount);
             }
             if let Some((asset, amount)) = displaced.as_ref().and_then(value) {
-                let sum = &mut worth.entry(asset).or_default().displaced;
+                let sum = &mut worth.entry(asset).or_default()[1];
                 *sum = sum.saturating_add(amount);
             }
             let id = MessageId { lane, sequence };
-            let contents = |body: &Bytes| Contents::of(id, body);
+            let contents = |body: &Bytes| Contents::of(id, body, &register);
             let refund = refusal.and_then(|refusal| refusal.refund);
             rows.push(Row {
                 height: *height,
@@ -74,14 +70,18 @@ impl Report {
                 displaced: displaced.as_ref().map(contents),
             });
         }
-        Self { lane, applied, compared, differences: rows, worth }
+        let worth = worth.into_iter().map(|(asset, sums)| {
+            let [forged, displaced] = sums.map(|sum| register.decimal(asset, sum));
+            (register.asset_name(asset), Totals { forged, displaced })
+        });
+        Self { lane, applied, compared, differences: rows, worth: worth.collect() }
     }
 }
 
-fn value(body: &Bytes) -> Option<(u32, u128)> {
+fn value(body: &Bytes) -> Option<(AssetId, u128)> {
     match Body::parse(body)?.content {
         Content::Transfer { asset, amount, .. } | Content::Refund { asset, amount, .. } => {
-            Some((asset.0, amount))
+            Some((asset, amount))
         }
         _ => None,
     }
@@ -90,7 +90,7 @@ fn value(body: &Bytes) -> Option<(u32, u128)> {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { lane, applied, compared, differences, worth } = self;
-        let forged = differences.len();
+        let (lane, forged) = (names::lane(lane.source, lane.destination), differences.len());
         writeln!(
             f,
             "Lane {lane}: {applied} applied, {compared} compared with the source's, {forged} forged."
@@ -101,7 +101,7 @@ impl fmt::Display for Report {
         differences.iter().try_for_each(|row| row.fmt(f))?;
         let mut table = Table::new(["asset", "forged", "displaced"]);
         for (asset, Totals { forged, displaced }) in worth {
-            table.row([u128::from(*asset), *forged, *displaced]);
+            table.row([asset.clone(), format!("{forged:#}"), format!("{displaced:#}")]);
         }
         if !worth.is_empty() {
             write!(f, "\n{table}")?;
@@ -120,10 +120,12 @@ impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { height, forged, refused, refund, displaced } = self;
         let words = |it: &Contents| describe_message(it.message, it.body.as_ref());
-        writeln!(f, "\n{}, applied at height {height}", forged.message)?;
+        writeln!(f, "\n{}, applied at height {height}", names::message(forged.message))?;
         writeln!(f, "  forged:    {}", words(forged))?;
         match (refused, refund) {
-            (Some(why), Some(refund)) => writeln!(f, "  refused:   {why}; refunded as {refund}")?,
+            (Some(why), Some(refund)) => {
+                writeln!(f, "  refused:   {why}; refunded as {}", names::message(*refund))?
+            }
             (Some(why), None) => writeln!(f, "  refused:   {why}")?,
             (None, _) => {}
         }

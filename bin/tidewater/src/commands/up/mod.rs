@@ -17,7 +17,7 @@ use serde_json::json;
 use tidewater_cli::{Output, block_on_threads, shutdown_signal};
 use tidewater_deploy::{HostRunner, NetworkDir};
 use tidewater_gateway::{Lanes, Observer};
-use tidewater_protocol::{LedgerId, LedgerKind};
+use tidewater_protocol::{AssetId, LedgerId, LedgerKind};
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
 
@@ -162,7 +162,11 @@ impl Up {
             logs.display(),
         );
         let contract = network.ledger(LedgerId(1)).map_or(0, |ledger| ledger.accounts);
-        let call = format!("send call --from 0/0 --to 1/{contract} --hex 02 --wait");
+        let [first, second] = [0, 1].map(|id| network.register().ledger_name(LedgerId(id)));
+        let asset = network.register().asset_name(AssetId(0));
+        let pay = format!("send transfer --amount 100 --asset {asset} --to {second}/0 --wait");
+        let call = format!("send call --to {second}/{contract} --hex 02 --wait");
+        let (balance, notices) = (format!("balance {second}/0"), format!("notices {first}/0"));
         let external = ExternalLedgers::of(network, host)?;
         text += &external.to_string();
         let has_accounts =
@@ -170,14 +174,7 @@ impl Up {
         let tips: &[_] = match self.args.host {
             Some(_) => &["nodes", "lanes"],
             None if !has_accounts => &["lanes", "nodes", "nodes stop validator/0", "health"],
-            None => &[
-                "send transfer --from 0/0 --to 1/0 --amount 100 --wait",
-                "balance 1/0",
-                &call,
-                "notices 0/0",
-                "nodes stop validator/0",
-                "health",
-            ],
+            None => &[&pay, &balance, &call, &notices, "nodes stop validator/0", "health"],
         };
         text += "In another terminal, try:\n";
         text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.dir_arg.suggest(tip))));
@@ -199,6 +196,7 @@ fn poll_lanes(dir: NetworkDir) -> watch::Receiver<Lanes> {
             // The gateway, which runs in this process, learns of the ledgers that join.
             if !network.is_latest() {
                 network = network.latest();
+                crate::names::set_register(network.register());
                 observer = Observer::new(&network, dir.dialer());
             }
             let lanes = observer.lanes().await;

@@ -1,9 +1,11 @@
 //! Routes about an account. No header commits to these answers, so they carry no proof.
 
+use std::collections::BTreeMap;
+
 use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::MessageId;
+use tidewater_protocol::{Decimal, MessageId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -20,8 +22,9 @@ pub struct Account {
     account: u64,
     /// The account's Ed25519 key. A contract has none.
     key: Option<String>,
-    /// The balances, indexed by asset.
-    balances: Vec<u128>,
+    /// The balances as decimal strings, by the asset's name.
+    #[schema(value_type = BTreeMap<String, String>)]
+    balances: BTreeMap<String, Decimal>,
     /// A nonce above all that the account has used.
     next_nonce: u64,
 }
@@ -37,13 +40,13 @@ pub async fn account(
     Extension(gateway): Shared,
     Path(path): Path<AccountPath>,
 ) -> HttpResult<Json<Account>> {
-    let (ledger, account) = path.ids();
+    let (ledger, account) = path.on(&gateway.observer.network)?;
     let found = gateway.observer.client.account(ledger, account).await?;
     Ok(Json(Account {
         ledger: ledger.0,
         account: account.0,
         key: found.key.map(|key| key.to_string()),
-        balances: found.balances,
+        balances: gateway.observer.network.register().balances(&found.balances),
         next_nonce: found.next_nonce,
     }))
 }
@@ -55,7 +58,7 @@ pub struct Notice {
     message: String,
     /// The height of the block that applied the message.
     height: u64,
-    /// The sending account, on the message's source.
+    /// The sender's address on the message's source.
     from: String,
     /// The notice's text, in hex.
     data: String,
@@ -73,7 +76,7 @@ pub async fn notices(
     Path(path): Path<AccountPath>,
     Query(paging): Query<Paging>,
 ) -> HttpResult<Json<Page<Notice>>> {
-    let (ledger, account) = path.ids();
+    let (ledger, account) = path.on(&gateway.observer.network)?;
     let after = paging.after(|cursor| {
         let (height, id) = cursor.split_once('-')?;
         let (height, id) = (height.parse().ok()?, id.replace('-', "/").parse::<MessageId>().ok()?);
@@ -120,7 +123,7 @@ pub async fn storage(
     Path(path): Path<AccountPath>,
     Query(slot): Query<Slot>,
 ) -> HttpResult<Json<Stored>> {
-    let ((ledger, contract), key) = (path.ids(), unhex("key", &slot.key)?);
+    let ((ledger, contract), key) = (path.on(&gateway.observer.network)?, unhex("key", &slot.key)?);
     let value = gateway.observer.client.storage(ledger, contract, key).await?;
     Ok(Json(Stored { value: value.map(hex::encode) }))
 }

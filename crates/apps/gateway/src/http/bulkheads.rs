@@ -9,7 +9,7 @@ use std::{collections::HashMap, fmt, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_protocol::{Lane, LedgerId};
+use tidewater_protocol::{Lane, LedgerId, Register};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, timeout_at},
@@ -64,8 +64,8 @@ impl Bulkhead {
     /// Returns the bulkhead of a `GET`, or `None` if the request asks no ledger or its handler
     /// takes a permit itself. An unknown ledger gets no bulkhead of its own, so their number is
     /// bounded.
-    pub fn of_path(path: &str, ledgers: usize) -> Option<Self> {
-        let ledger = |text: &str| text.parse().ok().map(LedgerId).filter(|it| it.index() < ledgers);
+    pub fn of_path(path: &str, register: &Register) -> Option<Self> {
+        let ledger = |text: &str| register.find_ledger(text);
         let lane = |from, to| Some(Lane { source: ledger(from)?, destination: ledger(to)? });
         let scoped = match Vec::from_iter(path.split('/').skip(1).take(7))[..] {
             ["metrics" | "readyz"] => Some(Self::Monitoring),

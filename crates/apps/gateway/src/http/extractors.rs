@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, de::DeserializeOwned};
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
-use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence};
+use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence, TextError};
 use utoipa::IntoParams;
 
 use super::problem::{HttpResult, Problem, ProblemKind};
@@ -51,55 +51,79 @@ pub fn unhex(field: &str, text: &str) -> HttpResult<Bytes> {
     bytes.map_err(|why| ProblemKind::Malformed.because(format!("`{field}` is not hex: {why}")))
 }
 
+/// The account that `address` numbers or names on a reference ledger. It need not exist.
+pub fn find_account(
+    network: &Network,
+    ledger: &str,
+    address: &str,
+) -> HttpResult<(LedgerId, AccountId)> {
+    let id = network.register().parse_ledger(ledger)?;
+    let number = address.parse().ok().and_then(|address| network.account_number(id, &address));
+    let unknown = || format!("there is no account {address} on ledger {ledger}");
+    Ok((id, AccountId(number.ok_or_else(|| ProblemKind::NotFound.because(unknown()))?)))
+}
+
+/// The lane between two different ledgers, each given by its name or number.
+pub fn find_lane(network: &Network, source: &str, destination: &str) -> HttpResult<Lane> {
+    let register = network.register();
+    let (source, destination) =
+        (register.parse_ledger(source)?, register.parse_ledger(destination)?);
+    if source == destination {
+        return Err(TextError::NoLane(register.ledger_name(source)).into());
+    }
+    Ok(Lane { source, destination })
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct AccountPath {
-    #[param(maximum = 65535, example = 0)]
-    ledger: u16,
-    #[param(example = 7)]
-    account: u64,
+    /// The ledger's name or number.
+    #[param(example = "london")]
+    ledger: String,
+    /// The account's number, or its named address.
+    #[param(example = "7")]
+    account: String,
 }
 
 impl AccountPath {
-    pub fn ids(&self) -> (LedgerId, AccountId) {
-        (LedgerId(self.ledger), AccountId(self.account))
+    pub fn on(&self, network: &Network) -> HttpResult<(LedgerId, AccountId)> {
+        find_account(network, &self.ledger, &self.account)
     }
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct LanePath {
-    #[param(maximum = 65535, example = 0)]
-    pub source: u16,
-    #[param(maximum = 65535, example = 1)]
-    pub destination: u16,
+    /// The source's name or number.
+    #[param(example = "london")]
+    source: String,
+    /// The destination's name or number.
+    #[param(example = "frankfurt")]
+    destination: String,
 }
 
 impl LanePath {
     pub fn on(&self, network: &Network) -> HttpResult<Lane> {
-        let (source, destination) = (LedgerId(self.source), LedgerId(self.destination));
-        let lane = Lane { source, destination };
-        match network.ledger(source).and(network.ledger(destination)) {
-            Some(_) if source != destination => Ok(lane),
-            _ => Err(ProblemKind::NotFound.because(format!("there is no lane {lane}"))),
-        }
+        find_lane(network, &self.source, &self.destination)
     }
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct MessagePath {
-    #[param(maximum = 65535, example = 0)]
-    source: u16,
-    #[param(maximum = 65535, example = 1)]
-    destination: u16,
+    /// The source's name or number.
+    #[param(example = "london")]
+    source: String,
+    /// The destination's name or number.
+    #[param(example = "frankfurt")]
+    destination: String,
     #[param(example = 0)]
     sequence: u64,
 }
 
 impl MessagePath {
     pub fn on(&self, network: &Network) -> HttpResult<MessageId> {
-        let lane = LanePath { source: self.source, destination: self.destination }.on(network)?;
+        let lane = find_lane(network, &self.source, &self.destination)?;
         Ok(MessageId { lane, sequence: Sequence(self.sequence) })
     }
 }

@@ -14,20 +14,22 @@ use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_client::{Error, Wallet};
 use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest};
-use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence, VerifyingKey};
+use tidewater_protocol::{
+    AccountAddress, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
+};
 use tokio::sync::Mutex;
 use utoipa::ToSchema;
 
 use super::{
     Gateway, Shared,
     bulkheads::Bulkhead,
-    extractors::{Body, LanePath},
+    extractors::{Body, find_account, find_lane},
     problem::{HttpResult, ProblemKind},
 };
 use crate::TransactionReceipt;
 
-/// What a new account gets, of asset 0.
-const INITIAL_BALANCE: u64 = 1_000_000;
+/// What a new account gets, in minor units of the first asset.
+const INITIAL_BALANCE: u128 = 1_000_000;
 
 /// How many transactions the faucet has in flight on one ledger, each for another account.
 const SIGNERS: usize = 16;
@@ -106,30 +108,44 @@ fn is_addressed_to_loopback(headers: &HeaderMap) -> bool {
     })
 }
 
-fn payment(lane: Lane, to: u64, asset: u16, amount: u64, reference: String) -> Action {
-    let payload = Payload::Transfer {
-        asset: AssetId(asset.into()),
-        amount: amount.into(),
-        reference: reference.into(),
-    };
-    let (destination, to) = (lane.destination, AccountId(to));
-    Action::Send(vec![SendRequest { destination, to: to.into(), expires_ms: None, payload }])
+fn payment(lane: Lane, to: AccountAddress, payload: Payload) -> Action {
+    Action::Send(vec![SendRequest { destination: lane.destination, to, expires_ms: None, payload }])
+}
+
+/// A ledger, an asset or an account, by its name or its number.
+#[derive(Deserialize, ToSchema)]
+#[serde(untagged)]
+enum NameOrNumber {
+    Name(String),
+    Number(u64),
+}
+
+impl NameOrNumber {
+    fn text(self) -> String {
+        match self {
+            Self::Name(name) => name,
+            Self::Number(number) => number.to_string(),
+        }
+    }
 }
 
 /// A transfer from a genesis account.
 #[derive(Deserialize, ToSchema)]
+#[schema(example = json!({
+    "source": "london", "from": "0", "destination": "frankfurt", "to": "DE89370400440532013000",
+    "asset": "EUR", "amount": "12.50", "reference": "INV-7"
+}))]
 pub struct Transfer {
-    #[schema(maximum = 65535)]
-    source: u16,
-    from: u64,
-    #[schema(maximum = 65535)]
-    destination: u16,
-    to: u64,
-    #[serde(default)]
-    #[schema(maximum = 65535)]
-    asset: u16,
-    amount: u64,
-    /// The transfer's reference.
+    source: NameOrNumber,
+    from: NameOrNumber,
+    destination: NameOrNumber,
+    to: NameOrNumber,
+    /// The default is the network's first asset.
+    asset: Option<NameOrNumber>,
+    /// A decimal string, with no more decimals than the asset has.
+    #[schema(pattern = "^[0-9]+(\\.[0-9]+)?$")]
+    amount: String,
+    /// The payment reference.
     #[serde(default)]
     reference: String,
 }
@@ -146,16 +162,21 @@ pub async fn transfer(
     headers: HeaderMap,
     Body(Transfer { source, from, destination, to, asset, amount, reference }): Body<Transfer>,
 ) -> HttpResult<Json<TransactionReceipt>> {
-    let lane = LanePath { source, destination }.on(&gateway.observer.network)?;
-    let action = payment(lane, to, asset, amount, reference);
-    gateway.spend(&headers, (lane.source, from), action).await.map(Json)
+    let (network, source) = (&gateway.observer.network, source.text());
+    let lane = find_lane(network, &source, &destination.text())?;
+    let (_, from) = find_account(network, &source, &from.text())?;
+    let asset = asset.map_or("0".into(), NameOrNumber::text);
+    let (asset, amount) = network.register().parse_payment(&asset, &amount)?;
+    let to = to.text().parse().map_err(TextError::Address)?;
+    let action =
+        payment(lane, to, Payload::Transfer { asset, amount, reference: reference.into() });
+    gateway.spend(&headers, (lane.source, from.0), action).await.map(Json)
 }
 
 /// A request to open an account.
 #[derive(Deserialize, ToSchema)]
 pub struct OpenAccount {
-    #[schema(maximum = 65535)]
-    ledger: u16,
+    ledger: NameOrNumber,
     /// An Ed25519 public key.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     key: VerifyingKey,
@@ -168,7 +189,8 @@ pub struct Opened {
     account: u64,
 }
 
-/// Opens an account on a local network, and waits until it holds 1,000,000 of asset 0.
+/// Opens an account on a local network, and waits until it holds a million minor units of the
+/// first asset, which is 10,000.00 EUR by default.
 #[utoipa::path(
     post,
     path = "/v1/faucet/accounts",
@@ -181,14 +203,20 @@ pub async fn open_account(
     Body(OpenAccount { ledger, key }): Body<OpenAccount>,
 ) -> HttpResult<Json<Opened>> {
     // Every transfer crosses a lane, so the gift comes from another ledger.
-    let path = LanePath { source: u16::from(ledger == 0), destination: ledger };
-    let lane = path.on(&gateway.observer.network)?;
+    let network = &gateway.observer.network;
+    let ledger = network.register().parse_ledger(&ledger.text())?.0;
+    let lane = find_lane(network, &u16::from(ledger == 0).to_string(), &ledger.to_string())?;
     let failed = |it: &TransactionReceipt| {
         ProblemKind::Invalid.because(it.reason.as_deref().unwrap_or_default())
     };
     let opened = gateway.spend(&headers, (lane.destination, 0), Action::Open { key }).await?;
     let account = opened.created.ok_or_else(|| failed(&opened))?;
-    let funding = payment(lane, account, 0, INITIAL_BALANCE, String::new());
+    let gift = Payload::Transfer {
+        asset: AssetId(0),
+        amount: INITIAL_BALANCE,
+        reference: Default::default(),
+    };
+    let funding = payment(lane, AccountId(account).address(), gift);
     let paid = gateway.spend(&headers, (lane.source, 0), funding).await?;
     let sequence = Sequence(paid.spans.first().ok_or_else(|| failed(&paid))?.start);
     let id = MessageId { lane, sequence };

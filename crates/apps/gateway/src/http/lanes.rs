@@ -55,7 +55,10 @@ pub async fn messages(
     let source = &gateway.observer.ends(lane)?.0.source;
     let run = source.read(lane.destination, wanted, head, PAGE_BYTES).await?.messages;
     let items = run.iter().map(|(sequence, bytes)| {
-        (sequence.to_string(), Contents::of(MessageId { lane, sequence }, bytes))
+        (
+            sequence.to_string(),
+            Contents::of(MessageId { lane, sequence }, bytes, gateway.observer.network.register()),
+        )
     });
     paging.page(items).map(Json)
 }

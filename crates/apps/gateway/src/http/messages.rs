@@ -39,7 +39,8 @@ pub async fn status(
     Path(path): Path<MessagePath>,
 ) -> HttpResult<Json<Status>> {
     let id = path.on(&gateway.observer.network)?;
-    let absent = format!("there is no message {id} yet");
+    let absent =
+        format!("there is no message {} yet", gateway.observer.network.register().message_name(id));
     gateway.observer.status(id).await.map(Json).map_err(Problem::not_yet(absent))
 }
 

@@ -133,8 +133,7 @@ async fn respond(
             let body = receive(body, &gateway.bulkheads).await?;
             return Ok(next.run(Request::from_parts(parts, body.into())).await);
         }
-        let bulkhead =
-            Bulkhead::of_path(request.uri().path(), gateway.observer.network.ledgers().len());
+        let bulkhead = Bulkhead::of_path(request.uri().path(), gateway.observer.network.register());
         let _permit = bulkhead.map(|bulkhead| gateway.bulkheads.take(bulkhead, 1)).transpose()?;
         Ok(next.run(request).await)
     };

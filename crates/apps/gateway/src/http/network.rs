@@ -1,8 +1,11 @@
 //! Routes about the network as a whole.
 
+use std::collections::BTreeMap;
+
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
-use tidewater_protocol::{Digest, Encode};
+use tidewater_net::LedgerEntry;
+use tidewater_protocol::{AccountAddress, AssetInfo, Digest, Encode, LedgerKind};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -21,25 +24,56 @@ pub struct Network {
     /// The `Genesis`, in hex. A client that wants to check this gateway must get its own copy
     /// elsewhere.
     genesis: String,
-    ledgers: usize,
-    /// How many accounts each ledger opened with, which is also its example contract's number.
-    accounts: Vec<u64>,
-    assets: u16,
+    /// The ledgers, indexed by id.
+    ledgers: Vec<Ledger>,
+    /// The assets, indexed by id.
+    assets: Vec<Asset>,
     /// Whether this gateway has a faucet.
     faucet: bool,
 }
 
-/// The network's id, genesis and size.
+/// A ledger in the register.
+#[derive(Serialize, ToSchema)]
+struct Ledger {
+    name: String,
+    /// The software that runs it: `reference` or `connector`.
+    #[schema(value_type = String)]
+    kind: LedgerKind,
+    /// How many accounts a reference ledger opened with, which is also its example contract's number.
+    accounts: u64,
+    /// The numbers of the accounts that have a named address, by that address.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    addresses: BTreeMap<AccountAddress, u64>,
+}
+
+/// An asset in the register.
+#[derive(Serialize, ToSchema)]
+struct Asset {
+    name: String,
+    /// The name of the ledger that locks and releases it.
+    home: String,
+    /// The number of digits after the decimal point.
+    decimals: u8,
+}
+
+/// The network's id, genesis, ledgers and assets.
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = Network)))]
 pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     let (network, faucet) = (&gateway.observer.network, gateway.faucet_state.is_some());
-    let network_file = network.file();
+    let ledger = |entry: &LedgerEntry| {
+        let LedgerEntry { name, kind, accounts, addresses, .. } = entry.clone();
+        Ledger { name, kind, accounts, addresses }
+    };
+    let asset = |AssetInfo { name, home, decimals }| Asset {
+        name,
+        home: network.register().ledger_name(home),
+        decimals,
+    };
     Json(Network {
         id: network.id().to_string(),
         genesis: hex::encode(network.genesis().to_bytes()),
-        ledgers: network_file.ledgers.len(),
-        accounts: network_file.ledgers.iter().map(|ledger| ledger.accounts).collect(),
-        assets: network_file.assets.len() as u16,
+        ledgers: network.ledgers().filter_map(|id| network.ledger(id)).map(ledger).collect(),
+        assets: network.register().assets().iter().cloned().map(asset).collect(),
         faucet,
     })
 }

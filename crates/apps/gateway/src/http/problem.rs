@@ -14,6 +14,7 @@ use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_rpc::pb::Declined;
+use tidewater_protocol::TextError;
 use utoipa::{
     ToSchema,
     openapi::{Content, OpenApi, Ref, ResponseBuilder},
@@ -113,6 +114,17 @@ impl From<Error> for Problem {
             Error::Invalid(Declined::NonceUsed, _) => ProblemKind::NonceUsed,
             Error::Invalid(..) | Error::Failed(_) | Error::WrongKey(..) => ProblemKind::Invalid,
             Error::Encoding(_) => ProblemKind::Malformed,
+        };
+        kind.because(error)
+    }
+}
+
+impl From<TextError> for Problem {
+    fn from(error: TextError) -> Self {
+        let kind = match error {
+            TextError::UnknownLedger { .. } | TextError::NoLane(_) => ProblemKind::NotFound,
+            TextError::Form(_) => ProblemKind::Malformed,
+            _ => ProblemKind::Invalid,
         };
         kind.because(error)
     }

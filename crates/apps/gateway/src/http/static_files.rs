@@ -19,6 +19,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/main.js", SCRIPT, include_str!("../../web/main.js")),
     ("/map.js", SCRIPT, include_str!("../../web/map.js")),
     ("/message.js", SCRIPT, include_str!("../../web/message.js")),
+    ("/names.js", SCRIPT, include_str!("../../web/names.js")),
     ("/overview.js", SCRIPT, include_str!("../../web/overview.js")),
     ("/records.js", SCRIPT, include_str!("../../web/records.js")),
     ("/send.js", SCRIPT, include_str!("../../web/send.js")),

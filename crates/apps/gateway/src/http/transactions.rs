@@ -5,15 +5,16 @@ use std::time::Duration;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use tidewater_ledger_client::TransactionId;
-use tidewater_ledger_state::{AccountId, Receipt, Transaction};
-use tidewater_protocol::{Decode, Digest, LedgerId};
+use tidewater_ledger_state::{Receipt, Transaction};
+use tidewater_net::Network;
+use tidewater_protocol::{Decode, Digest};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Gateway, Shared,
     bulkheads::{BYTES_PER_PERMIT, Bulkhead, LONGEST_QUEUEING},
-    extractors::{Body, Path, unhex},
+    extractors::{Body, Path, find_account, unhex},
     messages::POLL,
     problem::{HttpResult, Problem, ProblemKind},
 };
@@ -76,7 +77,7 @@ impl Gateway {
         loop {
             let lookup = async { Box::pin(client.transaction_by_id(id)).await };
             match self.bulkheads.queue(Bulkhead::Confirmations(ledger), Some(until), lookup).await {
-                Ok(receipt) => return shown(&receipt),
+                Ok(receipt) => return self.shown(&receipt),
                 Err(_) if Instant::now() < until => sleep(POLL).await,
                 Err(_) => {
                     let why =
@@ -86,25 +87,30 @@ impl Gateway {
             }
         }
     }
-}
 
-fn shown(receipt: &Receipt) -> HttpResult<TransactionReceipt> {
-    TransactionReceipt::of(receipt).ok_or_else(Problem::unexpected_receipt)
+    fn shown(&self, receipt: &Receipt) -> HttpResult<TransactionReceipt> {
+        TransactionReceipt::of(receipt, self.observer.network.register())
+            .ok_or_else(Problem::unexpected_receipt)
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct IdPath {
-    #[param(maximum = 65535, example = 0)]
-    ledger: u16,
+    /// The ledger's name or number.
+    #[param(example = "london")]
+    ledger: String,
     /// The SHA-256 of the transaction's bytes.
     #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
     hash: Digest,
 }
 
 impl IdPath {
-    fn id(&self) -> TransactionId {
-        TransactionId { ledger: LedgerId(self.ledger), hash: self.hash }
+    fn on(&self, network: &Network) -> HttpResult<TransactionId> {
+        Ok(TransactionId {
+            ledger: network.register().parse_ledger(&self.ledger)?,
+            hash: self.hash,
+        })
     }
 }
 
@@ -120,8 +126,9 @@ pub async fn transaction_by_id(
     Path(path): Path<IdPath>,
 ) -> HttpResult<Json<TransactionReceipt>> {
     let absent = "its ledger has not finalized this transaction yet";
-    let found = gateway.observer.client.transaction_by_id(path.id()).await;
-    shown(&found.map_err(Problem::not_yet(absent))?).map(Json)
+    let found =
+        gateway.observer.client.transaction_by_id(path.on(&gateway.observer.network)?).await;
+    gateway.shown(&found.map_err(Problem::not_yet(absent))?).map(Json)
 }
 
 /// Whether a transaction is submitted or final, since when, and what it waits for.
@@ -136,16 +143,23 @@ pub async fn transaction_status(
     Path(path): Path<IdPath>,
 ) -> HttpResult<Json<TransactionStatus>> {
     let absent = "its ledger has not finalized this transaction yet, and it is not seen waiting";
-    gateway.observer.transaction_status(path.id()).await.map(Json).map_err(Problem::not_yet(absent))
+    gateway
+        .observer
+        .transaction_status(path.on(&gateway.observer.network)?)
+        .await
+        .map(Json)
+        .map_err(Problem::not_yet(absent))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
 pub struct NoncePath {
-    #[param(maximum = 65535, example = 0)]
-    ledger: u16,
-    #[param(example = 7)]
-    account: u64,
+    /// The ledger's name or number.
+    #[param(example = "london")]
+    ledger: String,
+    /// The account's number, or its named address.
+    #[param(example = "7")]
+    account: String,
     #[param(example = 0)]
     nonce: u64,
 }
@@ -161,6 +175,7 @@ pub async fn transaction_by_nonce(
     Extension(gateway): Shared,
     Path(NoncePath { ledger, account, nonce }): Path<NoncePath>,
 ) -> HttpResult<Json<TransactionReceipt>> {
-    let found = gateway.observer.client.transaction(LedgerId(ledger), AccountId(account), nonce);
-    shown(&found.await?).map(Json)
+    let (ledger, account) = find_account(&gateway.observer.network, &ledger, &account)?;
+    let found = gateway.observer.client.transaction(ledger, account, nonce);
+    gateway.shown(&found.await?).map(Json)
 }

@@ -3,7 +3,7 @@
 
 use indicatif::HumanCount;
 use serde::Serialize;
-use tidewater_protocol::{LedgerId, MessageId};
+use tidewater_protocol::{MessageId, Register};
 use utoipa::ToSchema;
 
 use crate::{LaneHealth, observer::STALE_MS, observer::vote_count::VoteCount};
@@ -47,7 +47,7 @@ pub struct Waiting {
 
 impl Waiting {
     /// Explains the wait of a transaction that is in no block yet.
-    pub(crate) fn for_a_block(ledger: LedgerId, block_age_ms: Option<u64>) -> Self {
+    pub(crate) fn for_a_block(ledger: &str, block_age_ms: Option<u64>) -> Self {
         let (cause, reason) = match stall("source", ledger, block_age_ms) {
             Some(reason) => (Cause::Source, reason),
             None => (Cause::InFlight, format!("on its way into a block of ledger {ledger}")),
@@ -66,7 +66,7 @@ impl Waiting {
     pub(crate) fn unknown(
         has_happened: &str,
         cause: Cause,
-        ledger: LedgerId,
+        ledger: &str,
         block_age_ms: Option<u64>,
     ) -> Self {
         let end = if cause == Cause::Source { "source" } else { "destination" };
@@ -81,7 +81,7 @@ impl Waiting {
 }
 
 /// What is wrong with the ledger at one `end` of a lane, if anything is.
-fn stall(end: &str, ledger: LedgerId, block_age_ms: Option<u64>) -> Option<String> {
+fn stall(end: &str, ledger: &str, block_age_ms: Option<u64>) -> Option<String> {
     match block_age_ms {
         None => Some(format!("{end} unreachable: ledger {ledger} does not answer")),
         Some(..STALE_MS) => None,
@@ -103,13 +103,19 @@ pub struct Observations {
 }
 
 impl Observations {
-    pub fn explain(&self, message: MessageId) -> Waiting {
-        let (cause, reason) = self.obstacle(message).unwrap_or_else(|| self.queue(message));
+    pub fn explain(&self, message: MessageId, register: &Register) -> Waiting {
+        let (cause, reason) =
+            self.obstacle(message, register).unwrap_or_else(|| self.queue(message));
         Waiting { cause, reason }
     }
 
-    fn obstacle(&self, MessageId { lane, .. }: MessageId) -> Option<(Cause, String)> {
-        let (source, destination) = (lane.source, lane.destination);
+    fn obstacle(
+        &self,
+        MessageId { lane, .. }: MessageId,
+        register: &Register,
+    ) -> Option<(Cause, String)> {
+        let (source, destination) =
+            (&register.ledger_name(lane.source), &register.ledger_name(lane.destination));
         if self.lane.frozen {
             let cause = self.lane.freeze.as_ref().map_or("evidence".into(), |freeze| {
                 format!("{} (evidence {:.16})", freeze.cause, freeze.evidence)
@@ -130,7 +136,10 @@ impl Observations {
             return Some((Cause::Adoption, reason));
         }
         if let Some(paused) = &self.lane.paused {
-            return Some((Cause::Paused, format!("lane {lane} is paused: {}", paused.reason)));
+            return Some((
+                Cause::Paused,
+                format!("lane {source}/{destination} is paused: {}", paused.reason),
+            ));
         }
         if let Some(reason) = stall("destination", destination, self.block_age_ms) {
             return Some((Cause::Destination, reason));
@@ -186,13 +195,16 @@ mod tests {
     }
 
     fn explain(observations: &Observations) -> Waiting {
-        observations.explain("0/1/3100100".parse().unwrap())
+        observations.explain("0/1/3100100".parse().unwrap(), &Register::new(Default::default()))
     }
 
     #[test]
     fn a_backlog_is_told_with_its_length_and_its_time() {
         assert_eq!(explain(&flowing()).reason, "behind 3.1 million others, about 6 s");
-        assert_eq!(flowing().explain("0/1/101".parse().unwrap()).cause, Cause::InFlight);
+        assert_eq!(
+            flowing().explain("0/1/101".parse().unwrap(), &Register::new(Default::default())).cause,
+            Cause::InFlight
+        );
     }
 
     #[test]

@@ -18,12 +18,12 @@ pub struct Freeze {
     /// The id of the evidence that proves the offence.
     #[schema(value_type = String)]
     pub evidence: Digest,
-    /// The offence in words, such as "a fork of ledger 0, whose replicas signed two histories".
+    /// The offence in words, such as "a fork of ledger london, whose replicas signed two histories".
     pub cause: String,
 }
 
 impl Freeze {
-    fn of(EvidenceSummary { id, source, offence, validators, .. }: &EvidenceSummary) -> Self {
+    fn of(EvidenceSummary { id, offence, validators, .. }: &EvidenceSummary, source: &str) -> Self {
         let cause = match offence {
             Offence::Fork => {
                 format!("a fork of ledger {source}, whose replicas signed two histories")
@@ -49,6 +49,8 @@ impl Observer {
         let summaries = self.ledger(destination).ok()?.summaries.or(read).await;
         let grave = summaries.iter().filter(|it| it.freezes);
         let current = grave.filter(|it| (it.source, it.era) == (source, era.0));
-        current.min_by_key(|it| std::cmp::Reverse(it.offence)).map(Freeze::of)
+        current
+            .min_by_key(|it| std::cmp::Reverse(it.offence))
+            .map(|it| Freeze::of(it, &self.ledger_name(source)))
     }
 }

@@ -33,6 +33,8 @@ pub struct Lanes {
 pub struct LedgerHealth {
     /// The ledger's id.
     pub ledger: u16,
+    /// The ledger's name.
+    pub name: String,
     /// The height of the ledger's newest final block, or null if it does not answer.
     pub height: Option<u64>,
     /// Whether the ledger answers and makes blocks.
@@ -99,6 +101,7 @@ impl Observer {
             let not_ready = Vec::from_iter(not_ready);
             LedgerHealth {
                 ledger: ledger.0,
+                name: self.ledger_name(ledger),
                 height: of(ledger).map(|it| it.tip.height.0),
                 live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
                 margin: faults(readiness.len()) as i64 - not_ready.len() as i64,

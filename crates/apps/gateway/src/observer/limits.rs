@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use serde::Serialize;
 use tidewater_ledger_state::limits::{self, LaneSummary};
-use tidewater_protocol::{LedgerId, Pause};
+use tidewater_protocol::{Decimal, LedgerId, Pause, Register};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -45,17 +45,23 @@ pub struct LaneLimits {
     pub assets: Vec<AssetLimits>,
 }
 
-/// One asset's position and limits.
+/// One asset's position and limits. Each amount is a decimal string, such as `12.50`.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct AssetLimits {
+    /// The asset's name.
+    pub asset: String,
     /// All that was credited from the source, less all that was debited and sent to it.
-    pub position: i128,
+    #[schema(value_type = String)]
+    pub position: Decimal,
     /// The highest position that a credit may lead to.
-    pub cap: u128,
+    #[schema(value_type = String)]
+    pub cap: Decimal,
     /// The refunds from the source that were not credited, and that the governors have yet to pay out.
-    pub suspense: u128,
+    #[schema(value_type = String)]
+    pub suspense: Decimal,
     /// How much more the destination's own accounts may send to the source, under the source's cap.
-    pub reverse_room: u128,
+    #[schema(value_type = String)]
+    pub reverse_room: Decimal,
 }
 
 /// Why a lane is paused.
@@ -79,12 +85,13 @@ impl From<Pause> for Paused {
 }
 
 impl LaneLimits {
-    fn of(destination: LedgerId, lane: LaneSummary) -> Self {
-        let asset = |it: limits::AssetLimits| AssetLimits {
-            position: it.position,
-            cap: it.cap,
-            suspense: it.suspense,
-            reverse_room: it.room(),
+    fn of(destination: LedgerId, lane: LaneSummary, register: &Register) -> Self {
+        let asset = |(it, asset): (limits::AssetLimits, _)| AssetLimits {
+            asset: register.asset_name(asset),
+            position: register.signed_decimal(asset, it.position),
+            cap: register.decimal(asset, it.cap),
+            suspense: register.decimal(asset, it.suspense),
+            reverse_room: register.decimal(asset, it.room()),
         };
         Self {
             source: lane.source.0,
@@ -93,7 +100,7 @@ impl LaneLimits {
             next_order: lane.next_order,
             bytes_per_s: lane.budget.bytes_per_s,
             fuel_per_s: lane.budget.fuel_per_s,
-            assets: lane.assets.into_iter().map(asset).collect(),
+            assets: lane.assets.into_iter().zip(register.asset_ids()).map(asset).collect(),
         }
     }
 }
@@ -111,7 +118,7 @@ impl Observer {
                         for lane in lanes {
                             let is_own = lane.source == ledger;
                             let list = if is_own { &mut limits.users } else { &mut limits.lanes };
-                            list.push(LaneLimits::of(ledger, lane));
+                            list.push(LaneLimits::of(ledger, lane, self.network.register()));
                         }
                     }
                     _ => limits.silent.push(ledger.0),

@@ -102,6 +102,10 @@ impl LedgerSnapshot {
 }
 
 impl Observer {
+    fn ledger_name(&self, ledger: LedgerId) -> String {
+        self.network.register().ledger_name(ledger)
+    }
+
     /// Creates an observer. Connections are made on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
         let (sources, destinations) = connect_all(network, dialer, rand::random());

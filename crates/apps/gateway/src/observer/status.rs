@@ -12,7 +12,7 @@ use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome};
-use tidewater_protocol::{Header, Height, MessageId};
+use tidewater_protocol::{Header, Height, MessageId, Register};
 use utoipa::ToSchema;
 
 use crate::{
@@ -62,7 +62,7 @@ impl Status {
         (self.stage, self.waiting) = (Stage::Unknown, Some(why));
     }
 
-    fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>) {
+    fn settle(&mut self, bound: &BoundReceipt, certified_ms: Option<u64>, register: &Register) {
         let receipt = &bound.receipt;
         let (MessageId { lane, sequence }, header) = (self.message, &receipt.signed_header.header);
         let LedgerEvent::Applied(applied) = &receipt.event else { return };
@@ -71,7 +71,8 @@ impl Status {
         self.reach(Step { height: Some(applied.certified.0), ..certified });
         self.reach(Step::at(stage_of(applied.outcome(sequence)), header));
         self.receipt = MessageReceipt::bound(bound);
-        self.body = bound.batch.messages.iter().find_map(|(_, it)| MessageBody::parse(lane, it));
+        self.body =
+            bound.batch.messages.iter().find_map(|(_, it)| MessageBody::parse(lane, it, register));
     }
 
     /// Lowers each time that is only an upper bound to the time of the following step.
@@ -141,7 +142,9 @@ impl Observer {
 
         let (transaction, submitted) = submission.unzip();
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
-        let waiting = observations.as_ref().map(|observations| observations.explain(message));
+        let waiting = observations
+            .as_ref()
+            .map(|observations| observations.explain(message, self.network.register()));
         let mut status = Status {
             message,
             transaction,
@@ -160,11 +163,18 @@ impl Observer {
             status.reach(step.unwrap_or(by_now(Stage::Final, lane.source)));
         }
         match found {
-            Ok(Resolution::Applied(bound)) => status.settle(&bound, certified_ms),
+            Ok(Resolution::Applied(bound)) => {
+                status.settle(&bound, certified_ms, self.network.register())
+            }
             Ok(Resolution::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
             Ok(Resolution::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
             _ if tip.is_none() => {
-                status.cannot_tell(Waiting::unknown("was sent", Cause::Source, lane.source, None));
+                status.cannot_tell(Waiting::unknown(
+                    "was sent",
+                    Cause::Source,
+                    &self.ledger_name(lane.source),
+                    None,
+                ));
             }
             Err(_) => {
                 let (cause, age_ms) =
@@ -172,7 +182,7 @@ impl Observer {
                 status.cannot_tell(Waiting::unknown(
                     "was applied",
                     cause,
-                    lane.destination,
+                    &self.ledger_name(lane.destination),
                     age_ms,
                 ));
             }
@@ -220,7 +230,12 @@ impl Observer {
             Ok(_) => {}
             Err(_) => {
                 let (source, age_ms) = (message.lane.source, tip.map(|_| 0));
-                status.cannot_tell(Waiting::unknown("was refunded", Cause::Source, source, age_ms));
+                status.cannot_tell(Waiting::unknown(
+                    "was refunded",
+                    Cause::Source,
+                    &self.ledger_name(source),
+                    age_ms,
+                ));
             }
         }
     }
@@ -241,7 +256,10 @@ impl Observer {
         let body = async {
             let head = *tip.outbound.get(to.index()).filter(|head| head.size > sequence.0)?;
             let excerpt = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;
-            excerpt.messages.iter().find_map(|(_, bytes)| MessageBody::parse(lane, bytes))
+            excerpt
+                .messages
+                .iter()
+                .find_map(|(_, bytes)| MessageBody::parse(lane, bytes, self.network.register()))
         };
         join(block, body).await
     }

@@ -27,6 +27,7 @@ impl Observer {
     /// Fails as [`Client::transaction_by_id`](tidewater_ledger_client::Client::transaction_by_id) does,
     /// unless the transaction is known to have reached its ledger.
     pub async fn transaction_status(&self, id: TransactionId) -> Result<TransactionStatus, Error> {
+        let name = self.network.register().ledger_name(id.ledger);
         // The mempool is asked before the blocks, so that a transaction that becomes final in
         // between is still found.
         let (ledger, arrived_ms) = (id.ledger, self.client.confirmed_arrived_ms(id).await);
@@ -34,7 +35,12 @@ impl Observer {
             Ok(receipt) => {
                 let block = &receipt.signed_header.header;
                 let steps = [self.submitted(id, block).await, Step::at(Stage::Final, block)];
-                (Stage::Final, steps.into(), None, TransactionReceipt::of(&receipt))
+                (
+                    Stage::Final,
+                    steps.into(),
+                    None,
+                    TransactionReceipt::of(&receipt, self.network.register()),
+                )
             }
             Err(error) if arrived_ms.is_none() || error == LedgerError::Pruned.into() => {
                 return Err(error);
@@ -43,11 +49,10 @@ impl Observer {
                 let age_ms = self.snapshot(ledger).await.map(|it| it.block_age_ms());
                 let step = Step::by(Stage::Submitted, ledger, now_ms());
                 let (stage, waiting) = match error == LedgerError::NotYet.into() {
-                    true => (Stage::Submitted, Waiting::for_a_block(ledger, age_ms)),
-                    false => (
-                        Stage::Unknown,
-                        Waiting::unknown("is final", Cause::Source, ledger, age_ms),
-                    ),
+                    true => (Stage::Submitted, Waiting::for_a_block(&name, age_ms)),
+                    false => {
+                        (Stage::Unknown, Waiting::unknown("is final", Cause::Source, &name, age_ms))
+                    }
                 };
                 (stage, vec![step.refined(Clock::Replica, arrived_ms)], Some(waiting), None)
             }

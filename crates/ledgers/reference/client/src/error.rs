@@ -3,7 +3,7 @@
 use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{AccountId, ExecutionError};
-use tidewater_protocol::{DecodeError, LedgerId, MessageId};
+use tidewater_protocol::{DecodeError, LedgerId, MessageId, Register};
 
 /// The reason why a call of the SDK failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,4 +44,22 @@ pub enum Error {
     /// The ledger does not have the answer yet, has pruned it, or cannot tell.
     #[error(transparent)]
     Ledger(#[from] LedgerError),
+}
+
+impl Error {
+    /// The error's message, with names and decimal amounts in place of numbers and minor units.
+    pub fn explain(&self, register: &Register) -> String {
+        let text = self.to_string();
+        match self {
+            Self::Failed(why) => text.replacen(&why.to_string(), &why.explain(register), 1),
+            Self::UnknownAccount(ledger, _) | Self::WrongKey(ledger, _) => {
+                let name = format!("ledger {}", register.ledger_name(*ledger));
+                text.replacen(&format!("ledger {ledger}"), &name, 1)
+            }
+            Self::NotApplied(id) | Self::Displaced(id) => {
+                text.replacen(&id.to_string(), &register.message_name(*id), 1)
+            }
+            _ => text,
+        }
+    }
 }

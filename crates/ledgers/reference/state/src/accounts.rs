@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use tidewater_protocol::{DecodeError, Encode, Reader, VerifyingKey};
+use tidewater_protocol::{
+    DecodeError, Encode, LedgerId, MAX_ASSETS, Reader, Register, VerifyingKey,
+};
 
 use crate::quotas::ACCOUNT_BYTES;
 use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
@@ -23,6 +25,16 @@ pub struct Totals {
     pub minted: u128,
 }
 
+/// Whether the genesis accounts of `ledger` open with a balance of `asset`.
+///
+/// Every founding ledger opens with every founding asset, and that counts as locked at the asset's
+/// home. Later only a home can issue, since nothing is locked for anybody else.
+pub fn is_funded(register: &Register, ledger: LedgerId, asset: AssetId) -> bool {
+    let founding = register.genesis_entries();
+    (ledger.index() < founding.ledgers.len() && asset.index() < founding.assets.len())
+        || register.asset(asset).is_some_and(|info| info.home == ledger)
+}
+
 #[derive(Clone)]
 pub(crate) struct Accounts {
     /// The number of accounts whose keys are in the configuration.
@@ -35,6 +47,8 @@ pub(crate) struct Accounts {
 
 #[derive(Clone)]
 struct Holdings {
+    /// Each genesis account's first balance.
+    opening: u128,
     balances: Paged<u128>,
     burned: u128,
     minted: u128,
@@ -43,16 +57,26 @@ struct Holdings {
 impl Accounts {
     pub fn new(config: &LedgerConfig) -> Self {
         let genesis_accounts = config.accounts() as usize;
-        let balances = Paged::filled(config.opening_balance, genesis_accounts);
         Self {
             genesis_accounts,
             created: Paged::filled(None, 0),
             nonces: Paged::filled(Nonces::default(), genesis_accounts),
-            assets: vec![
-                Holdings { balances, burned: 0, minted: 0 };
-                config.genesis.register.asset_count()
-            ],
+            assets: Vec::new(),
         }
+    }
+
+    /// Opens a balance in every account for each asset of `register` that is new.
+    pub fn add_assets(&mut self, config: &LedgerConfig, register: &Register) {
+        for asset in register.asset_ids().skip(self.assets.len()) {
+            let is_funded = is_funded(register, config.ledger, asset);
+            self.add_asset(if is_funded { config.opening_balance } else { 0 });
+        }
+    }
+
+    fn add_asset(&mut self, opening: u128) -> &mut Holdings {
+        let mut balances = Paged::filled(opening, self.genesis_accounts);
+        (self.genesis_accounts..self.len()).for_each(|_| balances.push(0));
+        self.assets.push_mut(Holdings { opening, balances, burned: 0, minted: 0 })
     }
 
     pub fn len(&self) -> usize {
@@ -121,9 +145,9 @@ impl Accounts {
         Some(())
     }
 
-    pub fn totals(&self, config: &LedgerConfig) -> Vec<Totals> {
-        let opening = config.opening_balance.wrapping_mul(self.genesis_accounts as u128);
-        let totals = self.assets.iter().map(|Holdings { balances, burned, minted }| {
+    pub fn totals(&self) -> Vec<Totals> {
+        let totals = self.assets.iter().map(|Holdings { opening, balances, burned, minted }| {
+            let opening = opening.wrapping_mul(self.genesis_accounts as u128);
             let held = balances.iter().copied().fold(0, u128::wrapping_add);
             Totals { opening, held, burned: *burned, minted: *minted }
         });
@@ -131,20 +155,21 @@ impl Accounts {
     }
 
     /// Encodes what differs from genesis.
-    pub fn save(&self, config: &LedgerConfig, out: &mut Vec<u8>) {
+    pub fn save(&self, out: &mut Vec<u8>) {
         Vec::from_iter(self.created.iter()).encode(out);
         let used = self.nonces.iter().enumerate().flat_map(|(index, nonces)| {
             nonces.ranges().map(move |range| (AccountId(index as u64), range))
         });
         Vec::from_iter(self.nonces.iter().flat_map(Nonces::gap_times_ms)).encode(out);
         Vec::from_iter(used).encode(out);
+        (self.assets.len() as u32).encode(out);
         for holdings in &self.assets {
-            let opening =
-                |index| if index < self.genesis_accounts { config.opening_balance } else { 0 };
+            let opening = |index| if index < self.genesis_accounts { holdings.opening } else { 0 };
             let changed = holdings.balances.iter().enumerate();
             let changed = changed.filter(|&(index, balance)| *balance != opening(index));
             let changed = changed.map(|(index, balance)| (AccountId(index as u64), *balance));
-            (holdings.burned, holdings.minted, Vec::from_iter(changed)).encode(out);
+            (holdings.opening, holdings.burned, holdings.minted, Vec::from_iter(changed))
+                .encode(out);
         }
     }
 
@@ -163,7 +188,8 @@ impl Accounts {
             let time_ms = if used.start == 0 { 0 } else { gap_times_ms.next().ok_or(INVALID)? };
             nonces.filter(ascends).ok_or(INVALID)?.mark(used, MAX_GAPS, time_ms);
         }
-        for holdings in &mut accounts.assets {
+        for _ in 0..reader.count(MAX_ASSETS)? {
+            let holdings = accounts.add_asset(reader.read()?);
             (holdings.burned, holdings.minted) = reader.read()?;
             for (account, balance) in reader.read::<Vec<(AccountId, u128)>>()? {
                 *holdings.balances.get_mut(account.index()).ok_or(INVALID)? = balance;

@@ -1,7 +1,7 @@
 //! The reasons why a transaction is invalid, or fails when it is executed.
 
 use tidewater_host::{InvalidSend, SendError};
-use tidewater_protocol::{LedgerId, canonical};
+use tidewater_protocol::{LedgerId, Register, canonical};
 
 use crate::{AccountId, AssetId, budget::OverLimit};
 
@@ -34,9 +34,9 @@ pub enum InvalidTransaction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum ExecutionError {
-    #[error("the account holds only {balance} of asset {asset}")]
+    #[error("the account holds only {balance} minor units of asset {asset}")]
     Overdraft { asset: AssetId, balance: u128 },
-    #[error("the lane to ledger {destination} is full: send again later, under a new nonce")]
+    #[error("the lane to ledger {destination} is full")]
     LaneFull { destination: LedgerId },
     #[error("the code is not a valid contract")]
     InvalidContract,
@@ -47,8 +47,7 @@ pub enum ExecutionError {
     #[error("this account has deployed no such contract")]
     NotOwner,
     #[error(
-        "the cap of ledger {destination} leaves room for only {room} of asset {asset}: send less \
-         under a new nonce, or wait until value comes back or that ledger's governors raise the cap"
+        "the cap of ledger {destination} leaves room for only {room} minor units of asset {asset}"
     )]
     OverCap { destination: LedgerId, asset: AssetId, room: u128 },
     #[error("its deadline had passed")]
@@ -60,6 +59,28 @@ canonical!(enum ExecutionError {
     3 => OverCap { destination, asset, room }, 4 => OverQuota { needed, free }, 5 => NotOwner,
     6 => DeadlinePassed,
 });
+
+impl ExecutionError {
+    /// The error's message, with names and decimal amounts in place of numbers and minor units.
+    pub fn explain(&self, register: &Register) -> String {
+        match *self {
+            Self::Overdraft { asset, balance } => {
+                format!("the account holds only {}", register.money(asset, balance))
+            }
+            Self::LaneFull { destination } => {
+                let name = register.ledger_name(destination);
+                format!("the lane to ledger {name} is full: send again later, under a new nonce")
+            }
+            Self::OverCap { destination, asset, room } => format!(
+                "the cap of ledger {} leaves room for only {}: send less under a new nonce, or \
+                 wait until value comes back or that ledger's governors raise the cap",
+                register.ledger_name(destination),
+                register.money(asset, room),
+            ),
+            _ => self.to_string(),
+        }
+    }
+}
 
 impl From<SendError> for ExecutionError {
     fn from(error: SendError) -> Self {

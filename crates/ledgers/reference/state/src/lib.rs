@@ -29,7 +29,7 @@ mod transaction;
 mod verifier;
 
 pub use account_names::AccountNames;
-pub use accounts::Totals;
+pub use accounts::{Totals, is_funded};
 pub use block::{Block, Item};
 pub use config::{LedgerConfig, SnapshotInterval};
 pub use contracts::{Contract, InvalidContract, MAX_CODE, assemble, deploy_fuel};

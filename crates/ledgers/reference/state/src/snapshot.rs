@@ -19,10 +19,10 @@ impl LedgerState {
     /// Encodes the whole state. This reads every account, so call it on a clone.
     pub fn snapshot(&self) -> Bytes {
         let HostSnapshot { tip, lanes, history, limits, limiter } = self.host.snapshot();
-        let Application { config, accounts, contracts, sponsors, quotas, .. } = &self.application;
+        let Application { accounts, contracts, sponsors, quotas, .. } = &self.application;
         let mut out = Vec::new();
         (SNAPSHOT_VERSION, tip, self.since_snapshot, lanes, history, limits).encode(&mut out);
-        accounts.save(config, &mut out);
+        accounts.save(&mut out);
         contracts.save(&mut out);
         (limiter, Vec::from_iter(sponsors.iter())).encode(&mut out);
         quotas.save(&mut out);

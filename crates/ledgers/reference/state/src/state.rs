@@ -63,8 +63,9 @@ impl LedgerState {
     ///
     /// If a genesis contract is invalid. [`assemble`](crate::assemble) checks one beforehand.
     pub fn new(config: impl Into<Arc<LedgerConfig>>) -> Self {
-        let application = Application::new(config.into());
+        let mut application = Application::new(config.into());
         let host = Host::new(application.config.host());
+        application.accounts.add_assets(&application.config, host.register());
         Self { host, application, since_snapshot: SinceSnapshot::default() }
     }
 
@@ -96,6 +97,7 @@ impl LedgerState {
         }
         let BlockOutput { header, events, sent, acknowledged } =
             execution.finish(block.digest(), block.checkpoint_requested);
+        application.accounts.add_assets(&application.config, self.host.register());
         let notices = std::mem::take(&mut application.notices);
         let snapshot_due =
             self.since_snapshot.count(&parent, &header, block, application.config.snapshots);
@@ -205,6 +207,6 @@ impl LedgerState {
 
     /// Each asset's totals. This adds up every balance.
     pub fn totals(&self) -> Vec<Totals> {
-        self.application.accounts.totals(&self.application.config)
+        self.application.accounts.totals()
     }
 }

@@ -118,7 +118,8 @@ impl Application {
             (total <= balance).then_some(()).ok_or(overdraft)
         })?;
         for request in requests {
-            if let Payload::Transfer { asset, amount, .. } = request.payload {
+            // An asset that this very block added has no balances yet, so only zero can be sent of it.
+            if let Payload::Transfer { asset, amount: amount @ 1.., .. } = request.payload {
                 self.accounts.burn(from, asset, amount);
             }
         }

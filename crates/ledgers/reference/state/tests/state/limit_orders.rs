@@ -116,3 +116,34 @@ fn only_a_sponsor_that_exists_gets_a_share_and_none_has_a_weight_of_zero() {
     });
     assert_eq!(executed, [0, 0, 1]);
 }
+
+#[test]
+fn an_added_asset_is_issued_by_its_home_alone_and_moves_once_governors_set_a_cap() {
+    let (mut net, gold) = (Network::new(), AssetId(4));
+    let founders = net.keys.genesis.committee.clone();
+    let info = AssetInfo { name: "XAU".into(), home: A, decimals: 18 };
+    let next = testing::adding(&founders, &[], &[info]);
+    for ledger in [A, B] {
+        net.execute(
+            ledger,
+            Submission::CommitteeChange(net.keys.change(Epoch(0), &founders, &next)),
+        );
+    }
+    let handovers = [A, B].map(|it| Handover::certified(net.certificate(it), next.clone()));
+    for (ledger, handover) in [B, A].into_iter().zip(handovers) {
+        net.execute(ledger, Submission::Handover(handover));
+    }
+    let held = |net: &Network, ledger| net.of(ledger).account(ALICE).unwrap().balances[4];
+    assert_eq!([A, B].map(|it| held(&net, it)), [OPENING, 0]);
+
+    let payload = Payload::Transfer { asset: gold, amount: 7, reference: Bytes::new() };
+    let over_cap = ExecutionError::OverCap { destination: B, asset: gold, room: 0 };
+    let sent = net.send(A, [request(B, ALICE, payload.clone())]);
+    assert_eq!(result(&sent), &TransactionResult::Failed(over_cap));
+    net.govern(LimitChange::SetCap { asset: gold, cap: 10 });
+    net.deliver_all(B, A);
+    net.send(A, [request(B, ALICE, payload)]);
+    net.deliver_all(A, B);
+    assert_eq!([A, B].map(|it| held(&net, it)), [OPENING - 7, 7]);
+    assert_eq!([A, B].map(|it| net.of(it).host().locked(gold)), [Some(7), None]);
+}

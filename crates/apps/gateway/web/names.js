@@ -1,0 +1,16 @@
+// The names of the network's ledgers. The API's answers have ids, and people read names.
+
+let ledgers = [];
+
+export const setLedgers = (known) => (ledgers = known);
+export const ledgerName = (id) => ledgers[id]?.name ?? String(id);
+
+// The id of the ledger with this name or number, or -1.
+export const ledgerId = (text) => (/^\d+$/.test(text) ? Number(text) : ledgers.findIndex((it) => it.name.toLowerCase() === text.toLowerCase()));
+
+export const laneName = (source, destination) => `${ledgerName(source)} → ${ledgerName(destination)}`;
+
+export function messageName(id) {
+  const [source, destination, sequence] = id.split("/");
+  return `${ledgerName(source)}/${ledgerName(destination)}/${sequence}`;
+}
