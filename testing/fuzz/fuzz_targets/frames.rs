@@ -11,14 +11,14 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Supervisor};
 use futures::FutureExt;
-use tidewater_ledger_rpc::Class;
-use tidewater_ledger_state::LedgerConfig;
-use tidewater_protocol::testing::{Testnet, replica_key};
-use tidewater_protocol::{Decode, Encode, Height, LedgerId};
+use tidewater_ledger_node::Replica;
 use tidewater_ledger_node::hooks::message::Frame;
 use tidewater_ledger_node::hooks::{ConsensusWal, Links, Setup};
-use tidewater_ledger_node::Replica;
+use tidewater_ledger_rpc::Class;
+use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::{MemoryDisk, Options, Store};
+use tidewater_protocol::testing::{Testnet, replica_key};
+use tidewater_protocol::{Decode, Encode, Height, LedgerId};
 use tokio::sync::mpsc;
 
 const LEDGER: LedgerId = LedgerId(0);
@@ -26,7 +26,7 @@ const GARBLER: u16 = 3;
 /// By then each replica has had its turn to lead.
 const HEIGHT: Height = Height(5);
 
-static CHARTER: LazyLock<LedgerConfig> = LazyLock::new(|| LedgerConfig {
+static CONFIG: LazyLock<LedgerConfig> = LazyLock::new(|| LedgerConfig {
     contracts: Vec::new(),
     ..LedgerConfig::new(Testnet::new(1, 2).genesis, LEDGER, Bytes::new())
 });
@@ -52,9 +52,9 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
     let (inboxes, receivers): (Vec<_>, Vec<_>) = (0..4).map(|_| mpsc::channel(1024)).unzip();
     let start = |(me, inbox)| {
         let edits = if me == GARBLER { edits.to_vec() } else { Vec::new() };
-        let options = Options::new(CHARTER.genesis.network, LEDGER, 2);
+        let options = Options::new(CONFIG.genesis.network, LEDGER, 2);
         let setup = Setup {
-            config: CHARTER.clone(),
+            config: CONFIG.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),
             wal: ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),

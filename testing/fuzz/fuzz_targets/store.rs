@@ -6,12 +6,13 @@ use std::sync::{Arc, LazyLock};
 
 use futures::executor::block_on;
 use tidewater_ledger_state::{
-    AccountId, Action, UncachedVerifier, Block, LedgerState, LedgerConfig, SendRequest, Payload, Transaction,
+    AccountId, Action, Block, LedgerConfig, LedgerState, Payload, SendRequest, Transaction,
+    UncachedVerifier,
 };
-use tidewater_protocol::testing::{Testnet, finalize, replica_key};
-use tidewater_protocol::{Decode, Encode, Genesis, Height, LedgerId, Sequence};
 use tidewater_ledger_store::state_sync::{self, Peers, Request, Response};
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Result, Store};
+use tidewater_protocol::testing::{Testnet, finalize, replica_key};
+use tidewater_protocol::{Decode, Encode, Genesis, Height, LedgerId, Sequence};
 
 const HEIGHTS: u64 = 6;
 const LANE: LedgerId = LedgerId(1);
@@ -22,18 +23,25 @@ static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
     let (disk, ledger, key) = (MemoryDisk::new(), LedgerId(0), replica_key(LedgerId(0), 0));
     let store = open(&disk).unwrap();
     let keys = key.verifying_key().0.to_vec().into();
-    let mut books = LedgerState::new(LedgerConfig::new(GENESIS.clone(), ledger, keys));
+    let mut state = LedgerState::new(LedgerConfig::new(GENESIS.clone(), ledger, keys));
     for height in (1..=HEIGHTS).map(Height) {
         let (to, payload) = (AccountId(0), Payload::Notice { text: "hello".into() });
-        let send =
-            Action::Send(vec![SendRequest { destination: LANE, to, expires_ms: None, payload }; 40]);
+        let send = Action::Send(vec![
+            SendRequest {
+                destination: LANE,
+                to: to.address(),
+                expires_ms: None,
+                payload
+            };
+            40
+        ]);
         let signed = Transaction::sign(GENESIS.network, ledger, to, height.0, send, &key).unwrap();
-        let (parent, items) = (books.header().block, vec![signed.into()]);
+        let (parent, items) = (state.header().block, vec![signed.into()]);
         let block = Block { parent, height, time_ms: height.0, items, ..Block::default() };
-        let executed = books.execute(&block, &mut UncachedVerifier);
+        let executed = state.execute(&block, &mut UncachedVerifier);
         store.persist_block(&block).and(store.commit(&executed)).unwrap();
         store.seal(&finalize(&executed.header)).unwrap();
-        store.save_snapshot(height, books.snapshot()).and(store.prune(0, &[])).unwrap();
+        store.save_snapshot(height, state.snapshot()).and(store.prune(0, &[])).unwrap();
     }
     disk
 });
@@ -80,9 +88,13 @@ fn canonical<T: Decode + Encode>(bytes: &[u8]) -> Option<T> {
 }
 
 /// The number chooses a peer, and the kind of request whose answers it alters.
-struct OneLiar<'a>(u8, &'a [u8]);
+struct OneByzantinePeer<'a>(u8, &'a [u8]);
 
-impl Peers for OneLiar<'_> {
+impl Peers for OneByzantinePeer<'_> {
+    fn now(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
         let mut bytes = state_sync::serve(&HONEST, &request).unwrap().to_bytes().to_vec();
         if peer == 1 + u16::from(self.0 % 3) && self.0 / 3 % 5 == request.to_bytes()[0] {
@@ -100,9 +112,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             canonical(rest).map(|request| state_sync::serve(&HONEST, &request).unwrap());
         }
         1 => {
-            let (store, peers) = (open(&MemoryDisk::new()).unwrap(), OneLiar(*which, rest));
-            block_on(state_sync::restore(&store, &peers, &GENESIS, &Default::default(), 0)).unwrap();
-            block_on(state_sync::backfill(&store, &peers, &GENESIS, &Default::default(), 0, 0)).unwrap();
+            let (store, peers) =
+                (open(&MemoryDisk::new()).unwrap(), OneByzantinePeer(*which, rest));
+            block_on(state_sync::restore(&store, &peers, &GENESIS, &Default::default(), 0))
+                .unwrap();
+            block_on(state_sync::backfill(&store, &peers, &GENESIS, &Default::default(), 0, 0))
+                .unwrap();
             assert_eq!(answers(&store).unwrap(), answers(&HONEST).unwrap());
         }
         _ => {

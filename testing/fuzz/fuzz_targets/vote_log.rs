@@ -1,4 +1,4 @@
-//! Damages a validator's journal. The first byte says how many votes it holds, and each four after
+//! Damages a validator's write-ahead log. The first byte says how many votes it holds, and each four after
 //! it name a place and the bits to flip there. Damage to the last writes looks like a power cut
 //! before them, so it is played only against the very last, or against records before an intact one.
 
@@ -9,9 +9,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use tidewater_validator::{VoteLog, WalStorage, Signer, new_vote_log};
 use tidewater_protocol::testing::{Testnet, finalize, vote_key};
 use tidewater_protocol::{Checkpoint, LedgerId};
+use tidewater_validator::{Signer, VoteLog, WalStorage, new_vote_log};
 
 const SOURCE: LedgerId = LedgerId(0);
 /// Three for each value of a byte, which fills a half several times.

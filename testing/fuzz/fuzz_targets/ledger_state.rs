@@ -1,5 +1,5 @@
 //! The first byte chooses what is read. The rest is either its bytes, or edits to a valid one.
-//! Signatures all pass here, or no altered transaction or message would reach the books.
+//! Signatures all pass here, or no altered transaction or message would reach execution.
 
 #![no_main]
 
@@ -18,7 +18,7 @@ const THERE: LedgerId = LedgerId(1);
 
 static NETWORK: LazyLock<Testnet> = LazyLock::new(|| Testnet::new(1, 2));
 
-static CHARTER: LazyLock<Arc<LedgerConfig>> = LazyLock::new(|| {
+static CONFIG: LazyLock<Arc<LedgerConfig>> = LazyLock::new(|| {
     let keys = replica_key(HERE, 0).verifying_key().0.to_vec().into();
     Arc::new(LedgerConfig::new(NETWORK.genesis.clone(), HERE, keys))
 });
@@ -30,11 +30,12 @@ static BLOCK: LazyLock<Block> = LazyLock::new(|| {
         let (network, key) = (NETWORK.genesis.network, replica_key(HERE, 0));
         Transaction::sign(network, HERE, AccountId(0), nonce, action, &key).unwrap().into()
     };
-    let inbound = delivery(orders().iter().map(|order| order.body(&AccountId(0).address()).to_bytes()));
+    let inbound =
+        delivery(orders().iter().map(|order| order.body(&AccountId(0).address()).to_bytes()));
     block((0..).zip(actions).map(sign).chain([inbound]).collect())
 });
 
-static BOOKS: LazyLock<LedgerState> = LazyLock::new(|| LedgerState::new(CHARTER.clone()));
+static STATE: LazyLock<LedgerState> = LazyLock::new(|| LedgerState::new(CONFIG.clone()));
 static SNAPSHOT: LazyLock<Bytes> = LazyLock::new(|| execute(&BLOCK).snapshot());
 
 fn orders() -> Vec<SendRequest> {
@@ -45,7 +46,7 @@ fn orders() -> Vec<SendRequest> {
     ];
     let order = |(to, payload)| SendRequest {
         destination: THERE,
-        to: AccountId(to),
+        to: AccountId(to).address(),
         expires_ms: Some(9),
         payload,
     };
@@ -53,7 +54,7 @@ fn orders() -> Vec<SendRequest> {
 }
 
 fn block(items: Vec<Item>) -> Block {
-    Block { parent: BOOKS.header().block, height: Height(1), items, ..Block::default() }
+    Block { parent: STATE.header().block, height: Height(1), items, ..Block::default() }
 }
 
 fn delivery(bodies: impl Iterator<Item = Bytes>) -> Item {
@@ -74,12 +75,12 @@ impl TransactionVerifier for AcceptAllSignatures {
 impl Verifier for AcceptAllSignatures {}
 
 fn execute(block: &Block) -> LedgerState {
-    let mut books = BOOKS.clone();
-    books.execute(block, &mut AcceptAllSignatures);
-    assert!(books.totals().iter().all(|it| it.opening + it.minted == it.held + it.burned));
-    let restored = LedgerState::restore(CHARTER.clone(), books.snapshot()).unwrap();
-    assert_eq!(restored.snapshot(), books.snapshot());
-    books
+    let mut state = STATE.clone();
+    state.execute(block, &mut AcceptAllSignatures);
+    assert!(state.totals().iter().all(|it| it.opening + it.minted == it.held + it.burned));
+    let restored = LedgerState::restore(CONFIG.clone(), state.snapshot()).unwrap();
+    assert_eq!(restored.snapshot(), state.snapshot());
+    state
 }
 
 /// Each three bytes name a place, and the bits to flip there.
@@ -114,7 +115,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
             execute(&block(vec![delivery([body].into_iter())]));
         }
         _ => drop(
-            LedgerState::restore(CHARTER.clone(), input(&SNAPSHOT)).map(|books| books.snapshot()),
+            LedgerState::restore(CONFIG.clone(), input(&SNAPSHOT)).map(|state| state.snapshot()),
         ),
     }
 });
