@@ -4,6 +4,7 @@ mod agent;
 mod balance;
 mod committee;
 mod completions;
+mod connector;
 mod database;
 mod deploy;
 mod evidence;
@@ -77,6 +78,8 @@ pub enum Command {
     Init(init::Args),
     /// Set up and prune a PostgreSQL database that is a ledger
     Postgres(postgres::Args),
+    /// Check a connector that you wrote for your own kind of ledger
+    Connector(connector::Args),
     /// Run one replica of a ledger
     Replica(replica::Args),
     /// Run the agent of a ledger whose connector is on a socket
@@ -121,6 +124,7 @@ impl Command {
             Self::Recovery(args) => recovery::run(args, out),
             Self::Init(args) => init::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
+            Self::Connector(args) => connector::run(args, out),
             Self::Replica(args) => replica::run(args),
             Self::Agent(args) => agent::run(args),
             Self::Validator(args) => validator::run(args),
