@@ -33,7 +33,8 @@ Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms or
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
 Outline = namedtuple("Outline", "parent height time_ms cut greetings ids transaction_bytes size fields")
 Outcome = namedtuple("Outcome", "account nonce id verdict detail")
-Applied = namedtuple("Applied", "source start end certified head refusals replies burned")
+Applied = namedtuple("Applied", "source start end certified head refusals replies burned answers", defaults=[{}])
+Settled = namedtuple("Settled", "destination start end head reason")
 Convicted = namedtuple("Convicted", "source evidence")
 Frozen = namedtuple("Frozen", "source")
 Acknowledged = namedtuple("Acknowledged", "source certified count")
@@ -277,8 +278,9 @@ class Reader:
         if self.u8() != 1:
             raise ValueError("not a body of version 1")
         *start, kind = self.address(), self.address(), self.maybe(self.u64), self.u8()
-        of = self.u64() if kind == REFUND else None
-        value = self.value() if kind in (TRANSFER, REFUND) else (None, None)
+        of, value = None, self.value() if kind == TRANSFER else (None, None)
+        if kind == REFUND:  # a refusal, which has a value only if it is a refund
+            of, _, _, value = self.u64(), self.hash(), self.u8(), self.maybe(self.value) or value
         if kind == CALL:
             value, _ = (None, self.number(4)), self.u8()
         return Body(*start, kind, of, *value, self.take(len(self.data) - self.at))
@@ -314,6 +316,7 @@ class Reader:
             lambda: Frozen(self.u16()),
             lambda: Acknowledged(self.u16(), self.u64(), self.u64()),
             lambda: LimitsChanged(self.u16(), self.u64(), *self.limit_change()),
+            lambda: Settled(self.u16(), self.u64(), self.u64(), self.head(), self.maybe(self.u8)),
         )
 
     def receipt(self):
@@ -336,12 +339,14 @@ class Reader:
         return bytes(self.data[start : self.at])
 
     def refused(self):
-        return self.u64(), self.u8(), self.maybe(self.u64)
+        return self.u64(), self.u8(), self.maybe(self.u64), self.u8()
 
     def applied(self):
         start = self.u16(), self.u64(), self.u64(), self.u64(), self.head()
         refusals, replies = self.many(self.refused), self.many(lambda: (self.u64(), self.u16(), self.u16(), self.u64()))
-        return Applied(*start, refusals, replies, self.many(lambda: (self.u64(), self.number(4))))
+        answers = {sequence: answer for sequence, _, answer, _ in refusals if answer is not None}
+        refusals = tuple((at, reason, answer if refunded else None) for at, reason, answer, refunded in refusals)
+        return Applied(*start, refusals, replies, self.many(lambda: (self.u64(), self.number(4))), answers)
 
 
 def read(kind, data):
@@ -438,10 +443,11 @@ def value_bytes(asset, amount):
     return pack(">I", asset) + amount.to_bytes(16)
 
 
-def refund_bytes(sender, sequence, transfer):
-    """The body that returns `transfer`, which is an order or a body, to its sender."""
-    start = b"\1" + address_bytes(transfer.to) + address_bytes(sender) + pack(">BBQ", 0, REFUND, sequence)
-    return start + value_bytes(transfer.asset, transfer.amount)
+def refuses(data, sender, sequence, reason, refused):
+    """Whether `data` is the refusal of `refused`, which is an order or a body. It may name any root."""
+    start = b"\1" + address_bytes(refused.to) + address_bytes(sender) + pack(">BBQ", 0, REFUND, sequence)
+    value = optional(value_bytes(refused.asset, refused.amount) if refused.kind == TRANSFER else None)
+    return bool(data) and data.startswith(start) and data[len(start) + 32 :] == bytes([reason]) + value
 
 
 def balances_of(reply):

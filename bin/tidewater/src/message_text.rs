@@ -17,6 +17,7 @@ pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&Message
         Kind::Notice => "a notice",
         Kind::Call => "a call",
         Kind::Refund => "a refund",
+        Kind::Refusal => "a refusal",
         Kind::Reply => "a reply",
         Kind::Announcement => return "an announcement of a new limit".into(),
     });

@@ -92,7 +92,9 @@ def test_a_transfer_to_nobody_comes_back(client: Client, alice: Account) -> None
     outcome = client.wait(client.send(alice, 1, 10**9, Transfer(0, 5)))
     assert outcome.refused == "UnknownRecipient" and outcome.refund
     assert client.wait(outcome.refund).refused is None
-    assert client.read(outcome.refund).content == body.Refund(outcome.message.sequence, 0, 5)
+    refusal = client.read(outcome.refund).content
+    assert isinstance(refusal, body.Refusal)
+    assert (refusal.of, refusal.refund) == (outcome.message.sequence, body.Refund(0, 5))
 
 
 def test_a_contract_replies(client: Client, alice: Account) -> None:

@@ -17,6 +17,7 @@ CHECKS = [
     accountability.committees_change_by_handover,
     books.transactions_count_once_and_only_if_signed,
     books.messages_arrive_as_sent_and_refusals_are_refunded,
+    books.a_source_learns_only_true_outcomes,
     books.accounts_and_contracts_hold_what_they_were_sent,
     books.value_is_conserved,
     liveness.nothing_is_left_behind,

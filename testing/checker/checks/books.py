@@ -15,10 +15,11 @@ from ..formats import (
     TRANSFER,
     LimitsChanged,
     Outcome,
+    Settled,
     balances_of,
     body_bytes,
     read,
-    refund_bytes,
+    refuses,
     tagged,
 )
 
@@ -81,10 +82,24 @@ def messages_arrive_as_sent_and_refusals_are_refunded(history, tally):
         _, reason, refund = history.refusal(run, sequence) or (None, None, None)
         tally.expect(reason == due, name, "met the refusal", reason, "and not", due)
         tally.expect((refund is not None) == bool(due and order.kind == TRANSFER), name, "has the refund", refund)
-        if refund is not None:
-            _, back = history.arrival(order.destination, source, refund)
-            refunds += tally.expect(back == refund_bytes(sender, sequence, order), name, "was not refunded in full")
+        if reason is not None and tally.expect(sequence in run.entry.answers, name, "was refused in silence"):
+            _, back = history.arrival(order.destination, source, run.entry.answers[sequence])
+            tally.expect(refuses(back, sender, sequence, reason, order), name, "has a wrong refusal or refund")
+            refunds += refund is not None
     tally.figures = f"{len(history.messages):,} messages, {refunds} refunds"
+
+
+def a_source_learns_only_true_outcomes(history, tally):
+    """Where no forgery is involved, a `Settled` entry gives each message the outcome that its destination did."""
+    count = 0
+    for source, chain in history.chains.items() if "done" in history.scenes and not history.forged else ():
+        for entry in (entry for block in chain for entry in block.entries if isinstance(entry, Settled)):
+            runs = [run.entry for run in history.arrivals[source, entry.destination]]
+            refused = [(at, why) for run in runs for at, why, _ in run.refusals if at in run.answers]
+            told = [] if entry.reason is None else [(entry.end - 1, entry.reason)]
+            true = [(at, why) for at, why in refused if entry.start <= at < entry.end]
+            count += tally.expect(told == true and any(run.end >= entry.end for run in runs), source, "learnt", entry)
+    tally.figures = f"{count:,} entries"
 
 
 def is_refund_suspended(history, run, sequence):

@@ -3,7 +3,7 @@
 from collections import Counter
 from math import inf
 
-from ..formats import ACCEPTED, CALL, TRANSFER, Outcome, digest, read
+from ..formats import ACCEPTED, CALL, Outcome, digest, read
 from .limits import messages
 
 TRY_LATER = 0
@@ -14,7 +14,7 @@ def cost(data):
     """What a message from an account costs its lane, with the answer that it may get."""
     body = read("body", data)
     fuel = body.amount if body.kind == CALL else 0
-    answer = {TRANSFER: 192, CALL: 192 + fuel // 16}.get(body.kind, 0)
+    answer = 384 + fuel // 16 if body.kind == CALL else 192
     return Counter(bytes=192 + len(body.data) + answer, fuel=fuel)
 
 

@@ -69,7 +69,7 @@ def lanes_apply_once_and_in_order(history, tally):
 
 
 def numbers_are_dealt_in_order(history, tally, source):
-    """A block's orders, refunds, replies and announcements take exactly the numbers by which its lanes grew."""
+    """A block's orders, refusals, replies and announcements take exactly the numbers by which its lanes grew."""
     sizes = [0] * len(history.ledgers)
     for block in history.chains[source]:
         spans, header = [], block.finality.header
@@ -77,7 +77,7 @@ def numbers_are_dealt_in_order(history, tally, source):
             if isinstance(entry, Outcome) and entry.verdict == ACCEPTED:
                 spans += entry.detail
             elif isinstance(entry, Applied):
-                spans += [(entry.source, refund, refund + 1) for *_, refund in entry.refusals if refund is not None]
+                spans += [(entry.source, number, number + 1) for number in entry.answers.values()]
                 spans += [(destination, number, number + 1) for *_, destination, number in entry.replies]
             elif isinstance(entry, LimitsChanged) and entry.kind in (SET, SET_BUDGET) and entry.source != source:
                 number = max([sizes[entry.source], *(end for to, _, end in spans if to == entry.source)])

@@ -24,7 +24,7 @@ from ..formats import (
     Outcome,
     bodies,
     read,
-    refund_bytes,
+    refuses,
 )  # fmt: skip
 from ..genesis import decimal
 from .books import BEYOND_ROOM
@@ -88,15 +88,15 @@ class Stake:
             body, (reason, refund) = read("body", self.inbound[sequence]), reasons.get(sequence, (None, None))
             if body.kind == ANNOUNCEMENT and body.data[0] == 0:
                 self.announced[int.from_bytes(body.data[1:5], "big")] = int.from_bytes(body.data[5:], "big")
-            if body.kind != REFUND and (body.kind != TRANSFER or reason not in (None, OVER_CAP)):
+            if body.amount is None or body.kind != REFUND and (body.kind != TRANSFER or reason not in (None, OVER_CAP)):
                 continue
             fits = self.positions[body.asset] + body.amount <= self.caps[body.asset]
             due = None if fits else SUSPENDED if body.kind == REFUND else OVER_CAP
             self.expect(reason == due, "it gave", sequence, "the reason", reason, "and not", due)
             self.seen[reason] += 1
             if reason == OVER_CAP:
-                owed = refund_bytes(body.sender, sequence, body)
-                self.expect(self.outbound.get(refund) == owed, "it did not refund", sequence, "in full")
+                is_refunded = refuses(self.outbound.get(refund), body.sender, sequence, reason, body)
+                self.expect(is_refunded, "it did not refund", sequence, "in full")
             else:
                 (self.suspense if reason else self.positions)[body.asset] += body.amount
                 self.unreturned[body.asset] -= body.amount

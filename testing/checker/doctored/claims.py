@@ -1,7 +1,7 @@
 """False evidence, votes, committees and accounts."""
 
 from ..checks import accountability, books
-from ..formats import ACCEPTED, REJECTED, Applied, Frozen, Outcome, flip, read
+from ..formats import ACCEPTED, REJECTED, Applied, Frozen, Outcome, Settled, flip, read
 from .scalpel import a_run, an_order, caught_by, swap
 
 
@@ -83,6 +83,12 @@ def another_message_arrives(history):
 def refusals_go_unreported(history):
     for block in (block for chain in history.chains.values() for block in chain):
         block.entries[:] = [e._replace(refusals=()) if isinstance(e, Applied) else e for e in block.entries]
+
+
+@caught_by(books.a_source_learns_only_true_outcomes)
+def a_source_takes_a_refusal_for_a_delivery(history):
+    for block in (block for chain in history.chains.values() for block in chain):
+        block.entries[:] = [e._replace(reason=None) if isinstance(e, Settled) else e for e in block.entries]
 
 
 @caught_by(books.accounts_and_contracts_hold_what_they_were_sent)

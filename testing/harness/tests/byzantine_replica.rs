@@ -67,6 +67,7 @@ answering_only_checkpoints! {
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
     chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+    outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
 }
 
 #[tokio::test]

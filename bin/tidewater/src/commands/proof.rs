@@ -13,6 +13,7 @@ use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error, TransactionId};
+use tidewater_ledger_state::OutcomeProof;
 use tidewater_protocol::{Encode, MessageId};
 
 use super::verify::transaction_outcome;
@@ -34,6 +35,10 @@ pub struct Args {
     /// Prove only that the message was sent, with one aggregate BLS signature of the committee
     #[arg(long)]
     aggregate: bool,
+
+    /// Prove the outcome from the source alone, and fail if the source cannot tell yet
+    #[arg(long, conflicts_with = "aggregate")]
+    from_source: bool,
 
     #[command(flatten)]
     dir_arg: NetworkDirArg,
@@ -84,6 +89,13 @@ async fn for_message(
         .unwrap_or_else(|| format!("{}.proof", args.target).replace('/', "-").into());
     let proof = if args.aggregate {
         Observer::new(dir.network(), dir.dialer()).prove_with_aggregate(message).await
+    } else if args.from_source {
+        let found = client.source_receipt(message).await;
+        ensure!(
+            !matches!(found, Err(Error::Ledger(LedgerError::NotYet))),
+            "the source cannot tell the outcome of message {message} yet"
+        );
+        found.map(|(receipt, _)| OutcomeProof::FromSource(receipt))
     } else {
         client.prove(message).await
     };

@@ -57,7 +57,9 @@ fn explain_not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
     }
 }
 
-fn for_message(Status { message, stage, timeline, waiting, body, receipt, .. }: &Status) -> String {
+fn for_message(
+    Status { message, stage, timeline, waiting, body, receipt, source_outcome, .. }: &Status,
+) -> String {
     let mut lines = vec![headline(&format!("message {}", names::message(*message)), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
@@ -71,6 +73,14 @@ fn for_message(Status { message, stage, timeline, waiting, body, receipt, .. }: 
     lines.extend(
         body.iter().map(|body| format!("It is {}", describe_message(*message, Some(body)))),
     );
+    lines.push(match source_outcome {
+        Some(it) => {
+            let outcome =
+                it.reason.as_ref().map_or("delivered".into(), |why| format!("refused: {why}"));
+            format!("Its source has learnt that it was {outcome}.")
+        }
+        None => "Its source cannot tell its outcome yet.".into(),
+    });
     with_timeline(lines, *stage, waiting.as_ref(), timeline)
 }
 

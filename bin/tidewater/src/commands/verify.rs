@@ -119,8 +119,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     };
     let (contents, reason) = (Contents::of(message.id, &message.body, &register), outcome.reason());
     let rests_on_governors = signers.is_some() && checkpoint.era > Era(0);
+    let from_source = matches!(proof, OutcomeProof::FromSource(_));
+    let verb = if from_source { "Applied" } else { "Sent" };
     let mut text = format!(
-        "Message {}: {outcome}{}.\nIt is {}\nSent by ledger {} at or before height {}. {attestation}, on network {:.16}.",
+        "Message {}: {outcome}{}.\nIt is {}\n{verb} by ledger {} at or before height {}. {attestation}, on network {:.16}.",
         names::message(message.id),
         reason.map(|reason| format!(" ({reason})")).unwrap_or_default(),
         describe_message(message.id, contents.body.as_ref()),
@@ -128,6 +130,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         checkpoint.height,
         checkpoint.network,
     );
+    if from_source {
+        text += "\nThe source's own signed header attests whether a refusal came back.";
+    }
     if rests_on_governors {
         text += &format!(
             "\nThis proof trusts ledger {}'s governors, who installed that committee in a governance recovery (era {}).",
@@ -144,6 +149,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "rests_on_governors": rests_on_governors,
         "epoch": checkpoint.epoch,
         "signers": signers,
+        "from_source": from_source,
         "contents": contents,
     });
     out.result(&result, text)?;
@@ -157,6 +163,7 @@ fn certifying_committee<'a>(proof: &'a OutcomeProof, genesis: &'a Genesis) -> &'
         OutcomeProof::Certified(certified) | OutcomeProof::Settled { certified, .. } => {
             certified.chain.committees().last()
         }
+        OutcomeProof::FromSource(receipt) => receipt.chain.committees().last(),
         OutcomeProof::Sent { .. } => None,
     };
     successor.unwrap_or(&genesis.committee)

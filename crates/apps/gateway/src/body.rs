@@ -14,6 +14,7 @@ pub enum Kind {
     Notice,
     Call,
     Refund,
+    Refusal,
     Reply,
     Announcement,
 }
@@ -38,7 +39,7 @@ pub struct MessageBody {
     /// The amount and the asset as people read them.
     #[serde(skip)]
     pub money: Option<String>,
-    /// The message that a refund returns, or that a reply answers.
+    /// The message that a refund, a refusal or a reply answers.
     #[schema(value_type = Option<String>)]
     pub of: Option<MessageId>,
     /// The reference, text, input or reply, in hex.
@@ -74,9 +75,8 @@ impl MessageBody {
             }
             Content::Notice { .. } => (Kind::Notice, None, None),
             Content::Call { .. } => (Kind::Call, None, None),
-            Content::Refund { of, asset, amount } => {
-                (Kind::Refund, Some((asset, amount)), Some(of))
-            }
+            Content::Refusal { of, refund: None, .. } => (Kind::Refusal, None, Some(of)),
+            Content::Refusal { of, refund, .. } => (Kind::Refund, refund, Some(of)),
             Content::Reply { of, .. } => (Kind::Reply, None, Some(of)),
             Content::Announcement(_) => (Kind::Announcement, None, None),
         };

@@ -22,7 +22,7 @@ pub use observer::lanes::{LaneHealth, Lanes, LedgerHealth};
 pub use observer::limits::{AssetLimits, LaneLimits, Limits, Paused};
 pub use observer::recovery::PendingRecovery;
 pub use observer::replica_problems::ReplicaCondition;
-pub use observer::status::Status;
+pub use observer::status::{SourceOutcome, Status};
 pub use observer::timeline::{Clock, Stage, Step};
 pub use observer::transaction::TransactionStatus;
 pub use receipts::{MessageReceipt, RefusedMessage, Reply, Span, TransactionReceipt};

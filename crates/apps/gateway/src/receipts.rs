@@ -55,7 +55,7 @@ impl RefusedMessage {
         Self {
             sequence: refused.sequence.0,
             reason: refused.reason.to_string(),
-            refund: refused.refund.map(|sequence| MessageId { lane: reverse, sequence }),
+            refund: refused.refund().map(|sequence| MessageId { lane: reverse, sequence }),
         }
     }
 }

@@ -13,8 +13,8 @@ use tidewater_host::{
     Recipient, Verifier,
 };
 use tidewater_protocol::{
-    AssetId, Encode, LedgerId, LimitChange, LimitOrder, MessageId, Register, Submission,
-    VerifyError,
+    AssetId, Decode, DecodeError, Encode, LedgerId, LimitChange, LimitOrder, MessageId, Reader,
+    Register, Submission, VerifyError,
 };
 
 /// The agent's own kind of event. It has none.
@@ -23,6 +23,12 @@ pub enum NoEvent {}
 
 impl Encode for NoEvent {
     fn encode(&self, _: &mut Vec<u8>) {}
+}
+
+impl Decode for NoEvent {
+    fn decode(_: &mut Reader) -> Result<Self, DecodeError> {
+        Err(DecodeError::Invalid("kind of event"))
+    }
 }
 
 /// Runs the first pass. Returns the effects, and the message of each, which a pay-out lacks.
@@ -99,7 +105,7 @@ fn apply(
 fn effect(register: &Register, id: MessageId, body: &Body) -> Effect {
     let (kind, value, refund_of) = match body.content {
         Content::Transfer { asset, amount, .. } => (EffectKind::Transfer, Some((asset, amount)), 0),
-        Content::Refund { of, asset, amount } => (EffectKind::Refund, Some((asset, amount)), of.0),
+        Content::Refusal { of, refund, .. } => (EffectKind::Refund, refund, of.0),
         _ => (EffectKind::Notice, None, 0),
     };
     Effect {

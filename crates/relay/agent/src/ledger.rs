@@ -128,15 +128,23 @@ impl AgentLedger {
             return headers.get(index as usize).cloned().ok_or(LedgerError::NotYet);
         }
         drop(headers);
+        let stored = self.stored_from(height)?.filter(|(header, _)| header.height == height);
+        stored.map(|(header, _)| header).ok_or(LedgerError::Pruned)
+    }
+
+    /// Reads the first stored block at or above `height`. It may block.
+    fn stored_from(&self, height: Height) -> Result<Option<StoredBlock>, LedgerError> {
         let stored = self.agent.records.load_blocking(Log::Headers, height.0, 1);
-        let stored = stored.map_err(unavailable)?.pop().filter(|(found, _)| *found == height.0);
-        stored.map(|(_, header)| header).ok_or(LedgerError::Pruned)
+        Ok(stored.map_err(unavailable)?.pop().map(|(_, block)| block))
     }
 
     fn executed(&self) -> Arc<(Host, Vec<Outbox>)> {
         self.executed.read().clone()
     }
 }
+
+/// A record of [`Log::Headers`].
+type StoredBlock = (Header, Vec<Event<NoEvent>>);
 
 /// The machine's clock, and the blocking threads of the current tokio runtime.
 struct Tokio;
@@ -228,6 +236,21 @@ impl FinalChain for AgentLedger {
             return Err(LedgerError::NotYet);
         }
         self.read_header(height).map(|header| self.sign(header))
+    }
+
+    fn header_from(&self, height: Height) -> Result<SignedHeader, LedgerError> {
+        let oldest_in_memory = self.headers.lock()[0].height;
+        let stored = if height < oldest_in_memory { self.stored_from(height)? } else { None };
+        match stored {
+            Some((header, _)) => Ok(self.sign(header)),
+            None => self.header_at(height.max(oldest_in_memory)),
+        }
+    }
+
+    fn events_at(&self, height: Height) -> Result<Vec<Event<NoEvent>>, LedgerError> {
+        // A block's record is stored with the next step.
+        let (header, events) = self.stored_from(height)?.ok_or(LedgerError::NotYet)?;
+        Ok(if header.height == height { events } else { Vec::new() })
     }
 
     fn read_messages(

@@ -28,7 +28,7 @@ pub enum Log {
     Steps,
     /// The one snapshot, at the step after which it was taken.
     Snapshots,
-    /// The headers of all blocks that did anything, by height.
+    /// The headers and events of all blocks that did anything, by height.
     Headers,
     /// The pages of messages to a destination, each at its last sequence number.
     Messages(LedgerId),

@@ -187,7 +187,7 @@ impl State {
         }
         // The headers of an idle ledger's heartbeats are not stored.
         if !events.is_empty() || !sent.is_empty() {
-            self.next.records.push(records.encode(Log::Headers, step, &header));
+            self.next.records.push(records.encode(Log::Headers, step, &(&header, &events)));
         }
         let delivered = input.submissions.iter().map(|submission| match submission {
             Submission::Delivery(delivery) => delivery.batch.messages.packed().len(),

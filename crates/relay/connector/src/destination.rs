@@ -33,6 +33,8 @@ pub struct InboundLane {
     pub epoch: Epoch,
     /// How many of the destination's own messages the source has acknowledged.
     pub acknowledged: u64,
+    /// How many of those are acknowledged with every refusal of them received.
+    pub settled: u64,
     /// Whether evidence has frozen the lane.
     pub frozen: bool,
     /// Why the lane is paused, if it is. A paused lane accepts everything except deliveries.

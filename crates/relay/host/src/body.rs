@@ -1,10 +1,13 @@
 //! The message body and its encoding (ledger.md, "Messages").
 //!
-//! A body is parsed in place, without allocating. The parser must accept or reject any bytes at
+//! A body is parsed in place. The parser must accept or reject any bytes at
 //! all, because a compromised committee can certify anything.
 
-use tidewater_protocol::{Announcement, AssetId, Budget, Encode, MAX_ADDRESS, MAX_BODY, Sequence};
+use tidewater_protocol::{
+    Announcement, AssetId, Budget, Decode, Digest, Encode, MAX_ADDRESS, MAX_BODY, Sequence,
+};
 
+use crate::MessageError;
 use crate::budget::{MessageCost, Response};
 
 /// The first byte of a body.
@@ -42,8 +45,9 @@ pub enum Content<'a> {
     Notice { text: &'a [u8] },
     /// A contract call. It may cause a chain of at most `hops` further messages.
     Call { fuel: u32, hops: u8, input: &'a [u8] },
-    /// The refund of a failed transfer, which was message `of` on the reverse lane.
-    Refund { of: Sequence, asset: AssetId, amount: u128 },
+    /// The refusal of message `of` on the reverse lane. `root` is the root of that lane's applied
+    /// messages, up to and including that one. A transfer's refusal is also its `refund`.
+    Refusal { of: Sequence, root: Digest, reason: MessageError, refund: Option<(AssetId, u128)> },
     /// The reply to call `of` on the reverse lane. It is stored as a notice, and also runs a
     /// recipient that is a contract.
     Reply { of: Sequence, fuel: u32, hops: u8, data: &'a [u8] },
@@ -57,11 +61,24 @@ impl<'a> Body<'a> {
         Self { from: &[], to: &[], expires_ms: None, content: Content::Announcement(announcement) }
     }
 
-    /// The refund of this message, which failed at `sequence`. Only a transfer has one.
-    pub fn refund(&self, sequence: Sequence) -> Option<Self> {
-        let Content::Transfer { asset, amount, .. } = self.content else { return None };
-        let content = Content::Refund { of: sequence, asset, amount };
-        Some(Body { from: self.to, to: self.from, expires_ms: None, content })
+    /// The refusal of message `of`, whose body is `refused` unless it is malformed. An answer has
+    /// none, so that two ledgers cannot answer each other for ever.
+    pub fn refusing(
+        refused: Option<Self>,
+        of: Sequence,
+        root: Digest,
+        reason: MessageError,
+    ) -> Option<Self> {
+        let refund = match refused.map(|body| body.content) {
+            Some(content) if content.is_answer() => return None,
+            // A message that was applied earlier has been credited or refunded already.
+            _ if reason == MessageError::AppliedEarlier => None,
+            Some(Content::Transfer { asset, amount, .. }) => Some((asset, amount)),
+            _ => None,
+        };
+        let (from, to) = refused.map(|body| (body.to, body.from)).unwrap_or_default();
+        let content = Content::Refusal { of, root, reason, refund };
+        Some(Self { from, to, expires_ms: None, content })
     }
 
     /// Parses a body. `None` if the bytes are malformed.
@@ -92,7 +109,9 @@ impl Encode for Body<'_> {
             Content::Transfer { asset, amount, .. } => (0u8, asset, amount).encode(out),
             Content::Notice { .. } => 1u8.encode(out),
             Content::Call { fuel, hops, .. } => (2u8, fuel, hops).encode(out),
-            Content::Refund { of, asset, amount } => (3u8, of, asset, amount).encode(out),
+            Content::Refusal { of, root, reason, refund } => {
+                (3u8, of, root, reason, refund).encode(out)
+            }
             Content::Reply { of, fuel, hops, .. } => (4u8, of, fuel, hops).encode(out),
             Content::Announcement(announcement) => (5u8, announcement).encode(out),
         }
@@ -101,6 +120,20 @@ impl Encode for Body<'_> {
 }
 
 impl<'a> Content<'a> {
+    /// Whether this is a refusal or an announcement. Those cause no answer and wait for no budget.
+    pub fn is_answer(&self) -> bool {
+        matches!(self, Self::Refusal { .. } | Self::Announcement(_))
+    }
+
+    /// The asset and amount of a transfer or a refund.
+    pub fn value(&self) -> Option<(AssetId, u128)> {
+        match *self {
+            Self::Transfer { asset, amount, .. } => Some((asset, amount)),
+            Self::Refusal { refund, .. } => refund,
+            _ => None,
+        }
+    }
+
     /// Whether the message is stored among its recipient's notices once it has taken effect.
     pub fn is_notice(&self) -> bool {
         matches!(self, Self::Notice { .. } | Self::Reply { .. })
@@ -110,9 +143,9 @@ impl<'a> Content<'a> {
     #[inline]
     pub fn cost(&self) -> MessageCost {
         let response = match self {
-            Self::Transfer { .. } => Response::Refund,
+            _ if self.is_answer() => Response::None,
             Self::Call { .. } => Response::Reply,
-            _ => Response::None,
+            _ => Response::Refusal,
         };
         MessageCost::new(self.data().len() as u64, self.fuel().into(), response)
     }
@@ -133,7 +166,7 @@ impl<'a> Content<'a> {
             | Self::Notice { text: data }
             | Self::Call { input: data, .. }
             | Self::Reply { data, .. } => data,
-            Self::Refund { .. } | Self::Announcement(_) => &[],
+            Self::Refusal { .. } | Self::Announcement(_) => &[],
         }
     }
 }
@@ -150,8 +183,14 @@ impl<'a> Fields<'a> {
             1 => Content::Notice { text: self.0 },
             2 => Content::Call { fuel: self.u32()?, hops: self.u8()?, input: self.0 },
             3 => {
-                let (of, asset, amount) = (Sequence(self.u64()?), self.asset()?, self.u128()?);
-                self.0.is_empty().then_some(Content::Refund { of, asset, amount })?
+                let (of, root) = (Sequence(self.u64()?), Digest(self.take()?));
+                let reason = MessageError::from_bytes(vec![self.u8()?].into()).ok()?;
+                let refund = match self.u8()? {
+                    0 => None,
+                    1 => Some((self.asset()?, self.u128()?)),
+                    _ => return None,
+                };
+                self.0.is_empty().then_some(Content::Refusal { of, root, reason, refund })?
             }
             4 => {
                 let (of, fuel, hops) = (Sequence(self.u64()?), self.u32()?, self.u8()?);

@@ -60,6 +60,8 @@ pub enum MessageError {
     Suspended,
     #[error("the transfer exceeds what the destination, which is the asset's home, has locked")]
     OverLocked,
+    #[error("the message was applied before a recovery, and only that receipt has its outcome")]
+    AppliedEarlier,
     #[error("the destination declined the message, as for a closed or blocked account")]
     Declined,
 }
@@ -67,5 +69,6 @@ pub enum MessageError {
 canonical!(enum MessageError {
     0 => Malformed, 1 => Expired, 2 => UnknownRecipient, 3 => WrongRecipient, 4 => UnknownAsset,
     5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended, 10 => OverLocked,
+    12 => AppliedEarlier,
     11 => Declined,
 });

@@ -5,8 +5,8 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    Delivery, Digest, Encode, Epoch, Frontier, Height, Lane, LedgerId, LimitChange, MessageId,
-    Sequence, TreeHead, canonical, leaf_hash,
+    ConsistencyProof, Delivery, Digest, Encode, Epoch, Frontier, Height, Lane, LedgerId,
+    LimitChange, MessageId, Sequence, TreeHead, canonical, leaf_hash,
 };
 
 use crate::MessageError;
@@ -62,6 +62,8 @@ pub enum Event<T> {
         /// The change that the order made.
         change: LimitChange,
     },
+    /// This ledger learnt the outcomes of some of its own messages.
+    Settled(Settled),
 }
 
 canonical!(enum Event<T> {
@@ -73,7 +75,42 @@ canonical!(enum Event<T> {
     5 => Frozen { source },
     6 => Acknowledged { source, certified, count },
     7 => LimitsChanged { source, number, change },
+    8 => Settled(settled),
 });
+
+/// The outcomes of consecutive outbound messages, as their destination certified them.
+///
+/// They are the outcomes of this ledger's messages only if `head` is a prefix of its lane. Events
+/// may cover a message more than once.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settled {
+    /// The ledger that applied the messages.
+    pub destination: LedgerId,
+    /// Their sequence numbers.
+    pub sequences: Range<Sequence>,
+    /// The head of all that the destination had applied. It ends with the last of `sequences`.
+    pub head: TreeHead,
+    /// Why the last message was refused, if it was. All the others were delivered.
+    pub refusal: Option<MessageError>,
+}
+
+canonical!(struct Settled { destination, sequences, head, refusal });
+
+impl Settled {
+    /// Whether message `sequence` was delivered, or why it was refused. `None` if this does not say.
+    pub fn outcome(&self, sequence: Sequence) -> Option<Result<(), MessageError>> {
+        self.sequences.contains(&sequence).then_some(())?;
+        match self.refusal.filter(|_| sequence.next() == self.sequences.end) {
+            Some(MessageError::AppliedEarlier) => None,
+            refusal => Some(refusal.map_or(Ok(()), Err)),
+        }
+    }
+
+    /// Whether `proof` shows that these are the messages of the lane whose head is `lane`.
+    pub fn is_under(&self, lane: &TreeHead, proof: &ConsistencyProof) -> bool {
+        proof.verify(&self.head, lane).is_ok()
+    }
+}
 
 /// The sequence numbers of a transaction's messages to one destination, in the transaction's order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -146,11 +183,20 @@ pub struct MessageFailure {
     pub sequence: Sequence,
     /// The reason for the failure.
     pub reason: MessageError,
-    /// For a transfer, the sequence number of its refund on the reverse lane.
-    pub refund: Option<Sequence>,
+    /// The sequence number of its refusal on the reverse lane. An answer has none.
+    pub refusal: Option<Sequence>,
+    /// Whether the refusal is a refund, as it is for a transfer.
+    pub is_refunded: bool,
 }
 
-canonical!(struct MessageFailure { sequence, reason, refund });
+canonical!(struct MessageFailure { sequence, reason, refusal, is_refunded });
+
+impl MessageFailure {
+    /// For a transfer, the sequence number of its refund on the reverse lane.
+    pub fn refund(&self) -> Option<Sequence> {
+        self.refusal.filter(|_| self.is_refunded)
+    }
+}
 
 /// The outcome of a message on its destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

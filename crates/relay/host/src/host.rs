@@ -157,7 +157,7 @@ impl Host {
 
     /// Why the lane from `source` is paused, if it is.
     pub fn pause(&self, source: LedgerId) -> Option<Pause> {
-        // limits.md, "The rules": refunds are exempt from the lane limit, so a source could fill the
+        // limits.md, "The rules": refusals are exempt from the lane limit, so a source could fill the
         // disk with them. Two honest ledgers cannot both reach this bound, so they never deadlock.
         let is_flooded = self.unacknowledged(source)? > self.config.lane_limit.saturating_mul(2);
         let pause = self.limits.inbound(source)?.pause();
@@ -173,7 +173,7 @@ impl Host {
 
     /// The number of unacknowledged messages to `destination`. `None` if there is no such lane.
     pub(crate) fn unacknowledged(&self, destination: LedgerId) -> Option<u64> {
-        let acknowledged = self.relay_state.light_client(destination)?.acknowledged();
+        let acknowledged = self.relay_state.released(destination)?;
         Some(self.frontiers[destination.index()].size().saturating_sub(acknowledged))
     }
 

@@ -28,6 +28,7 @@ pub mod limits;
 mod relay_state;
 mod send_request;
 mod snapshot;
+mod source_receipt;
 mod trail;
 mod verifier;
 
@@ -35,14 +36,17 @@ pub use body::{Body, Content, MAX_DATA, MAX_FUEL};
 pub use config::HostConfig;
 pub use error::{InvalidSend, MessageError, SendError};
 pub use event::{
-    Applied, Event, MessageFailure, Outcome, SequenceRange, event_leaves, events_head,
+    Applied, Event, MessageFailure, Outcome, SequenceRange, Settled, event_leaves, events_head,
 };
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::Host;
 pub use ids::AccountId;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
-pub use relay_state::{EpochChange, EraStart, History, RelayState, ScheduledRecovery};
+pub use relay_state::{
+    EpochChange, EraStart, History, RelayState, ScheduledRecovery, settlement_position,
+};
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;
+pub use source_receipt::{SourceReceipt, SourceReceiptError, VerifiedSourceReceipt};
 pub use tidewater_protocol::{AccountAddress, AssetId};
 pub use verifier::{UncachedVerifier, Verifier};

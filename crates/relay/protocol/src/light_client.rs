@@ -434,7 +434,8 @@ impl LightClient {
         Ok(true)
     }
 
-    fn remember(&mut self, certificate: &Certificate) {
+    /// Adds a certificate that the ledger has acted on to the recent ones, so that monitors see it.
+    pub fn remember(&mut self, certificate: &Certificate) {
         if self.recent.iter().all(|it| it.checkpoint != certificate.checkpoint) {
             let recent = Arc::make_mut(&mut self.recent);
             recent.push(Arc::new(certificate.clone()));
@@ -442,7 +443,8 @@ impl LightClient {
         }
     }
 
-    fn check_active(&self) -> Result<(), VerifyError> {
+    /// Checks that the lane is not frozen, and awaits no adoption.
+    pub fn check_active(&self) -> Result<(), VerifyError> {
         // Section 7: a client that awaits an adoption, or is frozen, accepts no certificate.
         if self.era() < self.newest_era && !self.frozen {
             return Err(VerifyError::AwaitsAdoption { ledger: self.lane.source });

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use tidewater_connector::{InboundLane, LedgerError};
 use tidewater_host::{Event, Host, RelayState, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Genesis, Height, LedgerId, LightClient, LimitOrder, Sequence,
-    SignedHeader, Submission, VerifiedHeader, VerifyError,
+    BatchWithProof, ConsistencyProof, Encode, Genesis, Height, LedgerId, LightClient, LimitOrder,
+    Sequence, SignedHeader, Submission, VerifiedHeader, VerifyError,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -60,7 +60,7 @@ pub trait LiveState: Clone + Send + Sync + 'static {
 
 /// A ledger's final blocks and outbound lanes.
 ///
-/// The three reads of history are called on threads that may block. A ledger that stores its trees'
+/// The reads of history are called on threads that may block. A ledger that stores its trees'
 /// [`Nodes`](tidewater_protocol::Nodes) answers with [`BatchWithProof::build`] and
 /// [`ConsistencyProof::build`].
 pub trait FinalChain: LiveState {
@@ -78,6 +78,18 @@ pub trait FinalChain: LiveState {
 
     /// Reads the signed header at `height`.
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
+
+    /// Reads the first stored header at or above `height`. A ledger that does not store the headers of
+    /// blocks without events must override this.
+    fn header_from(&self, height: Height) -> Result<SignedHeader, LedgerError> {
+        self.header_at(height)
+    }
+
+    /// Reads the events of the block at `height`. A ledger keeps them as long as the header.
+    fn events_at(
+        &self,
+        height: Height,
+    ) -> Result<Vec<Event<<Self::Block as FinalBlock>::Transaction>>, LedgerError>;
 
     /// Reads messages to `destination`, proved under the lane's root at `size`: the first of
     /// `sequences`, and as many more as fit in `max_bytes`.
@@ -114,8 +126,8 @@ pub trait FinalChain: LiveState {
 
 /// A final block, and what its execution did.
 pub trait FinalBlock: Send + Sync + 'static {
-    /// The ledger's own kind of event, which the server ignores.
-    type Transaction;
+    /// The ledger's own kind of event, which the server only hashes.
+    type Transaction: Encode;
 
     /// Returns the block's header.
     fn header(&self) -> &VerifiedHeader;
@@ -141,6 +153,7 @@ pub fn inbound_lanes(host: &Host) -> Vec<InboundLane> {
         era: client.era(),
         epoch: client.epoch(),
         acknowledged: client.acknowledged(),
+        settled: host.relay_state().settled(LedgerId(source)),
         frozen: client.is_frozen(),
         paused: host.pause(LedgerId(source)),
     };

@@ -5,7 +5,7 @@ Its reference, text or input comes from the sender, so do not trust it.
 
 from dataclasses import dataclass
 
-from .encoding import U8, U32, U64, U128, Address, Rest
+from .encoding import U8, U32, U64, U128, Address, Digest, Rest
 from .verify_error import require
 
 VERSION = 1
@@ -32,9 +32,18 @@ class Call:
 
 @dataclass(frozen=True)
 class Refund:
-    of: U64
     asset: U32
     amount: U128
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """The refusal of message `of` on the reverse lane. `reason` is an index of `REASONS`."""
+
+    of: U64
+    root: Digest
+    reason: U8
+    refund: Refund | None
 
 
 @dataclass(frozen=True)
@@ -70,7 +79,7 @@ class Body:
     sender: Address
     to: Address
     expires_ms: U64 | None
-    content: Transfer | Notice | Call | Refund | Reply | Announcement
+    content: Transfer | Notice | Call | Refusal | Reply | Announcement
 
     def __post_init__(self) -> None:
         require(self.version == VERSION, "Malformed", f"a body of version {self.version}")

@@ -7,12 +7,14 @@ applied, and an inclusion proof under that head binds it to the bytes.
 from dataclasses import dataclass
 from typing import Literal
 
-from .body import Body, Refund, Transfer
+from .body import Announcement, Body, Refund, Refusal, Transfer
+from .checkpoint import Certificate
 from .delivery import Message, MessageBatch, MessageId, MessageProof
-from .encoding import U8, decode, encode
+from .encoding import U8, U64, decode, encode
 from .genesis import Genesis
+from .handover import Chain, EpochState
 from .header import SignedHeader
-from .receipt import REASONS, Applied, Receipt, Refused
+from .receipt import REASONS, Applied, Learnt, Receipt, Refused
 from .tree import RangeProof, TreeHead
 from .verify_error import VerifyError, require
 
@@ -108,7 +110,7 @@ class Settled:
         if self.refund is not None:
             refused = self.refund.verify(genesis)
             has_arrived = refused is None or REASONS[refused.reason] == "Suspended"
-            is_due = self.refund.batch_with_proof.message() == _refund_of(message, outcome)
+            is_due = _is_refund_of(self.refund.batch_with_proof.message(), message, outcome)
             require(
                 has_arrived and is_due, "WrongRefund", self.refund.batch_with_proof.message().id
             )
@@ -132,13 +134,63 @@ class Certified:
         return Verified(self.certified.verify(genesis), "sent, outcome not shown")
 
 
-def _refund_of(message: Message, refused: Refused) -> Message | None:
-    name, body = message.id, decode(Body, message.body)
-    if refused.refund is None or not isinstance(body.content, Transfer):
+@dataclass(frozen=True)
+class FromSource:
+    """The source's receipt: see docs/protocol.md, section 7, "Outcomes"."""
+
+    chain: Chain
+    certificate: Certificate
+    batch_with_proof: BatchWithProof
+    signed_header: SignedHeader
+    index: U64
+    learnt: Learnt
+    path: RangeProof
+    inclusion: RangeProof
+
+    def message(self) -> Message:
+        """Unverified."""
+        return self.batch_with_proof.message()
+
+    def verify(self, genesis: Genesis) -> Verified:
+        message, learnt = self.message(), self.learnt
+        name, content, reason = message.id, _content(message), None
+        if learnt.refusal is not None and name.sequence + 1 == learnt.sequences.end:
+            reason = REASONS[learnt.refusal]
+        lane = self.signed_header.header.ledger, learnt.destination
+        covers = lane == (name.source, name.destination) and name.sequence in learnt.sequences
+        is_known = reason != "AppliedEarlier" and not isinstance(content, Refusal | Announcement)
+        require(covers and is_known, "WrongEntry", f"an entry without the outcome of {name}")
+
+        applied = self.certificate.checkpoint.applied
+        require(name.source < len(applied), "WrongLane", name)
+        self.batch_with_proof.verify(applied[name.source])
+        EpochState.from_chain(genesis, name.destination, self.chain).verify(self.certificate)
+
+        self.inclusion.verify(learnt.head, name.sequence, [message.leaf()])
+        Receipt(self.signed_header, self.index, learnt, self.path).verify(genesis, name.source)
+        if reason is None:
+            return Verified(message, "delivered")
+        if isinstance(content, Transfer):
+            return Verified(message, "failed, refund not shown", reason)
+        return Verified(message, "failed, nothing to refund", reason)
+
+
+def _content(message: Message) -> object:
+    """What a message says, or `None` if its body is malformed."""
+    try:
+        return decode(Body, message.body).content
+    except VerifyError:
         return None
-    refund = Refund(name.sequence, body.content.asset, body.content.amount)
+
+
+def _is_refund_of(returned: Message, message: Message, refused: Refused) -> bool:
+    name, sent, answer = message.id, _content(message), _content(returned)
+    if refused.refund is None or not isinstance(sent, Transfer) or not isinstance(answer, Refusal):
+        return False
+    body = decode(Body, message.body)
+    due = Refusal(name.sequence, answer.root, refused.reason, Refund(sent.asset, sent.amount))
     back = MessageId(name.destination, name.source, refused.refund)
-    return Message(back, encode(Body(body.version, body.to, body.sender, None, refund)))
+    return returned == Message(back, encode(Body(body.version, body.to, body.sender, None, due)))
 
 
 @dataclass(frozen=True)
@@ -146,7 +198,7 @@ class OutcomeProof:
     """The file that `tidewater proof` writes."""
 
     version: U8
-    shown: Sent | Settled | Certified
+    shown: Sent | Settled | Certified | FromSource
 
     def __post_init__(self) -> None:
         require(self.version == 3, "Malformed", f"a proof file of version {self.version}")
@@ -157,4 +209,6 @@ class OutcomeProof:
     @property
     def rests_on_governors(self) -> bool:
         """Whether the committee that certified the message goes back to a recovery."""
+        if isinstance(self.shown, FromSource):
+            return self.shown.chain.recovery is not None
         return not isinstance(self.shown, Sent) and self.shown.certified.rests_on_governors

@@ -111,6 +111,7 @@ REASONS = (
     "Suspended",
     "OverLocked",
     "Declined",
+    "AppliedEarlier",
 )
 
 
@@ -118,10 +119,16 @@ REASONS = (
 class Refused:
     sequence: U64
     reason: U8
-    refund: U64 | None
+    refusal: U64 | None
+    is_refunded: bool
 
     def __post_init__(self) -> None:
         require(self.reason < len(REASONS), "Malformed", f"the reason {self.reason}")
+
+    @property
+    def refund(self) -> int | None:
+        """For a transfer, the number of its refund on the reverse lane."""
+        return self.refusal if self.is_refunded else None
 
 
 @dataclass(frozen=True)
@@ -228,8 +235,29 @@ class LimitsChanged:
     change: LimitChange
 
 
+@dataclass(frozen=True)
+class Learnt:
+    """The entry `Settled`. Its last message was refused if there is a `refusal`, and no other."""
+
+    destination: U16
+    sequences: Span
+    head: TreeHead
+    refusal: U8 | None
+
+    def __post_init__(self) -> None:
+        require((self.refusal or 0) < len(REASONS), "Malformed", f"the reason {self.refusal}")
+
+
 Entry = (
-    Executed | Applied | HandedOver | Followed | Convicted | Frozen | Acknowledged | LimitsChanged
+    Executed
+    | Applied
+    | HandedOver
+    | Followed
+    | Convicted
+    | Frozen
+    | Acknowledged
+    | LimitsChanged
+    | Learnt
 )
 
 

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_aggregator::{AggregatorEvent, subscribe};
 use tidewater_connector::{Destination, SubmitResult};
-use tidewater_ledger_state::{AssetId, Body, Content};
+use tidewater_ledger_state::{AssetId, Body, Content, MessageError};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{
     Certificate, Committee, ConflictKind, Encode, Evidence, Handover, MAX_LEDGERS, Sequence,
@@ -65,7 +65,12 @@ impl Attacker {
         for asset in self.network.genesis().register.asset_ids() {
             let amount = 1 << (round % 64);
             branch.broadcast(body(Content::Transfer { asset, amount, reference: b"minted" }));
-            branch.broadcast(body(Content::Refund { of: Sequence(round), asset, amount }));
+            branch.broadcast(body(Content::Refusal {
+                of: Sequence(round),
+                root: Default::default(),
+                reason: MessageError::Expired,
+                refund: Some((asset, amount)),
+            }));
         }
         branch.cut();
     }

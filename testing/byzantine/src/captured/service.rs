@@ -101,5 +101,6 @@ service! {
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
         chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+        outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
     }
 }

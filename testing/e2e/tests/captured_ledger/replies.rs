@@ -105,7 +105,8 @@ fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
     let refused = |number| MessageFailure {
         sequence: Sequence(number),
         reason: MessageError::Malformed,
-        refund: None,
+        refusal: None,
+        is_refunded: false,
     };
     let entry = move |source| {
         LedgerEvent::Applied(Applied {

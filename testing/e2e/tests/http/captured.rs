@@ -86,6 +86,7 @@ refusing! {
         evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
         trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
         chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+        outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
     }
 }
 

@@ -132,7 +132,8 @@ impl BlockVerifier {
                     applied.push((entry, proof));
                 }
                 LedgerEvent::Frozen { source } => frozen.push(source),
-                LedgerEvent::HandedOver { .. }
+                LedgerEvent::Settled(_)
+                | LedgerEvent::HandedOver { .. }
                 | LedgerEvent::HandoverFollowed { .. }
                 | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. } => {}

@@ -115,6 +115,10 @@ pub struct MessageSummary {
     pub amount: i128,
     /// The bytes and the fuel that it takes from its lane's budget. An answer takes none.
     pub cost: [u32; 2],
+    /// Whether it is a refusal or an announcement, which is never answered.
+    pub is_answer: bool,
+    /// The reason that it gives, if it is a refusal.
+    pub reason: Option<MessageError>,
 }
 
 /// The kinds of message, as far as they differ to an auditor.
@@ -142,7 +146,9 @@ impl MessageSummary {
         let body = Body::parse(bytes);
         let (kind, asset, amount) = match body.map(|body| body.content) {
             Some(Content::Transfer { asset, amount, .. }) => (Kind::Transfer, asset, amount),
-            Some(Content::Refund { asset, amount, .. }) => (Kind::Refund, asset, amount),
+            Some(Content::Refusal { refund: Some((asset, amount)), .. }) => {
+                (Kind::Refund, asset, amount)
+            }
             _ => (Kind::Other, AssetId(0), 0),
         };
         let short = |account: u64| account.try_into().unwrap_or(u32::MAX);
@@ -154,7 +160,22 @@ impl MessageSummary {
             ) => [it.cost().total.bytes, it.cost().total.fuel].map(short),
             _ => [0; 2],
         };
-        Self { body: Fingerprint::of(bytes), kind, from, to, asset, amount, cost }
+        let is_answer = body.is_some_and(|body| body.content.is_answer());
+        let reason = match body.map(|body| body.content) {
+            Some(Content::Refusal { reason, .. }) => Some(reason),
+            _ => None,
+        };
+        Self {
+            body: Fingerprint::of(bytes),
+            kind,
+            from,
+            to,
+            asset,
+            amount,
+            cost,
+            is_answer,
+            reason,
+        }
     }
 }
 

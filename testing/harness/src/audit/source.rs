@@ -159,7 +159,7 @@ impl Outboxes<'_> {
         }
     }
 
-    /// Each refused transfer has its refund, and nothing else has one.
+    /// Each refused message but an answer has its refusal, which refunds a transfer.
     fn claim_owed(&mut self) {
         let ledger = self.ledger;
         for (source, inbox) in (0..).map(LedgerId).zip(&ledger.inboxes) {
@@ -170,15 +170,14 @@ impl Outboxes<'_> {
             }
             for refused in entries().flat_map(|entry| &entry.failures) {
                 let Some(sent) = inbox.messages.get(refused.sequence.0 as usize) else { continue };
-                let is_suspended =
-                    (sent.kind, refused.reason) == (Kind::Refund, MessageError::Suspended);
-                let is_owed = sent.kind != Kind::Other && !is_suspended;
-                let owed = is_owed.then_some((Kind::Refund, sent.from, sent.asset, sent.amount));
+                let kind = if sent.kind == Kind::Transfer { Kind::Refund } else { Kind::Other };
+                let owed = (kind, sent.from, sent.asset, sent.amount, Some(refused.reason));
                 let refund =
-                    refused.refund.and_then(|sequence| self.claim(MessageId { lane, sequence }));
-                if refund.map(|it| (it.kind, it.to, it.asset, it.amount)) != owed {
+                    refused.refusal.and_then(|sequence| self.claim(MessageId { lane, sequence }));
+                let answer = refund.map(|it| (it.kind, it.to, it.asset, it.amount, it.reason));
+                if answer != (!sent.is_answer).then_some(owed) {
                     let name = MessageId { lane: lane.reverse(), sequence: refused.sequence };
-                    let how = || format!("{name} was refused, and its refund is {refund:?}");
+                    let how = || format!("{name} was refused, and its refusal is {refund:?}");
                     self.findings.add(Promise::Refunded, how);
                 }
             }
@@ -211,7 +210,12 @@ impl Outboxes<'_> {
         let source = self.ledger.id;
         for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
             for (place, gist) in outbox.iter().enumerate() {
-                if self.unclaimed[destination][place] && (!shared || gist.kind == Kind::Refund) {
+                // Only a recovery makes a ledger pass over a message that it has applied.
+                let is_skipped = gist.reason == Some(MessageError::AppliedEarlier);
+                if self.unclaimed[destination][place]
+                    && !is_skipped
+                    && (!shared || gist.reason.is_some())
+                {
                     let how = || format!("nobody asked for {source}/{destination}/{place}");
                     self.findings.add(Promise::NothingElse, how);
                 }

@@ -71,8 +71,8 @@ fn bytes_on_lane(traffic: &Traffic) -> f64 {
     let (size, mix) = (mean_size(traffic.payload) as u64, traffic.mix);
     let call_fuel = tidewater_ledger_state::netting::FUEL.into();
     let kinds = [
-        (mix.transfer, 0, Response::Refund),
-        (mix.notice, 0, Response::None),
+        (mix.transfer, 0, Response::Refusal),
+        (mix.notice, 0, Response::Refusal),
         (mix.call, call_fuel, Response::Reply),
     ];
     let bytes =

@@ -54,7 +54,8 @@ fn suspend_a_refund(contents: &mut LedgerContents) -> MessageSummary {
     entry.1.failures.push(MessageFailure {
         sequence,
         reason: MessageError::Suspended,
-        refund: None,
+        refusal: None,
+        is_refunded: false,
     });
     entry.1.failures.sort_by_key(|it| it.sequence);
     inbox.messages[place]

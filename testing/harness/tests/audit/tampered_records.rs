@@ -193,7 +193,7 @@ fn an_outcome_that_was_not_intended_is_caught() {
 fn a_refund_that_is_missing_or_short_is_caught() {
     let run = InMemoryRun::played();
     let withhold =
-        |inbox: &mut Inbox| inbox.entries[0].1.failures.iter_mut().for_each(|it| it.refund = None);
+        |inbox: &mut Inbox| inbox.entries[0].1.failures.iter_mut().for_each(|it| it.refusal = None);
     assert!(run.broken(|_, held| withhold(inbox(held))).contains(&Refunded));
     let broken = run.broken(|_, held| {
         let mut sent = held.ledgers[1].outboxes[0].iter_mut();

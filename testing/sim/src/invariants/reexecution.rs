@@ -1,12 +1,12 @@
 //! Re-executes one ledger's final blocks, and compares the messages that they applied with those
 //! that the source sent.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger_state::{
-    Applied, Block, Item, LedgerConfig, LedgerEvent, LedgerState, TransactionEvent,
-    UncachedVerifier,
+    Applied, Block, Body, Item, LedgerConfig, LedgerEvent, LedgerState, MessageError,
+    TransactionEvent, UncachedVerifier,
 };
 use tidewater_protocol::{Certificate, Checkpoint, Delivery, Header, Submission};
 
@@ -16,6 +16,8 @@ pub struct Chain {
     pub sent: Vec<Vec<u8>>,
     /// How many messages of the inbound lane were applied, counted independently of the ledger.
     pub applied: u64,
+    /// The inbound messages that were refused.
+    refused: BTreeMap<u64, MessageError>,
     /// The nonces that clients have signed with, and that no block has used yet.
     pub pending: BTreeSet<u64>,
     /// Deliveries that were in a block and had no effect.
@@ -26,7 +28,15 @@ pub struct Chain {
 impl Chain {
     pub fn new(charter: LedgerConfig) -> Self {
         let (books, pending) = (LedgerState::new(charter), BTreeSet::new());
-        Self { books, sent: Vec::new(), applied: 0, pending, skipped: 0, nonces: 0 }
+        Self {
+            books,
+            sent: Vec::new(),
+            applied: 0,
+            refused: BTreeMap::new(),
+            pending,
+            skipped: 0,
+            nonces: 0,
+        }
     }
 
     pub fn header(&self) -> &Header {
@@ -90,6 +100,24 @@ impl Chain {
                         )
                     })??;
                     self.skipped -= 1;
+                    self.refused
+                        .extend(applied.failures.iter().map(|it| (it.sequence.0, it.reason)));
+                }
+                LedgerEvent::Settled(settled) => {
+                    let (start, end) = (settled.sequences.start.0, settled.sequences.end.0);
+                    // An answer that fails is not answered, so no event gives its outcome.
+                    let is_answered = |(sequence, _): &(u64, _)| {
+                        let body = Body::parse(&self.sent[*sequence as usize]);
+                        !body.is_some_and(|body| body.content.is_answer())
+                    };
+                    let refused = source.refused.range(start..end).map(|(at, why)| (*at, *why));
+                    ensure!(
+                        end <= source.applied
+                            && refused
+                                .filter(is_answered)
+                                .eq(settled.refusal.map(|why| (end - 1, why))),
+                        "ledger {ledger} has learnt false outcomes: {settled:?}"
+                    );
                 }
                 LedgerEvent::Frozen { source } => {
                     bail!("the lane from {source} froze with no fork")

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_runtime::deterministic::Context;
-use tidewater_ledger_state::{AccountId, AssetId, Body, Content, LedgerState};
+use tidewater_ledger_state::{AccountId, AssetId, Body, Content, LedgerState, MessageError};
 use tidewater_protocol::testing::{committee, finalize};
 use tidewater_protocol::{
     BatchWithProof, ConflictKind, Digest, Encode, Epoch, Era, Header, Height, Lane, LedgerId,
@@ -104,7 +104,15 @@ fn mint(world: &World) -> Result<(Header, BatchWithProof)> {
         MessageBatchBuilder::new(Lane { source: CAPTURED, destination: HONEST }, Sequence(0));
     for amount in (0..64).map(|bit| 1 << bit) {
         let transfer = Content::Transfer { asset: AssetId(0), amount, reference: b"" };
-        for content in [transfer, Content::Refund { of: Sequence(0), asset: AssetId(0), amount }] {
+        for content in [
+            transfer,
+            Content::Refusal {
+                of: Sequence(0),
+                root: Default::default(),
+                reason: MessageError::Expired,
+                refund: Some((AssetId(0), amount)),
+            },
+        ] {
             run.push(&Body { from: b"0", to: b"0", expires_ms: None, content }.to_bytes());
         }
     }

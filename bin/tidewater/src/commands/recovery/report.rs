@@ -50,7 +50,7 @@ impl Report {
         let (mut rows, mut worth) = (Vec::new(), BTreeMap::<_, [u128; 2]>::new());
         let register = names::register();
         for (&sequence, Difference { height, forged, refusal, displaced }) in differences {
-            let made_value = refusal.is_none_or(|refusal| refusal.refund.is_some());
+            let made_value = refusal.is_none_or(|refusal| refusal.is_refunded);
             if let Some((asset, amount)) = value(forged).filter(|_| made_value) {
                 let sum = &mut worth.entry(asset).or_default()[0];
                 *sum = sum.saturating_add(amount);
@@ -61,7 +61,7 @@ impl Report {
             }
             let id = MessageId { lane, sequence };
             let contents = |body: &Bytes| Contents::of(id, body, &register);
-            let refund = refusal.and_then(|refusal| refusal.refund);
+            let refund = refusal.and_then(|refusal| refusal.refund());
             rows.push(Row {
                 height: *height,
                 forged: contents(forged),
@@ -80,9 +80,8 @@ impl Report {
 
 fn value(body: &Bytes) -> Option<(AssetId, u128)> {
     match Body::parse(body)?.content {
-        Content::Transfer { asset, amount, .. } | Content::Refund { asset, amount, .. } => {
-            Some((asset, amount))
-        }
+        Content::Transfer { asset, amount, .. }
+        | Content::Refusal { refund: Some((asset, amount)), .. } => Some((asset, amount)),
         _ => None,
     }
 }

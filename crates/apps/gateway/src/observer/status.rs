@@ -1,6 +1,6 @@
 //! A message's status: the stage that it has reached, and what it is waiting for.
 //!
-//! An outcome rests on a verified receipt of the message's own bytes. "Not applied" needs a quorum
+//! An outcome rests on a verified receipt of the message's own bytes, from either end. "Not applied" needs a quorum
 //! of the destination's replicas, and without one the stage is unknown. The stage `certified` and
 //! the reason for waiting are only advice, because they rest on what validators report about
 //! themselves.
@@ -11,15 +11,16 @@ use futures::future::{join, join3};
 use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome};
-use tidewater_protocol::{Header, Height, MessageId, Register};
+use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
+use tidewater_protocol::{Encode, Header, Height, MessageId, Register};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
     Cause, Clock, MessageBody, MessageReceipt, Observer, Stage, Step, Waiting,
     observer::diagnosis::Observations,
     observer::outcome::Resolution,
-    observer::{LedgerSnapshot, now_ms, sent},
+    observer::{LedgerSnapshot, REPLY_TIMEOUT, now_ms, sent},
 };
 
 /// The timeout for a search of headers. A lane's first search makes about forty requests in a row,
@@ -48,6 +49,30 @@ pub struct Status {
     pub body: Option<MessageBody>,
     /// The destination's receipt for the message.
     pub receipt: Option<MessageReceipt>,
+    /// The outcome as the source has learnt it. Null while the source cannot tell.
+    pub source_outcome: Option<SourceOutcome>,
+}
+
+/// A message's outcome, according to its source's verified receipt.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct SourceOutcome {
+    /// Whether the message took effect on its destination.
+    pub delivered: bool,
+    /// Why the destination refused the message, if it did.
+    pub reason: Option<String>,
+    /// The height of the source's block that recorded the outcome.
+    pub height: u64,
+    /// That block's time, in Unix milliseconds.
+    pub time_ms: u64,
+    /// The proof, in hex: a file that `tidewater verify` reads.
+    pub proof: String,
+}
+
+impl SourceOutcome {
+    fn step(&self, message: MessageId) -> Step {
+        let stage = if self.delivered { Stage::Applied } else { Stage::Refused };
+        Step::by(stage, message.lane.destination, self.time_ms)
+    }
 }
 
 impl Status {
@@ -137,11 +162,13 @@ impl Observer {
                     .await,
             )
         };
-        let (submission, certified_ms, observations) =
-            join3(submission, voting, observations).await;
+        let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
+        let is_known = reverse.is_some_and(|it| it.settled > sequence.0);
+        let source_outcome = async { is_known.then(|| self.source_outcome(message))?.await };
+        let (submission, certified_ms, observations, source_outcome) =
+            futures::join!(submission, voting, observations, source_outcome);
 
         let (transaction, submitted) = submission.unzip();
-        let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
         let waiting = observations
             .as_ref()
             .map(|observations| observations.explain(message, self.network.register()));
@@ -156,6 +183,7 @@ impl Observer {
             waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
             body,
             receipt: None,
+            source_outcome: source_outcome.clone(),
         };
         let by_now = |stage, ledger| Step::by(stage, ledger, now_ms());
         if tip.is_some() || is_settled || is_displaced {
@@ -167,6 +195,9 @@ impl Observer {
                 status.settle(&bound, certified_ms, self.network.register())
             }
             Ok(Resolution::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
+            Ok(Resolution::Pruned) | Err(_) if source_outcome.is_some() => {
+                source_outcome.iter().for_each(|known| status.reach(known.step(message)));
+            }
             Ok(Resolution::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
             _ if tip.is_none() => {
                 status.cannot_tell(Waiting::unknown(
@@ -200,6 +231,22 @@ impl Observer {
         self.follow_back(&mut status, tip.as_ref()).await;
         status.tighten();
         Ok(status)
+    }
+
+    /// Asks the source alone for a message's outcome. `None` if it cannot tell, or does not answer.
+    async fn source_outcome(&self, message: MessageId) -> Option<SourceOutcome> {
+        let asked = timeout(REPLY_TIMEOUT, self.client.source_receipt(message));
+        let (receipt, verified) = asked.await.ok()?.ok()?;
+        let Header { height, time_ms, .. } = receipt.signed_header.header;
+        let newest = message.lane.source.max(message.lane.destination);
+        let proof = self.network.with_admission(OutcomeProof::FromSource(receipt), newest);
+        Some(SourceOutcome {
+            delivered: verified.refusal.is_none(),
+            reason: verified.refusal.map(|reason| reason.to_string()),
+            height: height.0,
+            time_ms,
+            proof: hex::encode(proof.to_bytes()),
+        })
     }
 
     /// Adds what has come back to the source: the acknowledgement, and a refund.

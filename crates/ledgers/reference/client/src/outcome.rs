@@ -3,13 +3,16 @@
 
 use futures::StreamExt;
 use tidewater_connector::{
-    GrpcLedger, LedgerError, Source,
-    replicas::{ReplicaError, Route},
+    GrpcLedger, LedgerError, Source, pb,
+    replicas::{ReplicaError, Route, Stub},
 };
-use tidewater_ledger_state::{BoundReceipt, Outcome, OutcomeProof, Receipt};
+use tidewater_ledger_state::{
+    BoundReceipt, Outcome, OutcomeProof, Receipt, SourceReceipt, VerifiedSourceReceipt,
+    settlement_position,
+};
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Decode, Delivery, Message, MessageId, MessageProof, TreeHead,
-    VerifiedHeader,
+    BatchWithProof, Certificate, Decode, Delivery, Header, Message, MessageId, MessageProof,
+    TreeHead, VerifiedHeader,
 };
 
 use crate::{Client, Error, MessageStatus, client::RETRY, lookup::Lookups};
@@ -51,6 +54,37 @@ impl Client {
                 Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
+    }
+
+    /// Returns a message's outcome from its source alone, which may be any kind of ledger. Fails
+    /// with "not yet" while the source cannot tell.
+    pub async fn source_receipt(
+        &self,
+        id: MessageId,
+    ) -> Result<(SourceReceipt, VerifiedSourceReceipt), Error> {
+        let source = self.ledger(id.lane.source)?;
+        let destination = id.lane.destination.0.into();
+        let request = pb::OutcomeRequest { destination, sequence: id.sequence.0 };
+        // A receipt from before a recovery still verifies, so one replica must not be able to replay it.
+        let tip = self.tip(id.lane.source).await?;
+        let eras = |header: &Header| settlement_position(header, id.lane.destination).0;
+        let current = eras(tip.header());
+        let request_fn = |stub: Stub| async move {
+            let reply = stub.relay().outcome(request).await?.into_inner();
+            let receipt = SourceReceipt::from_bytes(reply.receipt)?;
+            let is_current = eras(&receipt.signed_header.header) >= current;
+            ReplicaError::unless(is_current, "a receipt from before a recovery")?;
+            let verified = receipt.verify(&source.genesis);
+            let verified = verified.map_err(|error| ReplicaError::Failed(error.to_string()))?;
+            ReplicaError::unless(verified.message.id == id, "another message's receipt")?;
+            Ok((receipt, verified))
+        };
+        let found = source.ask(Route::RoundRobin, request_fn).await?;
+        // Nor may one replica answer while the others know that the reverse lane is frozen.
+        let lanes = self.inbound(id.lane.source).await?;
+        let is_settled =
+            lanes.iter().any(|it| it.source == id.lane.destination && it.settled > id.sequence.0);
+        Ok(is_settled.then_some(found).ok_or(LedgerError::NotYet)?)
     }
 
     /// Returns a final header of the source that includes a message, or "not yet" if there is no
@@ -105,7 +139,12 @@ impl Client {
                 }
                 Ok(proof)
             }
-            _ => Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch: sent? }),
+            _ => match self.source_receipt(id).await {
+                Ok((receipt, _)) => Ok(OutcomeProof::FromSource(receipt)),
+                Err(_) => {
+                    Ok(OutcomeProof::Sent { signed_header: tip.proof().clone(), batch: sent? })
+                }
+            },
         }
     }
 
@@ -135,7 +174,7 @@ impl Client {
         let Ok((Message { id, .. }, Outcome::Failed(refused))) = bound.outcome() else {
             return None;
         };
-        let sequence = refused.refund?;
+        let sequence = refused.refund()?;
         match self.status(MessageId { lane: id.lane.reverse(), sequence }).await {
             Ok(MessageStatus::Applied(refund)) => Some(*refund),
             _ => None,

@@ -105,6 +105,10 @@ impl FinalChain for Replica {
         found(self.read_store(|store| store.finality(height))?)
     }
 
+    fn events_at(&self, height: Height) -> Result<Vec<LedgerEvent>, LedgerError> {
+        Ok(found(self.read_store(|store| store.record(height))?)?.events)
+    }
+
     fn read_messages(
         &self,
         destination: LedgerId,

@@ -9,7 +9,9 @@ use tidewater_protocol::{
     SignedHeader, VerifiedCertificate, VerifiedHeader, VerifyError, canonical,
 };
 
-use crate::{Body, LedgerEvent, MessageError, Outcome, Receipt};
+use tidewater_host::{SourceReceipt, SourceReceiptError};
+
+use crate::{Body, Content, LedgerEvent, MessageError, Outcome, Receipt};
 
 const VERSION: u8 = 3;
 
@@ -132,6 +134,8 @@ pub enum OutcomeProof {
     },
     /// The committee certified the message. `tidewater proof --aggregate` writes this.
     Certified(MessageProof),
+    /// The source's receipt, which any kind of ledger gives without asking the destination.
+    FromSource(SourceReceipt),
 }
 
 /// Who attests that a message was sent.
@@ -169,6 +173,28 @@ impl OutcomeProof {
                 let attester = Attester::Committee(certified);
                 Ok(VerifiedOutcome { message, outcome: ProvenOutcome::Sent, attester })
             }
+            Self::FromSource(receipt) => {
+                let verified = receipt.verify(genesis).map_err(|error| match error {
+                    SourceReceiptError::Invalid(error) => OutcomeError::Invalid(error),
+                    SourceReceiptError::WrongEntry => {
+                        let messages = &receipt.batch.messages;
+                        OutcomeError::WrongEntry(MessageId {
+                            lane: messages.lane(),
+                            sequence: messages.first(),
+                        })
+                    }
+                })?;
+                let (message, attester) =
+                    (verified.message, Attester::Committee(verified.certified));
+                let has_value =
+                    Body::parse(&message.body).is_some_and(|it| it.content.value().is_some());
+                let outcome = match verified.refusal {
+                    None => ProvenOutcome::Delivered,
+                    Some(reason) if has_value => ProvenOutcome::RefundNotShown(reason),
+                    Some(reason) => ProvenOutcome::Failed(reason),
+                };
+                Ok(VerifiedOutcome { message, outcome, attester })
+            }
             Self::Settled { certified, receipt, refund } => {
                 let attester = Attester::Committee(certified.verify(genesis)?.1);
                 let bound = BoundReceipt {
@@ -192,7 +218,7 @@ fn with_refund(
     let Some(refund) = refund else {
         return Ok(match outcome {
             Outcome::Delivered => ProvenOutcome::Delivered,
-            Outcome::Failed(it) if it.refund.is_some() => ProvenOutcome::RefundNotShown(it.reason),
+            Outcome::Failed(it) if it.is_refunded => ProvenOutcome::RefundNotShown(it.reason),
             Outcome::Failed(it) => ProvenOutcome::Failed(it.reason),
         });
     };
@@ -201,10 +227,14 @@ fn with_refund(
     let Outcome::Failed(failure) = outcome else { return Err(wrong) };
     // ledger.md, "Outcome proofs": the refund has the number that the destination gave it, and
     // returns this message's value to its sender.
-    let due = Body::parse(&message.body).and_then(|body| body.refund(message.id.sequence));
+    let returned_body = Body::parse(&returned.body);
+    let Some(Content::Refusal { root, .. }) = returned_body.map(|it| it.content) else {
+        return Err(wrong);
+    };
+    let due = Body::refusing(Body::parse(&message.body), message.id.sequence, root, failure.reason);
     let is_due = returned.id.lane == message.id.lane.reverse()
-        && failure.refund == Some(returned.id.sequence)
-        && due.is_some_and(|due| Body::parse(&returned.body) == Some(due));
+        && failure.refund() == Some(returned.id.sequence)
+        && returned_body == due;
     match arrival {
         Outcome::Delivered if is_due => Ok(ProvenOutcome::Refunded(failure.reason)),
         Outcome::Failed(it) if is_due && it.reason == MessageError::Suspended => {
@@ -223,6 +253,7 @@ impl Encode for OutcomeProof {
                 (1u8, certified, receipt, refund).encode(out);
             }
             Self::Certified(proof) => (2u8, proof).encode(out),
+            Self::FromSource(receipt) => (3u8, receipt).encode(out),
         }
     }
 }
@@ -240,6 +271,7 @@ impl Decode for OutcomeProof {
                 refund: reader.read()?,
             }),
             2 => reader.read().map(Self::Certified),
+            3 => reader.read().map(Self::FromSource),
             _ => Err(DecodeError::Invalid("kind of proof")),
         }
     }

@@ -120,6 +120,7 @@ impl LaneTracker {
             acknowledged: reached(confirmed.map(|lane| lane.acknowledged), |lane| {
                 lane.acknowledged
             })?,
+            settled: reached(None, |lane| lane.settled)?,
             frozen: reached(None, |lane| lane.frozen.into())? == 1,
             paused: (1..).zip(Pause::ALL).find_map(|(code, pause)| {
                 let reports = latest.values().filter(|lane| lane.paused == code);

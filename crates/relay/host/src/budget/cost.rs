@@ -58,9 +58,10 @@ impl AddAssign for Cost {
 pub enum Response {
     /// No response.
     None,
-    /// A refund, which has no data.
-    Refund,
-    /// A reply. The call's fuel pays for its data, and it inherits the fuel that is left.
+    /// A refusal, which has no data.
+    Refusal,
+    /// A refusal, or a reply, whose cost includes its own refusal. The call's fuel pays for the
+    /// reply's data, and the reply inherits the fuel that is left.
     Reply,
 }
 
@@ -79,8 +80,8 @@ impl MessageCost {
     pub fn new(data: u64, fuel: u64, response: Response) -> Self {
         let response = match response {
             Response::None => Cost::default(),
-            Response::Refund => Cost { bytes: MESSAGE_BYTES, fuel: 0 },
-            Response::Reply => Cost { bytes: MESSAGE_BYTES + fuel / REPLY_BYTE_FUEL, fuel },
+            Response::Refusal => Cost { bytes: MESSAGE_BYTES, fuel: 0 },
+            Response::Reply => Cost { bytes: 2 * MESSAGE_BYTES + fuel / REPLY_BYTE_FUEL, fuel },
         };
         Self { total: Cost { bytes: MESSAGE_BYTES + data + response.bytes, fuel }, response }
     }

@@ -68,6 +68,7 @@ impl<T: Encode> BlockExecution<'_, T> {
         if header.is_checkpoint {
             sent.push(trail::extend(&mut host.frontiers, &mut header));
         }
+        host.relay_state.index_outcomes(&mut header, parent);
         host.relay_state.record(&header);
 
         let clients = host.relay_state.light_clients();

@@ -1,12 +1,12 @@
 //! Inbound messages: order, trimming, expiry, caps and refunds.
 //!
 //! Every message takes its sequence number whatever it contains, so none can block its lane. It
-//! either takes effect, or fails with a reason and has its value refunded. No field of a body is
-//! trusted, even under a valid certificate.
+//! either takes effect, or is refused: the reason, and any value, go back on the reverse lane.
+//! No field of a body is trusted, even under a valid certificate.
 
 use tidewater_protocol::{Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, VerifyError};
 
-use super::{BlockExecution, calls::Called};
+use super::{BlockExecution, calls::Called, prefix_roots::PrefixRoots};
 use crate::budget::{Cost, MessageCost, Response};
 use crate::{
     Applied, AssetId, Body, Content, Event, Ledger, MessageError, MessageFailure,
@@ -44,6 +44,7 @@ impl<T> BlockExecution<'_, T> {
         // protocol.md, section 7, "delivery": messages before the cursor are trimmed.
         let fresh = batch.skip_to(first);
         let (mut upcoming, mut cost_bytes) = (fresh.iter(), 0);
+        let (mut roots, mut settled) = (PrefixRoots::new(&delivery.batch), Vec::new());
         let burned_before = self.burned.of(source);
         for (count, (sequence, bytes)) in fresh.iter().enumerate() {
             if count % PREFETCH_MESSAGES == 0 {
@@ -51,6 +52,9 @@ impl<T> BlockExecution<'_, T> {
             }
             // protocol.md, section 7, "adoption": a reopened message is not applied twice.
             if self.host.relay_state.light_clients()[source.index()].was_applied(sequence, bytes) {
+                // Section 7, "Outcomes": the source must not take the silence for a delivery.
+                let (id, reason) = (MessageId { lane, sequence }, MessageError::AppliedEarlier);
+                self.refuse(id, Body::parse(bytes), reason, &mut roots);
                 self.skip_applied(&mut applied);
                 continue;
             }
@@ -60,7 +64,10 @@ impl<T> BlockExecution<'_, T> {
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(MessageError::Malformed);
             applied.sequences.end = sequence.next();
-            let malformed = || MessageCost::new(bytes.len() as u64, 0, Response::None);
+            if let Some(Content::Refusal { of, root, reason, .. }) = body.map(|it| it.content) {
+                settled.extend(self.host.relay_state.on_refusal(source, of, root, reason));
+            }
+            let malformed = || MessageCost::new(bytes.len() as u64, 0, Response::Refusal);
             cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
             match readable.and_then(|body| Ok((body, self.receive(id, body, batch, ledger)?))) {
                 Ok((body, called)) => {
@@ -73,11 +80,8 @@ impl<T> BlockExecution<'_, T> {
                     }
                 }
                 Err(reason) => {
-                    // A refund is exempt from the lane limit and the budget.
-                    let refund = body.and_then(|body| body.refund(sequence));
-                    let refund = refund.map(|refund| self.append(source, &refund).sequence);
-                    applied.failures.push(MessageFailure { sequence, reason, refund });
-                    // Within a delivery, only a refund can pause the lane.
+                    applied.failures.push(self.refuse(id, body, reason, &mut roots));
+                    // Within a delivery, only a refusal can pause the lane.
                     if self.is_paused(source) {
                         break;
                     }
@@ -91,7 +95,8 @@ impl<T> BlockExecution<'_, T> {
             self.host.limits.inbound_mut(source).meter.record(cost);
             // Even an empty event shows where the cursor moved to, and under which head.
             self.events.push(Event::Applied(applied));
-            self.events.extend(self.host.relay_state.advance(end, &proven, &certified));
+            self.events.append(&mut settled);
+            self.host.relay_state.advance(end, &proven, &certified, &mut self.events);
         }
         Ok(end > first)
     }
@@ -108,6 +113,21 @@ impl<T> BlockExecution<'_, T> {
             Some(pauses) => pauses.get(source.index()) == Some(&true),
             None => self.host.pause(source).is_some(),
         }
+    }
+
+    /// Sends the refusal of message `id`, unless that is itself an answer. A refusal is exempt from
+    /// the lane limit and the budget, because the refused message has paid for it.
+    fn refuse(
+        &mut self,
+        id: MessageId,
+        body: Option<Body>,
+        reason: MessageError,
+        roots: &mut PrefixRoots,
+    ) -> MessageFailure {
+        let answer = Body::refusing(body, id.sequence, roots.through(id.sequence), reason);
+        let refusal = answer.map(|answer| self.append(id.lane.source, &answer).sequence);
+        let is_refunded = answer.is_some_and(|answer| answer.content.value().is_some());
+        MessageFailure { sequence: id.sequence, reason, refusal, is_refunded }
     }
 
     /// Skips a message that was applied before an adoption, and so already has a receipt. Emits
@@ -135,7 +155,8 @@ impl<T> BlockExecution<'_, T> {
         let (source, assets) = (id.lane.source, self.host.register().asset_count());
         match (body.content, ledger.recipient(body.to)) {
             // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
-            (Content::Refund { asset, amount, .. }, Some(_))
+            (Content::Refusal { refund: None, .. }, _) => {}
+            (Content::Refusal { refund: Some((asset, amount)), .. }, Some(_))
                 if asset.index() < assets && amount <= MAX_AMOUNT =>
             {
                 self.credit(id, body, asset, amount, ledger).map_err(|_| {
@@ -144,7 +165,7 @@ impl<T> BlockExecution<'_, T> {
                 })?;
             }
             // Only a forged refund can name an unknown account or asset, or so large an amount.
-            (Content::Refund { .. }, _) => return Err(MessageError::Malformed),
+            (Content::Refusal { .. }, _) => return Err(MessageError::Malformed),
             (Content::Announcement(announcement), _) => {
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
                     .ok_or(MessageError::Malformed)?;
@@ -156,6 +177,7 @@ impl<T> BlockExecution<'_, T> {
             }
             (Content::Transfer { asset, amount, .. }, Some(Recipient::Account)) => {
                 self.credit(id, body, asset, amount, ledger)?;
+                self.host.limits.asset_mut(source, asset).record_transfer(amount);
             }
             (Content::Notice { .. } | Content::Reply { .. }, Some(Recipient::Account)) => {
                 ledger.accept(id, body)?;

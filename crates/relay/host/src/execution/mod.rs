@@ -9,6 +9,7 @@ mod header;
 mod inbox;
 mod limit_orders;
 mod outbox;
+mod prefix_roots;
 mod send;
 
 use tidewater_protocol::{MessageBatchBuilder, Submission, VerifyError};

@@ -14,13 +14,15 @@ pub struct AssetLimits {
     pub suspense: u128,
     /// The other ledger's cap on this one, as it last announced it.
     pub announced_cap: u128,
+    /// The total of the other ledger's transfers that were credited here.
+    pub received: u128,
 }
 
-canonical!(struct AssetLimits { position, cap, suspense, announced_cap });
+canonical!(struct AssetLimits { position, cap, suspense, announced_cap, received });
 
 impl AssetLimits {
     pub(super) fn new(cap: u128) -> Self {
-        Self { position: 0, cap, suspense: 0, announced_cap: cap }
+        Self { position: 0, cap, suspense: 0, announced_cap: cap, received: 0 }
     }
 
     pub(super) fn is_valid(&self) -> bool {
@@ -46,6 +48,19 @@ impl AssetLimits {
     #[inline]
     pub fn record_credit(&mut self, amount: u128) {
         self.position = self.position.saturating_add_unsigned(amount);
+    }
+
+    /// Records that a credit was for a transfer, and not for a refund.
+    #[inline]
+    pub fn record_transfer(&mut self, amount: u128) {
+        self.received = self.received.saturating_add(amount);
+    }
+
+    /// The total that was sent to the other ledger, less the refunds that have come back. Only
+    /// forged refunds make it negative.
+    pub fn sent(&self) -> i128 {
+        let net = self.position.saturating_add_unsigned(self.suspense);
+        net.saturating_neg().saturating_add_unsigned(self.received)
     }
 
     /// Records that `amount` was debited from an account here and sent to the other ledger. Nothing

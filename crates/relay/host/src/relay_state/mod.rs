@@ -1,13 +1,15 @@
-//! A ledger's light clients, its own committee history and its evidence log, and the queries on
-//! them.
+//! A ledger's light clients, its own committee history, its evidence log and its messages'
+//! outcomes, and the queries on them.
 //!
-//! Only submissions change this state, never a transaction or a message. A submission that is
+//! Only submissions change this state, never a transaction. A submission that is
 //! rejected changes nothing.
 
 mod epochs;
 mod evidence_log;
+mod outcomes;
 mod submissions;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
@@ -20,6 +22,8 @@ use crate::{Applied, Event, HostConfig, Verifier};
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
 use evidence_log::EvidenceLog;
+use outcomes::LaneOutcomes;
+pub use outcomes::settlement_position;
 
 /// The state against which submissions are verified. Cloning is cheap.
 #[derive(Clone)]
@@ -31,21 +35,23 @@ pub struct RelayState {
     sent: Vec<u64>,
     epochs: Epochs,
     evidence_log: Arc<EvidenceLog>,
+    outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
     /// Whether the current block holds such evidence.
     extends_retention: bool,
 }
 
-/// The part of a snapshot that holds this ledger's past committees and the evidence log.
+/// The part of a snapshot that holds this ledger's past committees, the evidence log and the outcomes.
 #[derive(Clone)]
 pub struct History {
     epochs: Epochs,
     evidence_log: Arc<EvidenceLog>,
+    outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     disputed_ms: Option<u64>,
 }
 
-canonical!(struct History { epochs, evidence_log, disputed_ms });
+canonical!(struct History { epochs, evidence_log, outcomes, disputed_ms });
 
 impl RelayState {
     pub(crate) fn new(config: Arc<HostConfig>) -> Self {
@@ -54,6 +60,7 @@ impl RelayState {
             sent: Vec::new(),
             epochs: Epochs::default(),
             evidence_log: Arc::default(),
+            outcomes: BTreeMap::new(),
             disputed_ms: None,
             extends_retention: false,
             config,
@@ -155,13 +162,6 @@ impl RelayState {
             || self.recoveries().last().is_some_and(|start| start.header.time_ms >= time_ms)
     }
 
-    /// The destinations whose messages must not be pruned, because their acknowledgements are in doubt.
-    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
-        let in_doubt =
-            |it: &LedgerId| self.light_client(*it).is_some_and(|it| !it.permits_pruning());
-        self.config.genesis.ledger_ids().filter(in_doubt).collect()
-    }
-
     /// The certificate, among a block's `deliveries`, under which `applied` took effect. A leader
     /// can pad its block with copies that have invalid signatures, so this verifies them if there
     /// are several.
@@ -260,17 +260,26 @@ impl RelayState {
     }
 
     pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
-        let Self { clients, sent, epochs, evidence_log, disputed_ms, .. } = self;
-        (clients, sent, History { epochs, evidence_log, disputed_ms })
+        let Self { clients, sent, epochs, evidence_log, outcomes, disputed_ms, .. } = self;
+        (clients, sent, History { epochs, evidence_log, outcomes, disputed_ms })
     }
 
     pub(crate) fn from_parts(
         config: Arc<HostConfig>,
         clients: Vec<LightClient>,
         sent: Vec<u64>,
-        History { epochs, evidence_log, disputed_ms }: History,
+        History { epochs, evidence_log, outcomes, disputed_ms }: History,
     ) -> Self {
         let config = config.at(epochs.committee(epochs.epoch(&config), &config));
-        Self { config, clients, sent, epochs, evidence_log, disputed_ms, extends_retention: false }
+        Self {
+            config,
+            clients,
+            sent,
+            epochs,
+            evidence_log,
+            outcomes,
+            disputed_ms,
+            extends_retention: false,
+        }
     }
 }

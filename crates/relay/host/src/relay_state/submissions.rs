@@ -89,18 +89,25 @@ impl RelayState {
     }
 
     /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).
-    /// Returns an event if the delivery's certificate acknowledges more messages.
+    /// The delivery's certificate may also acknowledge and settle this ledger's own messages.
     pub(crate) fn advance<T>(
         &mut self,
         end: Sequence,
         proven: &ProvenDelivery,
         certified: &VerifiedCertificate,
-    ) -> Option<Event<T>> {
+        events: &mut Vec<Event<T>>,
+    ) {
         let source = proven.messages().lane().source.index();
         let client = &mut self.clients[source];
         client.accept_delivery_before(end, proven, certified).expect("the delivery was checked");
         // An invalid acknowledgement is ignored here, so that it cannot block the inbound lane.
-        acknowledge(client, certified, self.epochs.era(), self.sent[source]).ok()?
+        let acknowledged = acknowledge(client, certified, self.epochs.era(), self.sent[source]);
+        events.extend(acknowledged.ok().flatten());
+        // An acknowledgement that came earlier may have been waiting for these messages.
+        let earlier =
+            client.last_acknowledgement().filter(|it| *it != certified.certificate()).cloned();
+        events.extend(self.settle(certified.certificate()));
+        events.extend(earlier.and_then(|certificate| self.settle(&certificate)));
     }
 
     fn acknowledge<T>(
@@ -115,15 +122,20 @@ impl RelayState {
         let era = self.era();
         let is_of_another_era =
             checkpoint.adopted.get(self.config.ledger.index()).is_some_and(|it| *it != era);
+        let settles = self.settles(checkpoint).is_some();
         let client = self.client(checkpoint.source)?;
-        // Section 7, "acknowledgement": a count refers to this ledger's era, and only rises.
-        if is_of_another_era || applied.is_some_and(|applied| applied.size <= client.acknowledged())
-        {
+        // Section 7, "acknowledgement": a count refers to this ledger's era, and only rises. After a
+        // recovery, a count that was acknowledged before can settle its messages again.
+        let is_stale = applied.is_some_and(|applied| applied.size <= client.acknowledged());
+        if is_of_another_era || (is_stale && !settles) {
             return Ok(false);
         }
         let certified =
             verifier.verify_certificate(certificate, client.committee_for(checkpoint)?)?;
-        Ok(acknowledge(client, &certified, era, sent)?.map(|event| events.push(event)).is_some())
+        events.extend(acknowledge(client, &certified, era, sent)?);
+        client.remember(certificate);
+        events.extend(self.settle(certificate));
+        Ok(true)
     }
 
     fn follow<T>(

@@ -23,7 +23,15 @@ fn pay(to: AccountId, amount: u128) -> Bytes {
 }
 
 fn refund(amount: u128) -> Bytes {
-    body(BOB, Content::Refund { of: Sequence(0), asset: AssetId(0), amount })
+    body(
+        BOB,
+        Content::Refusal {
+            of: Sequence(0),
+            root: Default::default(),
+            reason: MessageError::Expired,
+            refund: Some((AssetId(0), amount)),
+        },
+    )
 }
 
 fn set_cap(cap: u128) -> LimitChange {

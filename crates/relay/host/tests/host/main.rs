@@ -7,5 +7,6 @@ mod lanes;
 mod ledger;
 mod limits;
 mod network;
+mod outcomes;
 mod recovery;
 mod rotation;

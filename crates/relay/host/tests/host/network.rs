@@ -31,11 +31,8 @@ pub fn transfer(destination: LedgerId, to: AccountId, amount: u128) -> SendReque
 }
 
 pub fn applied(executed: &Output) -> &Applied {
-    let ([Event::Applied(applied)] | [Event::Applied(applied), Event::Acknowledged { .. }]) =
-        &executed.events[..]
-    else {
-        panic!("{executed:?}")
-    };
+    let [Event::Applied(applied), rest @ ..] = &executed.events[..] else { panic!("{executed:?}") };
+    assert!(rest.iter().all(|it| matches!(it, Event::Acknowledged { .. } | Event::Settled(_))));
     applied
 }
 

@@ -216,7 +216,11 @@ impl LaneState {
         certified: &VerifiedCertificate,
     ) -> Option<Action> {
         let applied = certified.checkpoint().applied.get(self.lane.destination.index())?.size;
-        if applied <= self.inbound?.acknowledged {
+        let inbound = self.inbound?;
+        // After a recovery, the count that the ledger has settled may be below the acknowledged one.
+        let is_delivered =
+            certified.checkpoint().lane(self.lane.destination)?.size == inbound.cursor.0;
+        if applied <= if is_delivered { inbound.settled } else { inbound.acknowledged } {
             self.acknowledge_at = None;
             return None;
         }

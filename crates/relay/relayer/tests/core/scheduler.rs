@@ -80,7 +80,16 @@ fn the_lanes_that_are_ready_share_a_bundle_and_wait_for_no_other() {
     let mut scheduler = DeliveryScheduler::new(&net.genesis);
     for id in [1, 2, 3].map(LedgerId) {
         let (cursor, era, epoch, acknowledged, frozen, paused) = Default::default();
-        let lane = InboundLane { source: id, cursor, era, epoch, acknowledged, frozen, paused };
+        let lane = InboundLane {
+            source: id,
+            cursor,
+            era,
+            epoch,
+            acknowledged,
+            settled: acknowledged,
+            frozen,
+            paused,
+        };
         scheduler.on_inbound(to, lane);
         let mut source = net.source(id);
         source.send(to, b"body");

@@ -286,6 +286,7 @@ impl SimulatedLane {
     fn report(&mut self) {
         let inbound = (self.behaviour != DestinationBehaviour::Down).then(|| InboundLane {
             source: LANE.source,
+            settled: self.client.acknowledged(),
             cursor: self.client.cursor(),
             era: self.client.era(),
             epoch: self.client.epoch(),

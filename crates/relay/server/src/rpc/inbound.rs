@@ -121,8 +121,8 @@ impl InboundPublisher {
 
 /// Returns whether only a lane's counts have changed, and not which deliveries it accepts.
 fn is_routine(old: &InboundLane, new: &InboundLane) -> bool {
-    let InboundLane { cursor, acknowledged, .. } = *new;
-    InboundLane { cursor, acknowledged, ..*old } == *new
+    let InboundLane { cursor, acknowledged, settled, .. } = *new;
+    InboundLane { cursor, acknowledged, settled, ..*old } == *new
 }
 
 /// Returns the block's certificates that match its events. A Byzantine leader can pad a block with
@@ -151,6 +151,9 @@ fn accepted_certificates<'a>(
             (&Event::Acknowledged { source, certified, count }, _) => {
                 (source, certified, count) == (checkpoint.source, checkpoint.height, applied)
             }
+            (Event::Settled(it), Submission::Acknowledgement(_)) => {
+                (it.destination, it.head.size) == (checkpoint.source, applied)
+            }
             _ => false,
         });
         let is_valid =
@@ -166,6 +169,7 @@ pub fn encode_lanes(lanes: &[InboundLane]) -> Vec<pb::InboundLane> {
         era: lane.era.0,
         epoch: lane.epoch.0,
         acknowledged: lane.acknowledged,
+        settled: lane.settled,
         frozen: lane.frozen,
         paused: lane.paused.map_or(0, |pause| pause as u32 + 1),
     });

@@ -1,14 +1,15 @@
-//! The calls that read a source's history: headers, messages, consistency proofs and handovers.
-//! Nothing beyond the newest final block is shown.
+//! The calls that read a source's history: headers, messages, consistency proofs, outcomes and
+//! handovers. Nothing beyond the newest final block is shown.
 
 use tidewater_connector::{EPOCHS_PER_READ, LedgerError, pb};
 use tidewater_host::{EpochChange, EraStart};
 use tidewater_net::tonic::Status;
-use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof, SignedHeader};
+use tidewater_protocol::{Encode, Height, LedgerId, RecoveryProof, Sequence, SignedHeader};
 
 use super::connection::Connection;
 use super::frontend::{Frontend, to_status};
 use crate::ledger::{FinalBlock, FinalChain};
+use crate::outcomes::source_receipt;
 
 impl<L: FinalChain> Frontend<L> {
     pub(super) async fn latest_header(&self) -> Result<pb::HeaderReply, Status> {
@@ -65,6 +66,18 @@ impl<L: FinalChain> Frontend<L> {
             Ok(pb::ReadMessagesReply { batch: batch.to_bytes() })
         });
         read.await?.map_err(to_status)
+    }
+
+    pub(super) async fn outcome(
+        &self,
+        connection: &Connection,
+        request: pb::OutcomeRequest,
+    ) -> Result<pb::OutcomeReply, Status> {
+        let (destination, tip) = (self.other_ledger(request.destination)?, self.tip()?);
+        let read = self.query(connection, move |ledger| {
+            source_receipt(ledger, tip.header().header(), destination, Sequence(request.sequence))
+        });
+        Ok(pb::OutcomeReply { receipt: read.await?.map_err(to_status)?.to_bytes() })
     }
 
     pub(super) async fn handovers(

@@ -129,6 +129,11 @@ impl<L: FinalChain> Relay for RelayService<L> {
         self.frontend.read_messages(&connection, request).await.map(Response::new)
     }
 
+    async fn outcome(&self, request: Request<pb::OutcomeRequest>) -> Reply<pb::OutcomeReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.outcome(&connection, request).await.map(Response::new)
+    }
+
     async fn handovers(&self, request: Request<pb::HandoversRequest>) -> Reply<pb::HandoversReply> {
         let (connection, request) = self.frontend.accept(request)?;
         self.frontend.handovers(&connection, request).await.map(Response::new)

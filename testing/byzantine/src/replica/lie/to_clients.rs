@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{Block, LedgerEvent};
+use tidewater_ledger_state::{MessageError, SourceReceipt};
 use tidewater_protocol::{BatchWithProof, Decode, Encode, SignedHeader};
 
 use super::{Falsifier, Falsify, either, inflated};
@@ -125,12 +126,22 @@ impl Falsify for pb::SubmitReply {
     }
 }
 
+/// A refusal shown as a delivery, and a delivery as a refusal.
+impl Falsify for pb::OutcomeReply {
+    fn falsify(&mut self, _: &Falsifier) {
+        let Ok(mut receipt) = SourceReceipt::from_bytes(self.receipt.clone()) else { return };
+        receipt.settled.refusal = receipt.settled.refusal.xor(Some(MessageError::Expired));
+        self.receipt = receipt.to_bytes();
+    }
+}
+
 /// A lane that seems to need nothing, or everything.
 impl Falsify for pb::InboundLane {
     fn falsify(&mut self, _: &Falsifier) {
         self.cursor = either(inflated(self.cursor), 0);
         self.epoch = either(self.epoch, inflated(self.epoch));
         self.acknowledged = inflated(self.acknowledged);
+        self.settled = inflated(self.settled);
         self.frozen = rand::random();
         self.paused = either(0, 1);
     }

@@ -259,7 +259,8 @@ mod tests {
             failures: vec![MessageFailure {
                 sequence: Sequence(3),
                 reason: MessageError::Expired,
-                refund: None,
+                refusal: None,
+                is_refunded: false,
             }],
             replies: Vec::new(),
             burned: Vec::new(),

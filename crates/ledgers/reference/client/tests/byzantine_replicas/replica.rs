@@ -291,4 +291,5 @@ serving! { Relay {
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
     chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
+    outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
 }

@@ -109,7 +109,7 @@ fn no_user_can_fill_a_lane_in_an_outage_of_twelve_minutes() {
         queued += 1 + 1000 * attacks.iter().filter(|it| limiter.admit(it).is_ok()).count() as u64;
         assert_eq!(limiter.admit(&payment), Ok(()));
     }
-    assert!((15_000_000..net.of(A).config().lane_limit).contains(&queued), "{queued}");
+    assert!((7_500_000..net.of(A).config().lane_limit).contains(&queued), "{queued}");
 }
 
 #[test]

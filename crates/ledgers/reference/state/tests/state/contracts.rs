@@ -26,6 +26,15 @@ fn stored(net: &Network, contract: AccountId, key: &[u8]) -> Option<Bytes> {
     net.of(B).contract(contract)?.get(key).cloned()
 }
 
+/// How many messages a block sent to other ledgers, apart from refusals.
+fn sent_other_than_refusals(executed: &ExecutedBlock) -> usize {
+    let batches = executed.sent.iter().filter(|it| it.lane().destination != executed.header.ledger);
+    let bodies = batches.flat_map(|batch| batch.iter().map(|(_, bytes)| Body::parse(bytes)));
+    bodies
+        .filter(|body| !matches!(body, Some(Body { content: Content::Refusal { .. }, .. })))
+        .count()
+}
+
 #[test]
 fn the_netting_contract_adds_up_each_ledgers_debts_and_reports_them() {
     let mut net = Network::new();
@@ -41,7 +50,7 @@ fn the_netting_contract_adds_up_each_ledgers_debts_and_reports_them() {
     let executed = net.deliver_all(A, B);
     assert_eq!(reasons(&executed), [MessageError::Trapped, MessageError::Trapped]);
 
-    let (_, reply) = executed.sent[0].iter().next().unwrap();
+    let (_, reply) = executed.sent[0].iter().last().unwrap();
     assert_eq!(Body::parse(reply).unwrap().content.data(), (A, 2u64, 304u64).to_bytes());
     let reply = applied(&executed).reply(Sequence(4)).unwrap();
     assert_eq!(net.deliver_all(B, A).notices, [(ALICE, reply)]);
@@ -83,8 +92,10 @@ fn a_call_that_fails_leaves_no_write_and_no_reply() {
         let mut net = Network::new();
         let contract = deploy(&mut net, B, &format!("{effects} {ending}"));
         net.send(A, [call(B, contract, MAX_FUEL, "")]);
-        assert_eq!(reasons(&net.deliver_all(A, B)), [reason], "{ending}");
-        assert_eq!((stored(&net, contract, b""), net.sent(B, A)), (None, 0));
+        let executed = net.deliver_all(A, B);
+        assert_eq!(reasons(&executed), [reason], "{ending}");
+        assert_eq!((stored(&net, contract, b""), sent_other_than_refusals(&executed)), (None, 0));
+        assert_eq!(net.sent(B, A), 1);
     }
 }
 
@@ -132,7 +143,10 @@ fn two_contracts_cannot_answer_each_other_for_ever() {
     }
     let last = net.deliver_all(A, B);
     assert_eq!(reasons(&last), [MessageError::Trapped]);
-    assert!(last.sent.iter().all(|run| run.lane().destination == last.header.ledger));
+    assert_eq!(sent_other_than_refusals(&last), 0);
+    let sent = net.sent(A, B);
+    net.deliver_all(B, A);
+    assert_eq!(net.sent(A, B), sent, "the refusal causes no answer");
 }
 
 #[test]
@@ -195,15 +209,15 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
     let ask = |net: &mut Network| {
         net.time_ms += 1000;
         net.send(A, [call(B, contract, MAX_FUEL, "")]);
-        reasons(&net.deliver_all(A, B))
+        net.deliver_all(A, B)
     };
-    (0..20).for_each(|_| drop(ask(&mut net)));
-    assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at that rate");
-    assert_eq!(ask(&mut net), [MessageError::Trapped]);
+    let replies: usize = (0..20).map(|_| sent_other_than_refusals(&ask(&mut net))).sum();
+    assert_eq!(replies, 6, "a full backlog, which is 256,000 bytes at that rate");
+    assert_eq!(reasons(&ask(&mut net)), [MessageError::Trapped]);
 
     net.deliver_all(B, A);
     net.execute(B, Submission::Acknowledgement(net.certificate(A)));
-    assert_eq!(ask(&mut net), []);
+    assert_eq!(reasons(&ask(&mut net)), []);
 }
 
 #[test]
@@ -217,11 +231,13 @@ fn a_captured_ledger_cannot_lift_the_limit_on_anothers_backlog_by_announcing_a_b
     );
     let mut bodies =
         vec![tidewater_ledger_state::Body { content, ..ask.body(&ALICE.address()) }.to_bytes()];
+    let mut replies = 0;
     for _ in 0..20 {
         bodies.push(ask.body(&ALICE.address()).to_bytes());
-        net.execute(B, Submission::Delivery(net.forge(&bodies)));
+        replies +=
+            sent_other_than_refusals(&net.execute(B, Submission::Delivery(net.forge(&bodies))));
     }
-    assert_eq!(net.sent(B, A), 6, "a full backlog, which is 256,000 bytes at B's own rate");
+    assert_eq!(replies, 6, "a full backlog, which is 256,000 bytes at B's own rate");
 }
 
 #[test]
@@ -244,7 +260,7 @@ fn a_message_that_a_contract_sends_is_paid_for_and_has_only_the_fuel_that_is_lef
     net.send(A, [call(B, contract, 150_000, ""), call(B, contract, 200_000, "")]);
     let executed = net.deliver_all(A, B);
     assert_eq!(reasons(&executed), [MessageError::OutOfFuel]);
-    let (_, reply) = executed.sent[0].iter().next().unwrap();
+    let (_, reply) = executed.sent[0].iter().last().unwrap();
     let content = Body::parse(reply).unwrap().content;
     assert!(matches!(content, Content::Reply { fuel: 30_000..40_000, .. }));
 }

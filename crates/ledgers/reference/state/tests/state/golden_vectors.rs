@@ -76,14 +76,24 @@ fn outcome_proofs_keep_their_bytes_and_results() {
     net.govern(LimitChange::SetCap { asset: AssetId(0), cap: 100 });
     let applied = &receipt(&net.deliver_all(A, B), 0);
     let batches = [1, 2, 3].map(|number| delivery(&net, B, A, number).batch);
-    let returned = &receipt(&net.deliver_all(B, A), 0);
+    let learnt = net.deliver_all(B, A);
+    let returned = &receipt(&learnt, 0);
     let [refund, anothers, third] =
         &batches.map(|batch| BoundReceipt { batch, receipt: returned.clone() });
+
+    let from_source = |sequence, number| net.source_receipt(&learnt, sequence, number);
+    let [known_paid, known_astray, known_lost] = [0, 1, 4].map(|it| from_source(it, it.max(1)));
+    let another_entry = from_source(0, 2);
+    let changed = |change: fn(&mut SourceReceipt)| {
+        let mut receipt = known_astray.clone();
+        change(&mut receipt);
+        OutcomeProof::FromSource(receipt)
+    };
 
     // B's cap falls below its position, so the refund of its own transfer goes to suspense.
     net.govern(LimitChange::SetCap { asset: AssetId(0), cap: 0 });
     net.send(B, [transfer(A, NOBODY, 1), transfer(A, NOBODY, 2)]);
-    let returning = delivery(&net, B, A, 5);
+    let returning = delivery(&net, B, A, 6);
     let turned_back = &receipt(&net.deliver_all(B, A), 0);
     let batches = [5, 6].map(|number| delivery(&net, A, B, number).batch);
     let arrival = receipt(&net.deliver_all(A, B), 0);
@@ -115,7 +125,7 @@ fn outcome_proofs_keep_their_bytes_and_results() {
     };
     let mut unsigned_refund = refund.clone();
     unsigned_refund.receipt.signed_header.signatures.pop();
-    let renumbered = |to| fabricated(applied, |_, it| it.failures[0].refund = Some(Sequence(to)));
+    let renumbered = |to| fabricated(applied, |_, it| it.failures[0].refusal = Some(Sequence(to)));
     let dropped = BoundReceipt {
         receipt: fabricated(&arrival, |_, it| it.failures[0].reason = MessageError::Malformed),
         ..suspended.clone()
@@ -164,6 +174,53 @@ fn outcome_proofs_keep_their_bytes_and_results() {
         ),
         ("another transfer's refund", settled(&astray, applied, Some(anothers)), "WrongRefund"),
         ("a refund of what was delivered", settled(&paid, applied, Some(refund)), "WrongRefund"),
+        ("the source's receipt of a delivery", OutcomeProof::FromSource(known_paid), "delivered"),
+        ("the source's receipt of a refused transfer", changed(|_| {}), "failed, refund not shown"),
+        (
+            "the source's receipt of a refused notice",
+            OutcomeProof::FromSource(known_lost),
+            "failed, nothing to refund",
+        ),
+        (
+            "the source's entry for later messages",
+            OutcomeProof::FromSource(another_entry),
+            "WrongEntry",
+        ),
+        (
+            "the source's entry without its refusal",
+            changed(|it| it.settled.refusal = None),
+            "WrongRoot",
+        ),
+        (
+            "the source's entry for another lane",
+            changed(|it| it.settled.destination = C),
+            "WrongEntry",
+        ),
+        (
+            "the source's entry for a skipped message",
+            changed(|it| it.settled.refusal = Some(MessageError::AppliedEarlier)),
+            "WrongEntry",
+        ),
+        (
+            "a message that is not under the entry's root",
+            changed(|it| it.inclusion.left[0].0[0] ^= 1),
+            "WrongRoot",
+        ),
+        (
+            "a message that is not under the applied root",
+            changed(|it| it.batch.proof.left[0].0[0] ^= 1),
+            "WrongRoot",
+        ),
+        (
+            "an acknowledgement that nobody signed",
+            changed(|it| it.certificate.checkpoint.time_ms += 1),
+            "BadSignature",
+        ),
+        (
+            "a source's entry that two replicas signed",
+            changed(|it| _ = it.signed_header.signatures.pop()),
+            "TooFewSigners",
+        ),
         ("a certified message", certified(&paid), "sent, outcome not shown"),
         ("a message that two validators signed", certified(&uncertified), "TooFewSigners"),
         ("the same with a true receipt", settled(&uncertified, applied, None), "TooFewSigners"),

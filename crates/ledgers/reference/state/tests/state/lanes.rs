@@ -19,7 +19,7 @@ fn failed_transfers_come_back_and_the_lane_goes_on() {
         reasons(&executed),
         [MessageError::UnknownRecipient, MessageError::Expired, MessageError::WrongRecipient]
     );
-    assert_eq!(applied(&executed).failure(Sequence(2)).unwrap().refund, Some(Sequence(2)));
+    assert_eq!(applied(&executed).failure(Sequence(2)).unwrap().refund(), Some(Sequence(2)));
     assert_eq!(executed.notices, [(BOB, "0/1/4".parse().unwrap())]);
     assert_eq!(net.in_flight(), 23);
     assert_eq!(reasons(&net.deliver_all(B, A)), []);
@@ -30,7 +30,7 @@ fn failed_transfers_come_back_and_the_lane_goes_on() {
 }
 
 #[test]
-fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
+fn a_full_lane_takes_only_refusals_until_it_is_acknowledged() {
     let mut net = Network::with(|config| config.lane_limit = 2);
     net.send(A, [transfer(B, BOB, 1), transfer(B, BOB, 1)]);
     let full = TransactionResult::Failed(ExecutionError::LaneFull { destination: B });
@@ -40,11 +40,11 @@ fn a_full_lane_takes_only_refunds_until_it_is_acknowledged() {
         reasons(&net.deliver_all(B, A)),
         [MessageError::UnknownRecipient, MessageError::Trapped]
     );
-    assert_eq!((net.sent(A, B), net.sent(A, C)), (3, 0));
+    assert_eq!((net.sent(A, B), net.sent(A, C)), (4, 0));
 
     assert_eq!(net.deliver_all(A, B).acknowledged[A.index()], 2);
     let acknowledgement = Submission::Acknowledgement(net.certificate(B));
-    assert_eq!(net.execute(A, acknowledgement.clone()).acknowledged[B.index()], 3);
+    assert_eq!(net.execute(A, acknowledgement.clone()).acknowledged[B.index()], 4);
     assert_eq!(net.would_apply(A, &acknowledgement), Ok(false));
     assert_ne!(result(&net.send(A, [transfer(B, BOB, 1)])), &full);
 }
@@ -73,8 +73,17 @@ fn a_byzantine_committee_can_neither_overflow_a_balance_nor_block_a_lane() {
     let pay = |asset, amount| {
         body(BOB, Content::Transfer { asset: AssetId(asset), amount, reference: &[] })
     };
-    let refund =
-        |to, amount| body(to, Content::Refund { of: Sequence(0), asset: AssetId(0), amount });
+    let refund = |to, amount| {
+        body(
+            to,
+            Content::Refusal {
+                of: Sequence(0),
+                root: Default::default(),
+                reason: MessageError::Expired,
+                refund: Some((AssetId(0), amount)),
+            },
+        )
+    };
     let greedy = body(NETTING, Content::Call { fuel: u32::MAX, hops: u8::MAX, input: &[2] });
     let bodies = [
         Bytes::new(),

@@ -18,7 +18,15 @@ fn body(to: AccountId, content: Content) -> Bytes {
 }
 
 fn refund(amount: u128) -> Bytes {
-    body(BOB, Content::Refund { of: Sequence(0), asset: AssetId(0), amount })
+    body(
+        BOB,
+        Content::Refusal {
+            of: Sequence(0),
+            root: Default::default(),
+            reason: MessageError::Expired,
+            refund: Some((AssetId(0), amount)),
+        },
+    )
 }
 
 fn set_cap(cap: u128) -> LimitChange {
@@ -63,8 +71,12 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
     net.send(B, [transfer(A, NOBODY, 40)]);
     net.deliver_all(B, A);
     let arrival = net.deliver_all(A, B);
-    let failure =
-        MessageFailure { sequence: Sequence(1), reason: MessageError::Suspended, refund: None };
+    let failure = MessageFailure {
+        sequence: Sequence(1),
+        reason: MessageError::Suspended,
+        refusal: None,
+        is_refunded: false,
+    };
     assert_eq!(applied(&arrival).failures, [failure]);
     assert_eq!((net.balance(B, ALICE), net.limits(B, A).suspense), (OPENING - 40, 40));
     assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));

@@ -56,11 +56,13 @@ pub fn result(executed: &ExecutedBlock) -> &TransactionResult {
 }
 
 pub fn applied(executed: &ExecutedBlock) -> &Applied {
-    let ([LedgerEvent::Applied(applied)]
-    | [LedgerEvent::Applied(applied), LedgerEvent::Acknowledged { .. }]) = &executed.events[..]
-    else {
+    let [LedgerEvent::Applied(applied), rest @ ..] = &executed.events[..] else {
         panic!("{executed:?}")
     };
+    assert!(
+        rest.iter()
+            .all(|it| matches!(it, LedgerEvent::Acknowledged { .. } | LedgerEvent::Settled(_)))
+    );
     applied
 }
 
@@ -212,6 +214,30 @@ impl Network {
 
     pub fn sent(&self, source: LedgerId, destination: LedgerId) -> u64 {
         self.of(source).header().outbound[destination.index()].size
+    }
+
+    /// A's receipt for its message `sequence` to B, with the event in `block` that ends at `last`.
+    pub fn source_receipt(&self, block: &ExecutedBlock, sequence: u64, last: u64) -> SourceReceipt {
+        let mut events = block.events.iter().enumerate();
+        let found = events.find_map(|(index, event)| match event {
+            LedgerEvent::Settled(it) if it.head.size == last + 1 => Some((index, it.clone())),
+            _ => None,
+        });
+        let (index, settled) = found.expect("such an event");
+        let signed_header = tidewater_protocol::testing::finalize(&block.header);
+        let Receipt { index, path, .. } =
+            Receipt::build(&signed_header, &block.events, index).expect("an event");
+        let under = |size| self.outboxes[A.index()].batch(B, sequence..sequence + 1, size);
+        SourceReceipt {
+            chain: Chain::EMPTY,
+            certificate: self.certificate(B),
+            batch: under(self.cursor(A, B)),
+            inclusion: under(last + 1).proof,
+            signed_header,
+            index,
+            settled,
+            path,
+        }
     }
 
     pub fn cursor(&self, source: LedgerId, destination: LedgerId) -> u64 {

@@ -1,0 +1,162 @@
+//! What a source has learnt of its messages' outcomes (protocol.md, section 7, "Outcomes").
+//!
+//! A destination applies a lane in order, and sends each refusal on the reverse lane in that same
+//! order. So the source needs no list of refusals: it keeps the number after the last one, and every
+//! later message that the destination is certified to have applied was delivered.
+//!
+//! The host holds only each lane's frontier, so it cannot check that any given root is a prefix of
+//! its lane. Each [`Settled`] event names the destination's root, and its reader makes that check.
+//! For pruning, it is enough that the host recognizes the heads of its own recent checkpoints.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Certificate, Checkpoint, Digest, Era, Header, LedgerId, LightClient, Sequence, TreeHead,
+    canonical,
+};
+
+use super::RelayState;
+use crate::{Event, MessageError, Settled};
+
+/// How many of a lane's unacknowledged checkpoint heads are remembered.
+const RECENT_HEADS: usize = 256;
+
+/// The outcomes of one outbound lane.
+#[derive(Clone, Default)]
+pub(super) struct LaneOutcomes {
+    /// No refusal of this message, or of a later one, has arrived. It never falls.
+    unrefused_from: u64,
+    /// The header's `settled` entry for this lane.
+    settled: u64,
+    /// The destination's last certificate whose reverse lane this ledger has applied in full.
+    certificate: Option<Arc<Certificate>>,
+    /// The lane's heads at its last checkpoints, oldest first.
+    recent_heads: VecDeque<TreeHead>,
+    /// The size of the last acknowledged head that was one of `recent_heads`.
+    matched: u64,
+}
+
+canonical!(struct LaneOutcomes { unrefused_from, settled, certificate, recent_heads, matched });
+
+impl RelayState {
+    /// The certificate under which this ledger knows the outcomes of its messages to `destination`.
+    /// There is none while the reverse lane is frozen or awaits an adoption.
+    pub fn settling_certificate(&self, destination: LedgerId) -> Option<&Certificate> {
+        self.light_client(destination)?.check_active().ok()?;
+        self.outcomes.get(&destination)?.certificate.as_deref()
+    }
+
+    /// How many messages to `destination` the [settling certificate](Self::settling_certificate)
+    /// covers.
+    pub fn settled(&self, destination: LedgerId) -> u64 {
+        let certificate = self.settling_certificate(destination);
+        certificate.and_then(|it| self.applied_in(&it.checkpoint)).map_or(0, |head| head.size)
+    }
+
+    /// The destinations whose messages must not be pruned, because their acknowledgements are in
+    /// doubt.
+    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
+        // Section 7, "Pruning": the acknowledged messages are this ledger's own.
+        let may_prune = |client: &LightClient| {
+            client.permits_pruning() && client.acknowledged() <= self.matched(client.lane().source)
+        };
+        let in_doubt = self.clients.iter().filter(|client| !may_prune(client));
+        in_doubt.map(|client| client.lane().source).filter(|it| *it != self.config.ledger).collect()
+    }
+
+    /// The count of acknowledged messages that makes room in the lane to `destination`.
+    ///
+    /// A false root stops pruning. So that it cannot also fill the disk, counts whose root the host
+    /// has not recognized make room for only one more `lane_limit` of messages.
+    pub(crate) fn released(&self, destination: LedgerId) -> Option<u64> {
+        let acknowledged = self.light_client(destination)?.acknowledged();
+        Some(acknowledged.min(self.matched(destination).saturating_add(self.config.lane_limit)))
+    }
+
+    /// Records the refusal of message `of` to `destination`, whose applied root was then `root`.
+    pub(crate) fn on_refusal<T>(
+        &mut self,
+        destination: LedgerId,
+        of: Sequence,
+        root: Digest,
+        reason: MessageError,
+    ) -> Option<Event<T>> {
+        // Section 7, "Outcomes": the refusal of a number that was never sent settles nothing.
+        if of.0 >= *self.sent.get(destination.index())? {
+            return None;
+        }
+        let (lane, end) = (self.outcomes.entry(destination).or_default(), of.next());
+        let sequences = Sequence(lane.unrefused_from).min(of)..end;
+        lane.unrefused_from = lane.unrefused_from.max(end.0);
+        lane.settled = lane.settled.max(end.0);
+        let head = TreeHead { size: end.0, root };
+        Some(Event::Settled(Settled { destination, sequences, head, refusal: Some(reason) }))
+    }
+
+    /// The applied head in `checkpoint`, if its certificate would settle more messages.
+    pub(super) fn settles(&self, checkpoint: &Checkpoint) -> Option<TreeHead> {
+        let (destination, own) = (checkpoint.source, self.config.ledger);
+        let (client, head) = (self.light_client(destination)?, self.applied_in(checkpoint)?);
+        // Section 7, "Outcomes": the count is of this era's messages, and of none that was not sent.
+        let is_ours = checkpoint.adopted.get(own.index()) == Some(&self.era())
+            && head.size <= *self.sent.get(destination.index())?;
+        // Section 7, "Outcomes": the reverse lane is applied up to the checkpoint's head, so no
+        // refusal of these messages is still on its way.
+        let has_all_refusals = checkpoint.lane(own) == Some(&client.applied());
+        (is_ours && has_all_refusals && head.size > self.settled(destination)).then_some(head)
+    }
+
+    /// Records what a `certificate` that the light client has accepted shows of this ledger's
+    /// messages.
+    pub(super) fn settle<T>(&mut self, certificate: &Certificate) -> Option<Event<T>> {
+        let (checkpoint, destination) = (&certificate.checkpoint, certificate.checkpoint.source);
+        let (applied, settled) = (self.applied_in(checkpoint)?, self.settles(checkpoint));
+        let lane = self.outcomes.entry(destination).or_default();
+        if let Some(place) = lane.recent_heads.iter().position(|head| *head == applied) {
+            lane.recent_heads.drain(..place);
+            lane.matched = applied.size;
+        }
+        let head = settled?;
+        lane.certificate = Some(Arc::new(certificate.clone()));
+        lane.settled = lane.settled.max(head.size);
+        let sequences = Sequence(lane.unrefused_from)..Sequence(head.size);
+        let event = Settled { destination, sequences, head, refusal: None };
+        (!event.sequences.is_empty()).then_some(Event::Settled(event))
+    }
+
+    /// Sets `settled` in the finished `header`, and remembers a checkpoint's heads.
+    pub(crate) fn index_outcomes(&mut self, header: &mut Header, parent: &Header) {
+        header.settled = vec![0; header.outbound.len()];
+        for (destination, head) in Vec::from_iter(header.lanes()) {
+            let lane = self.outcomes.entry(destination).or_default();
+            // Section 7, "Outcomes": a recovery at either end voids what was settled.
+            if eras(header, destination) != eras(parent, destination) {
+                (lane.settled, lane.certificate) = (0, None);
+            }
+            if header.is_checkpoint && lane.recent_heads.back() != Some(&head) {
+                lane.recent_heads.push_back(head);
+                lane.recent_heads.drain(..lane.recent_heads.len().saturating_sub(RECENT_HEADS));
+            }
+            header.settled[destination.index()] = lane.settled;
+        }
+    }
+
+    fn matched(&self, destination: LedgerId) -> u64 {
+        self.outcomes.get(&destination).map_or(0, |lane| lane.matched)
+    }
+
+    fn applied_in(&self, checkpoint: &Checkpoint) -> Option<TreeHead> {
+        checkpoint.applied.get(self.config.ledger.index()).copied()
+    }
+}
+
+fn eras(header: &Header, destination: LedgerId) -> (Era, Era) {
+    (header.era, header.adopted.get(destination.index()).copied().unwrap_or_default())
+}
+
+/// How far `header` has settled the lane to `destination`: the eras of both ends, and then the
+/// count. It never falls from one header to the next, so headers can be searched by it.
+pub fn settlement_position(header: &Header, destination: LedgerId) -> ((Era, Era), u64) {
+    (eras(header, destination), header.settled.get(destination.index()).copied().unwrap_or(0))
+}

@@ -1,0 +1,91 @@
+//! A source's answer about one of its messages, from its own history alone (protocol.md, section 7,
+//! "Outcomes").
+//!
+//! The host records each outcome under the root that the destination reported. Here that root is
+//! compared with the source's own tree, so a message that a forgery or a restored backup displaced
+//! has no outcome.
+
+use tidewater_connector::LedgerError;
+use tidewater_host::{Event, SourceReceipt, event_leaves, settlement_position};
+use tidewater_protocol::{
+    BatchWithProof, Era, Header, Height, LedgerId, MemoryTree, RangeProof, Sequence, SignedHeader,
+    TreeHead,
+};
+
+use crate::ledger::FinalChain;
+
+/// Returns the receipt of message `sequence` to `destination`, as of the final header `tip`. Fails
+/// with "not yet" if the source cannot tell. This may block.
+pub fn source_receipt(
+    ledger: &impl FinalChain,
+    tip: &Header,
+    destination: LedgerId,
+    sequence: Sequence,
+) -> Result<SourceReceipt, LedgerError> {
+    let certified = ledger.with_host(|host| {
+        let certificate = host.relay_state().settling_certificate(destination)?.clone();
+        let chain = host.relay_state().light_client(destination)?.chain();
+        Some((chain.leading_to(&certificate.checkpoint)?, certificate))
+    });
+    let (chain, certificate) = certified.ok_or(LedgerError::NotYet)?;
+    let (eras, settled) = settlement_position(tip, destination);
+    let applied = certificate.checkpoint.applied[ledger.id().index()];
+    if sequence.0 >= settled.min(applied.size) {
+        return Err(LedgerError::NotYet);
+    }
+    let prove_under = |head: &TreeHead| -> Result<Option<BatchWithProof>, LedgerError> {
+        let batch = ledger.read_messages(destination, sequence..sequence.next(), head.size, 0)?;
+        Ok(batch.verify(head).is_ok().then_some(batch))
+    };
+    // Section 7, "Outcomes": the source's own leaf is under the certified root.
+    let batch = prove_under(&applied)?.ok_or(LedgerError::NotYet)?;
+
+    // The first event that passed the message may name a false root. The newest may cover it too.
+    for count in [sequence.next().0, settled] {
+        let signed_header = first_header_at(ledger, tip, destination, (eras, count))?;
+        let events = ledger.events_at(signed_header.header.height)?;
+        for (index, event) in (0..).zip(&events) {
+            let Event::Settled(settled) = event else { continue };
+            if settled.destination != destination || settled.outcome(sequence).is_none() {
+                continue;
+            }
+            let Some(BatchWithProof { proof: inclusion, .. }) = prove_under(&settled.head)? else {
+                continue;
+            };
+            let tree = MemoryTree::from_iter(event_leaves(&events));
+            let path = RangeProof::build(&tree, index..index + 1, tree.size());
+            let (path, settled) = (path.expect("the event is in the tree"), settled.clone());
+            return Ok(SourceReceipt {
+                chain,
+                certificate,
+                batch,
+                signed_header,
+                index,
+                settled,
+                path,
+                inclusion,
+            });
+        }
+    }
+    Err(LedgerError::NotYet)
+}
+
+/// Finds, by binary search, the oldest stored header that has reached a [`settlement_position`].
+/// `tip` must have reached it.
+fn first_header_at(
+    ledger: &impl FinalChain,
+    tip: &Header,
+    destination: LedgerId,
+    position: ((Era, Era), u64),
+) -> Result<SignedHeader, LedgerError> {
+    let (mut low, mut high) = (1, tip.height.0);
+    while low < high {
+        let middle = low + (high - low) / 2;
+        match ledger.header_from(Height(middle)) {
+            Ok(it) if settlement_position(&it.header, destination) >= position => high = middle,
+            Ok(_) | Err(LedgerError::Pruned) => low = middle + 1,
+            Err(error) => return Err(error),
+        }
+    }
+    ledger.header_from(Height(high))
+}
