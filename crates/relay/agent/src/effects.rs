@@ -9,12 +9,12 @@
 use bytes::Bytes;
 use tidewater_connector::api::{Effect, EffectKind, EffectRefusal, RefusalReason};
 use tidewater_host::{
-    AccountId, BlockExecution, Body, Call, CallOutput, Content, Host, Ledger, MessageError,
-    Recipient, Verifier,
+    AccountId, BlockExecution, Body, Call, CallOutput, Content, Event, Host, Ledger, MessageError,
+    Recipient, Settled, Verifier,
 };
 use tidewater_protocol::{
-    AssetId, Decode, DecodeError, Encode, LedgerId, LimitChange, LimitOrder, MessageId, Reader,
-    Register, Submission, VerifyError,
+    AssetId, Decode, DecodeError, Digest, Encode, LedgerId, LimitChange, LimitOrder, MessageId,
+    Reader, Register, Submission, VerifyError,
 };
 
 /// The agent's own kind of event. It has none.
@@ -31,29 +31,49 @@ impl Decode for NoEvent {
     }
 }
 
-/// Runs the first pass. Returns the effects, and the message of each, which a pay-out lacks.
-///
-/// A limit order must be the only submission of its step.
+/// What the first pass finds.
+#[derive(Default)]
+pub struct Plan {
+    pub effects: Vec<Effect>,
+    /// The message of each effect. A pay-out has none.
+    pub messages: Vec<Option<MessageId>>,
+    /// The outcomes of this ledger's own messages, which no refusal of the connector can change.
+    pub settled: Vec<Settled>,
+}
+
+/// Runs the first pass. A limit order must be the only submission of its step.
 pub fn plan(
     host: &Host,
     time_ms: u64,
     submissions: &[Submission],
     verifier: &mut impl Verifier,
-) -> (Vec<Effect>, Vec<Option<MessageId>>) {
-    let (register, mut planned) = (host.register(), Vec::new());
+) -> Plan {
+    let (register, mut plan) = (host.register(), Plan::default());
     if let [Submission::LimitOrder(order)] = submissions {
-        let is_valid = check_limit_order(host, order) == Ok(true);
-        planned.extend(pay_out(register, order).filter(|_| is_valid).map(|it| (it, None)));
-    } else if submissions.iter().any(|it| matches!(it, Submission::Delivery(_))) {
-        apply(&mut host.clone().begin_block(time_ms), submissions, verifier, |id, body| {
-            planned.push((effect(register, id, body), Some(id)));
+        plan.effects.extend(
+            (check_limit_order(host, order) == Ok(true))
+                .then(|| pay_out(register, order))
+                .flatten(),
+        );
+        plan.messages.resize(plan.effects.len(), None);
+    } else if !submissions.is_empty() {
+        let mut copy = host.clone();
+        let mut block = copy.begin_block(time_ms);
+        apply(&mut block, submissions, verifier, |id, body| {
+            plan.effects.push(effect(register, id, body));
+            plan.messages.push(Some(id));
             Ok(())
         });
+        for event in block.finish(Digest::default(), false).events {
+            if let Event::Settled(settled) = event {
+                plan.settled.push(settled);
+            }
+        }
     }
-    planned.into_iter().unzip()
+    plan
 }
 
-/// Runs the second pass, given what [`plan`] returned and the connector's valid `refusals`.
+/// Runs the second pass, given the [`Plan::messages`] and the connector's valid `refusals`.
 pub fn execute(
     block: &mut BlockExecution<NoEvent>,
     submissions: &[Submission],
@@ -120,7 +140,7 @@ fn effect(register: &Register, id: MessageId, body: &Body) -> Effect {
 
 fn pay_out(register: &Register, order: &LimitOrder) -> Option<Effect> {
     let LimitChange::PayOut { asset, to, amount } = order.change else { return None };
-    register.asset(asset).and(register.ledger(order.lane.source))?;
+
     let effect =
         new_effect(register, EffectKind::PayOut, order.lane.source, &to, Some((asset, amount)));
     Some(Effect { sequence: order.number, ..effect })

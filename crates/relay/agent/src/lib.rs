@@ -19,6 +19,7 @@ mod error;
 mod ledger;
 mod metrics;
 mod outbox;
+mod outcomes;
 mod process;
 mod records;
 mod restore;

@@ -14,7 +14,7 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::api::Record;
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Decode, DecodeError, Digest, Encode, Frontier, Lane,
-    MemoryTree, MessageBatch, MessageBatchBuilder, MessageId, Nodes, Reader, Sequence,
+    MemoryTree, MessageBatch, MessageBatchBuilder, MessageId, Nodes, Reader, Sequence, TreeHead,
 };
 
 use crate::AgentError;
@@ -95,6 +95,24 @@ impl Outbox {
     fn page(&self, sequence: u64) -> Option<&Page> {
         let mut pages = self.full.iter().chain([&self.open]);
         pages.find(|page| page.range().contains(&sequence)).map(Arc::as_ref)
+    }
+
+    /// Returns the head that the lane had at `size`, unless that is pruned. `loaded` caches one page.
+    pub async fn head_at(
+        &self,
+        size: u64,
+        loaded: &mut Option<(Lane, MemoryTree)>,
+        records: &Records,
+    ) -> Result<Option<TreeHead>, AgentError> {
+        let last = size.saturating_sub(1);
+        let cached = loaded.as_ref().filter(|(lane, _)| *lane == self.lane).map(|(_, tree)| tree);
+        let tree = self.page(last).map(|page| &page.tree).or(cached);
+        if let Some(head) = tree.and_then(|tree| tree.head_at(size)) {
+            return Ok(Some(head));
+        }
+        let page = records.load(Log::Leaves(self.lane.destination), last, 1).await?.pop();
+        *loaded = page.map(|(_, leaves)| (self.lane, tree_of(leaves)));
+        Ok(loaded.as_ref().and_then(|(_, tree)| tree.head_at(size)))
     }
 
     /// Implements `FinalChain::read_messages`. It may block.
@@ -198,12 +216,9 @@ impl Nodes for PagedNodes<'_> {
             return Some(node);
         }
         let log = Log::Leaves(self.outbox.lane.destination);
-        match self.records.load_blocking::<(Frontier, Vec<Digest>)>(log, leaf, 1) {
+        match self.records.load_blocking(log, leaf, 1) {
             Ok(mut pages) => {
-                let (_, (before, leaves)) = pages.pop()?;
-                let mut tree = MemoryTree::resume(before);
-                leaves.into_iter().for_each(|leaf| tree.append(leaf));
-                trees.push(tree);
+                trees.push(tree_of(pages.pop()?.1));
                 trees.last()?.node(level, index)
             }
             Err(error) => {
@@ -212,6 +227,13 @@ impl Nodes for PagedNodes<'_> {
             }
         }
     }
+}
+
+/// Builds the tree of a record of [`Log::Leaves`].
+fn tree_of((before, leaves): (Frontier, Vec<Digest>)) -> MemoryTree {
+    let mut tree = MemoryTree::resume(before);
+    leaves.into_iter().for_each(|leaf| tree.append(leaf));
+    tree
 }
 
 /// The connector's own message is logged, and is not shown to callers.

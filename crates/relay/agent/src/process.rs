@@ -11,6 +11,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_aggregator::await_admission;
 use tidewater_connector::api::{self, Connector, ConnectorError, OpenRequest, PollRequest};
 use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
@@ -43,7 +44,7 @@ const RETRY: Duration = Duration::from_millis(250);
 /// Runs an agent for `connector`, until a failure that the operator must mend. All calls to the
 /// connector are made on the current runtime.
 pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infallible, AgentError> {
-    let mut process = Process::new(config, connector)?;
+    let mut process = Process::new(config, connector).await?;
     let metrics_thread = RuntimeThread::start("metrics")?;
     if let Some(address) = config.metrics {
         let _there = metrics_thread.runtime().enter();
@@ -100,9 +101,14 @@ impl Threads {
 }
 
 impl<'a> Process<'a> {
-    fn new(config: &'a Config, connector: Arc<dyn Connector>) -> Result<Self, AgentError> {
+    async fn new(config: &'a Config, connector: Arc<dyn Connector>) -> Result<Self, AgentError> {
         let network = Network::load(&config.network)?;
         let key = keyfile::read_signing_key(&config.key)?;
+        // A ledger that joins waits here. The file only saves a restart from asking the others again.
+        let file = config.last_signed.as_ref().unwrap_or(&config.key).with_extension("admission");
+        let dialer = Dialer::new(&key).through(config.proxy.clone());
+        let admission = await_admission(&network, &dialer, config.ledger, &file).await;
+        let (admission, network) = (admission.map_err(AgentError::file(&file))?, network.latest());
         let contact = match <[_; 1]>::try_from(network.replica_contacts(config.ledger)) {
             Ok([contact]) if contact.identity == key.verifying_key() => contact,
             _ => return Err(AgentError::ForeignKey(config.ledger)),
@@ -113,7 +119,7 @@ impl<'a> Process<'a> {
             genesis: (**network.genesis()).clone(),
             ledger: config.ledger,
             genesis_state: Digest::default(),
-            admission: Default::default(),
+            admission,
             opening_locked: u128::from(rules.opening_balance) * accounts_elsewhere,
             lane_limit: rules.lane_limit,
             limits: LimitsConfig { cap: rules.limits.cap.into(), budget: rules.limits.budget() },
@@ -221,11 +227,12 @@ impl<'a> Process<'a> {
         let (network, ledger, key) = (self.network.clone(), ledger.clone(), self.agent.key.clone());
         let listing = move |identity: &_| {
             // A validator that has left must still sign its handover, and see it final.
-            let was_validator = ledger.with_host(|host| {
+            let has_joined = ledger.with_host(|host| {
                 let mut members = host.relay_state().committees().flat_map(|it| it.members());
                 members.any(|member| member.identity == *identity)
+                    || host.register().ledgers().iter().any(|it| it.replicas.contains(identity))
             });
-            network.listing(identity).or(was_validator.then_some(Listing::Node))
+            network.listing(identity).or(has_joined.then_some(Listing::Node))
         };
         let access = Access { listing, public: self.config.public, limits: Limits::default() };
         let runtimes = Runtimes { clients, nodes, ..Runtimes::current() };

@@ -1,6 +1,6 @@
 //! Which records the ledger's owner may prune (connector.proto, `releases`).
 //!
-//! A message is released only once it has been acknowledged for a retention period, and its leaf after
+//! A message is released only once its outcome has been known for a retention period, and its leaf after
 //! a longer one, since a validator that was offline needs a consistency proof from what it last signed.
 //! Nothing is released during a dispute, when governors may need old messages to repair a lane.
 
@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use tidewater_connector::api::LogPrefix;
 use tidewater_host::Host;
-use tidewater_protocol::canonical;
+use tidewater_protocol::{LightClient, canonical};
 
 use crate::Config;
+use crate::outcomes::Outcomes;
 use crate::records::Log;
 
 /// How long a dispute suspends releases.
@@ -40,13 +41,14 @@ canonical!(struct Retention { messages, leaves, released });
 
 impl Retention {
     /// Returns the prefixes that have grown since the last call.
-    pub fn release(&mut self, host: &Host, config: &Config) -> Vec<LogPrefix> {
+    pub fn release(&mut self, host: &Host, outcomes: &Outcomes, config: &Config) -> Vec<LogPrefix> {
         let (header, relay) = (host.header(), host.relay_state());
         if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
             return Vec::new();
         }
-        let mut acknowledged =
-            Vec::from_iter(relay.light_clients().iter().map(|it| it.acknowledged()));
+        // An outcome is reported only under a root that was checked against the lane.
+        let count = |it: &LightClient| it.acknowledged().min(outcomes.reported(it.lane().source));
+        let mut acknowledged = Vec::from_iter(relay.light_clients().iter().map(count));
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         let now = Mark { time_ms: header.time_ms, height: header.height.0, acknowledged };

@@ -23,7 +23,7 @@ use crate::records::with_timeout;
 use crate::restore::LastSigned;
 use crate::sends::{self, Takes};
 use crate::state::{State, StepInput};
-use crate::{AgentError, Config, effects};
+use crate::{AgentError, Config};
 
 /// The longest time between two steps, and between two polls.
 const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -185,10 +185,9 @@ impl Sequencer<'_> {
     ) -> Result<(), AgentError> {
         let (agent, state) = (&self.ledger.agent, &mut self.state);
         let mut verifier = PoolVerifier { ledger: &self.ledger, proven: HashMap::new() };
-        let (effects, planned) =
-            effects::plan(&state.host, input.time_ms, &input.submissions, &mut verifier);
         let request = state.request(&input, &agent.records, self.config);
-        let mut request = CommitRequest { lease: self.lease, effects, ..request };
+        let mut request = CommitRequest { lease: self.lease, ..request };
+        let planned = state.plan(&input, &mut request, &agent.records, &mut verifier).await?;
         if let Some(register) = register {
             describe(register, self.ledger.id(), &mut request);
         }

@@ -17,6 +17,7 @@ use tidewater_protocol::{
 
 use crate::effects::{self, NoEvent};
 use crate::outbox::Outbox;
+use crate::outcomes::Outcomes;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
 use crate::sends::{SendQueues, Takes};
@@ -42,7 +43,7 @@ pub struct StepInput {
 
 canonical!(struct StepInput { parent, time_ms, is_first, checkpoint_requested, submissions, takes });
 
-type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, Retention);
+type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention));
 
 /// The state after some step. The step's number is the height of the host's header.
 pub struct State {
@@ -50,7 +51,9 @@ pub struct State {
     pub queues: SendQueues,
     /// The outbound lanes, by destination.
     pub outboxes: Vec<Outbox>,
+    outcomes: Outcomes,
     retention: Retention,
+
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
     /// The last step's encoded result.
@@ -67,28 +70,19 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (host, queues, outboxes, retention) =
+        let (host, queues, outboxes, (outcomes, retention)) =
             match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
-                None => {
-                    (Host::new(config), SendQueues::default(), Vec::new(), Retention::default())
-                }
-                Some((step, (host, queues, outboxes, retention))) => {
+                None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
+                Some((step, (host, queues, outboxes, rest))) => {
                     let invalid = |error| Log::Snapshots.error(step, format!("has an {error}"));
-                    (Host::restore(config, host).map_err(invalid)?, queues, outboxes, retention)
+                    (Host::restore(config, host).map_err(invalid)?, queues, outboxes, rest)
                 }
             };
         let (next, result, since_snapshot) = Default::default();
-        let mut state = Self { host, queues, outboxes, retention, next, result, since_snapshot };
+        let mut state =
+            Self { host, queues, outboxes, outcomes, retention, next, result, since_snapshot };
         state.open_new_lanes();
         let mut headers = VecDeque::from([state.host.header().clone()]);
-        let mut replay = |state: &mut Self, input: StepInput, result| {
-            let (_, planned) =
-                effects::plan(&state.host, input.time_ms, &input.submissions, verifier);
-            state.execute(&input, &planned, result, records, verifier)?;
-            headers.push_back(state.host.header().clone());
-            Ok::<_, AgentError>(())
-        };
-
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
             let steps = records.load::<(Bytes, StepInput)>(Log::Steps, step, 64).await?;
@@ -102,7 +96,7 @@ impl State {
                 if let Some(unexecuted) = unexecuted.take() {
                     let previous = StepResult::decode(previous);
                     let previous = previous.map_err(|it| Log::Steps.error(step, it.to_string()))?;
-                    replay(&mut state, unexecuted, previous)?;
+                    headers.push_back(state.replay(unexecuted, previous, records, verifier).await?);
                 }
                 if input.parent != state.host.header().digest() {
                     return Err(Log::Steps.error(step, "belongs to another history"));
@@ -111,7 +105,9 @@ impl State {
             }
         }
         match unexecuted {
-            Some(input) if step - 1 == last.step => replay(&mut state, input, last)?,
+            Some(input) if step - 1 == last.step => {
+                headers.push_back(state.replay(input, last, records, verifier).await?);
+            }
             None if (step, last.step) == (1, 0) => {}
             _ => {
                 let problem = format!("is its last, but its records end at step {}", step - 1);
@@ -121,6 +117,19 @@ impl State {
         Ok((state, headers))
     }
 
+    /// Executes a stored step, and returns its header.
+    async fn replay(
+        &mut self,
+        input: StepInput,
+        result: StepResult,
+        records: &Records,
+        verifier: &mut impl Verifier,
+    ) -> Result<Header, AgentError> {
+        let planned = self.plan(&input, &mut CommitRequest::default(), records, verifier).await?;
+        self.execute(&input, &planned, result, records, verifier)?;
+        Ok(self.host.header().clone())
+    }
+
     /// The number of the last step.
     pub fn step(&self) -> u64 {
         self.host.header().height.0
@@ -128,11 +137,10 @@ impl State {
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        let CommitRequest { numbered, returned, refused, .. } = &self.next;
-        !(numbered.is_empty() && returned.is_empty() && refused.is_empty())
+        !(self.next.numbered.is_empty() && self.next.returned.is_empty())
     }
 
-    /// Returns the request for the next step, without its lease and its effects.
+    /// Returns the request for the next step, without its lease and what [`Self::plan`] adds.
     pub fn request(
         &mut self,
         input: &StepInput,
@@ -142,14 +150,35 @@ impl State {
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
-            request.releases = self.retention.release(&self.host, config);
-            let snapshot = (self.host.snapshot(), &self.queues, &self.outboxes, &self.retention);
+            request.releases = self.retention.release(&self.host, &self.outcomes, config);
+            let snapshot = (
+                self.host.snapshot(),
+                &self.queues,
+                &self.outboxes,
+                (&self.outcomes, &self.retention),
+            );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             request.deletions = vec![Log::Snapshots.before(step - 1), Log::Steps.before(step)];
             (self.since_snapshot, self.result) = Default::default();
         }
         request.records.push(records.encode(Log::Steps, step, &(&self.result, input)));
         request
+    }
+
+    /// Adds the next step's effects and outcomes to its `request`. Returns the message of each effect.
+    pub async fn plan(
+        &mut self,
+        input: &StepInput,
+        request: &mut CommitRequest,
+        records: &Records,
+        verifier: &mut impl Verifier,
+    ) -> Result<Vec<Option<MessageId>>, AgentError> {
+        let plan = effects::plan(&self.host, input.time_ms, &input.submissions, verifier);
+        request.effects = plan.effects;
+        self.outcomes
+            .report(&plan.settled, self.host.register(), &self.outboxes, records, request)
+            .await?;
+        Ok(plan.messages)
     }
 
     /// Executes the next step, which the connector has committed with this `result`.
@@ -189,12 +218,12 @@ impl State {
         if !events.is_empty() || !sent.is_empty() {
             self.next.records.push(records.encode(Log::Headers, step, &(&header, &events)));
         }
-        let delivered = input.submissions.iter().map(|submission| match submission {
+        let sizes = input.submissions.iter().map(|submission| match submission {
             Submission::Delivery(delivery) => delivery.batch.messages.packed().len(),
-            _ => 0,
+            other => other.to_bytes().len(),
         });
         self.since_snapshot.0 += 1;
-        self.since_snapshot.1 += self.result.len() + delivered.sum::<usize>();
+        self.since_snapshot.1 += self.result.len() + sizes.sum::<usize>();
         Ok(events)
     }
 
