@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
 use tidewater_protocol::LedgerId;
@@ -18,6 +19,10 @@ pub struct Address {
 impl Address {
     pub fn parse(text: &str, network: &Network) -> Result<Self> {
         let (ledger, address) = network.register().parse_account(text)?;
+        ensure!(
+            network.register().is_reference(ledger),
+            Error::NotReference(ledger).explain(network.register())
+        );
         let unknown =
             || format!("there is no account {address} on ledger {}", names::ledger(ledger));
         let number = network.account_number(ledger, &address).with_context(unknown)?;

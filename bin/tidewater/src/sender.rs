@@ -31,7 +31,7 @@ use crate::names;
 #[derive(clap::Args)]
 pub struct Sender {
     /// The account that signs, as LEDGER/ADDRESS [default for `send` on a local network: account 0
-    /// of the first ledger that is not the destination]
+    /// of the first reference ledger that is not the destination]
     #[arg(long, value_name = "ACCOUNT", display_order = 0)]
     pub from: Option<String>,
 

@@ -158,8 +158,8 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         let ledger = names::ledger(*ledger);
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
-             height {lost} final, and its replicas end at {held}. Start a replica that has the newer \
-             data. If there is none, its governors must order a recovery: see `tidewater recovery --help`."
+             height {lost} final, and its data ends at {held}. Start it from a replica or a copy that has \
+             the newer data. If there is none, its governors must order a recovery: see `tidewater recovery --help`."
         ))
     });
     let clocks = conditions.iter().filter(|it| it.clock_error_ms != 0).map(|it| {

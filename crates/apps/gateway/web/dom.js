@@ -1,6 +1,6 @@
 // Builds the page. A string only ever becomes a text node, so nothing that a sender wrote is markup.
 
-import { ledgerName, messageName } from "./names.js";
+import { hasAccounts, ledgerName, messageName } from "./names.js";
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -31,7 +31,10 @@ export function patch(shown, wanted) {
 
 export const link = (route, ...text) => html("a", { href: `#/${route}` }, ...text);
 export const messageLink = (id) => link(`message/${messageName(id)}`, messageName(id));
-export const accountLink = (ledger, account) => link(`account/${ledgerName(ledger)}/${encodeURIComponent(account)}`, `${ledgerName(ledger)}/${account}`);
+export function accountLink(ledger, account) {
+  const text = `${ledgerName(ledger)}/${account}`;
+  return hasAccounts(ledger) ? link(`account/${ledgerName(ledger)}/${encodeURIComponent(account)}`, text) : html("bdi", {}, text);
+}
 export const quiet = (...text) => html("span", { class: "quiet" }, ...text);
 export const badge = (tone, text) => html("span", { class: `badge ${tone}` }, text);
 export const banner = (tone, ...text) => html("p", { class: `banner ${tone}` }, ...text);

@@ -14,6 +14,7 @@ export async function message(_, source, destination, sequence) {
   const status = await ask(`messages/${source}/${destination}/${sequence}`);
   const { stage, receipt, body } = status;
   const refusal = receipt?.refusals.find((it) => it.sequence == sequence);
+  const reason = refusal?.reason ?? status.source_outcome?.reason;
   const reply = receipt?.replies.find((it) => it.sequence == sequence);
   const burned = receipt?.burned.find((it) => it.sequence == sequence);
   const contents = facts({
@@ -35,9 +36,9 @@ export async function message(_, source, destination, sequence) {
     whyItWaits(status),
     stage === "displaced" && banner("bad", html("b", {}, "Displaced: "), "its destination applied another message under this number, so this one has had no effect."),
     stage === "pruned" && banner("warn", html("b", {}, "Too old to know: "), "its number was applied, and the record of the outcome has been pruned."),
-    refusal && banner("bad", html("b", {}, "Refused: "), refusal.reason),
+    reason && banner("bad", html("b", {}, "Refused: "), reason),
     html("div", { class: "pair" }, timeline(status, ["certified", "applied", "acknowledged"]), card("Contents", "", contents)),
-    receipt && proofs(status),
+    (receipt ?? status.source_outcome) && proofs(status),
   ];
 }
 

@@ -5,6 +5,9 @@ let ledgers = [];
 export const setLedgers = (known) => (ledgers = known);
 export const ledgerName = (id) => ledgers[id]?.name ?? String(id);
 
+// Only a reference ledger shows its accounts.
+export const hasAccounts = (id) => ledgers[ledgerId(String(id))]?.kind === "reference";
+
 // The id of the ledger with this name or number, or -1.
 export const ledgerId = (text) => (/^\d+$/.test(text) ? Number(text) : ledgers.findIndex((it) => it.name.toLowerCase() === text.toLowerCase()));
 

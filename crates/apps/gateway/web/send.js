@@ -4,7 +4,9 @@ import { post } from "./api.js";
 import { banner, card, heading, html } from "./dom.js";
 
 export function send({ ledgers, assets }) {
-  const [first, second] = ledgers;
+  const first = ledgers.find((it) => it.kind === "reference");
+  const second = ledgers.find((it) => it !== first);
+  if (!first) return card("Send from a ledger itself", "", html("p", {}, "This network has no reference ledger. Send with a ledger's own interface, which for PostgreSQL is SQL."));
   const field = (title, name, value, pattern, hint) =>
     html("label", {}, title, html("input", { name, value, pattern, title: hint, required: "" }));
   const outcome = html("div", { role: "status" });

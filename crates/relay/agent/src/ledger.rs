@@ -132,6 +132,26 @@ impl AgentLedger {
         stored.map(|(header, _)| header).ok_or(LedgerError::Pruned)
     }
 
+    /// Reads the first block with an event or a message at or above `height`, or else the newest
+    /// block. It may block.
+    pub fn block_from(
+        &self,
+        height: Option<Height>,
+    ) -> Result<(SignedHeader, Vec<Event<NoEvent>>), LedgerError> {
+        let tip = self.tip.borrow().clone().ok_or(LedgerError::NotYet)?;
+        let newest = tip.header.header().height;
+        // A block's record is stored with the next step, so only the newest block can lack one.
+        let stored = match height {
+            Some(height) if height > newest => return Err(LedgerError::NotYet),
+            Some(height) if height < newest => self.stored_from(height)?,
+            _ => None,
+        };
+        Ok(match stored.filter(|(header, _)| header.height < newest) {
+            Some((header, events)) => (self.sign(header), events),
+            None => (tip.header.proof().clone(), tip.events.clone()),
+        })
+    }
+
     /// Reads the first stored block at or above `height`. It may block.
     fn stored_from(&self, height: Height) -> Result<Option<StoredBlock>, LedgerError> {
         let stored = self.agent.records.load_blocking(Log::Headers, height.0, 1);
@@ -248,9 +268,8 @@ impl FinalChain for AgentLedger {
     }
 
     fn events_at(&self, height: Height) -> Result<Vec<Event<NoEvent>>, LedgerError> {
-        // A block's record is stored with the next step.
-        let (header, events) = self.stored_from(height)?.ok_or(LedgerError::NotYet)?;
-        Ok(if header.height == height { events } else { Vec::new() })
+        let (signed, events) = self.block_from(Some(height))?;
+        Ok(if signed.header.height == height { events } else { Vec::new() })
     }
 
     fn read_messages(

@@ -16,6 +16,7 @@
 mod config;
 mod effects;
 mod error;
+mod history;
 mod ledger;
 mod metrics;
 mod outbox;

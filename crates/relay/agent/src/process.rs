@@ -15,6 +15,7 @@ use tidewater_aggregator::await_admission;
 use tidewater_connector::api::{self, Connector, ConnectorError, OpenRequest, PollRequest};
 use tidewater_connector::pb::diagnostics_client::DiagnosticsClient;
 use tidewater_connector::pb::diagnostics_server::DiagnosticsServer;
+use tidewater_connector::pb::history_server::HistoryServer;
 use tidewater_connector::pb::{ConditionRequest, relay_server::RelayServer};
 use tidewater_host::{HostConfig, budget::Cost, limits::LimitsConfig};
 use tidewater_net::tonic::service::Routes;
@@ -30,6 +31,7 @@ use tidewater_server::{
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::history::HistoryService;
 use crate::ledger::{Agent, AgentLedger};
 use crate::metrics::AgentMetrics;
 use crate::records::{Records, with_timeout};
@@ -220,8 +222,10 @@ impl<'a> Process<'a> {
         } else {
             tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(self.dialer())));
         }
-        let relay = RelayService::start(Frontend::new(ledger.clone()), Arc::default());
+        let frontend = Frontend::new(ledger.clone());
+        let relay = RelayService::start(frontend.clone(), Arc::default());
         let routes = Routes::new(RelayServer::new(relay).max_decoding_message_size(MAX_MESSAGE))
+            .add_service(HistoryServer::new(HistoryService(frontend)))
             .add_service(DiagnosticsServer::from_arc(gate.clone()));
 
         let (network, ledger, key) = (self.network.clone(), ledger.clone(), self.agent.key.clone());

@@ -30,6 +30,9 @@ pub enum Log {
     Snapshots,
     /// The headers and events of all blocks that did anything, by height.
     Headers,
+    /// The inputs of the steps that delivered a message, which [`Self::Steps`] leaves out. Receipts
+    /// need them for as long as the headers.
+    Deliveries,
     /// The pages of messages to a destination, each at its last sequence number.
     Messages(LedgerId),
     /// The leaves of the same pages, at the same positions.
@@ -42,6 +45,7 @@ impl Log {
             Self::Steps => 0,
             Self::Snapshots => 1,
             Self::Headers => 2,
+            Self::Deliveries => 3,
             Self::Messages(destination) => 16 + 2 * u32::from(destination.0),
             Self::Leaves(destination) => 17 + 2 * u32::from(destination.0),
         }

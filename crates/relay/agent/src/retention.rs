@@ -65,7 +65,7 @@ impl Retention {
 
         let mut prefixes = Vec::new();
         if let Some(mark) = expired(&mut self.messages, config.retention_s.unwrap_or(600)) {
-            prefixes.push(Log::Headers.before(mark.height));
+            prefixes.extend([Log::Headers, Log::Deliveries].map(|it| it.before(mark.height)));
             prefixes
                 .extend(lanes(&mark).into_iter().map(|(to, end)| Log::Messages(to).before(end)));
         }

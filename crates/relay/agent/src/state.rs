@@ -85,7 +85,7 @@ impl State {
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
-            let steps = records.load::<(Bytes, StepInput)>(Log::Steps, step, 64).await?;
+            let steps = records.load::<(Bytes, Option<StepInput>)>(Log::Steps, step, 64).await?;
             if steps.is_empty() {
                 break;
             }
@@ -93,6 +93,13 @@ impl State {
                 if position != step {
                     return Err(Log::Steps.error(step, "is missing"));
                 }
+                let input = match input {
+                    Some(input) => input,
+                    None => match records.load(Log::Deliveries, step, 1).await?.pop() {
+                        Some((position, input)) if position == step => input,
+                        _ => return Err(Log::Deliveries.error(step, "is missing")),
+                    },
+                };
                 if let Some(unexecuted) = unexecuted.take() {
                     let previous = StepResult::decode(previous);
                     let previous = previous.map_err(|it| Log::Steps.error(step, it.to_string()))?;
@@ -161,7 +168,15 @@ impl State {
             request.deletions = vec![Log::Snapshots.before(step - 1), Log::Steps.before(step)];
             (self.since_snapshot, self.result) = Default::default();
         }
-        request.records.push(records.encode(Log::Steps, step, &(&self.result, input)));
+        let has_message =
+            |it: &Submission| matches!(it, Submission::Delivery(it) if !it.range().is_empty());
+        let is_kept = input.submissions.iter().any(has_message);
+        request.records.extend(is_kept.then(|| records.encode(Log::Deliveries, step, input)));
+        request.records.push(records.encode(
+            Log::Steps,
+            step,
+            &(&self.result, (!is_kept).then_some(input)),
+        ));
         request
     }
 

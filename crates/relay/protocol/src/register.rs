@@ -215,6 +215,11 @@ impl Register {
         self.ledgers().get(ledger.index())
     }
 
+    /// Whether `ledger` is a reference ledger.
+    pub fn is_reference(&self, ledger: LedgerId) -> bool {
+        self.ledger(ledger).is_some_and(|it| it.kind == LedgerKind::Reference)
+    }
+
     /// The entry of `asset`.
     pub fn asset(&self, asset: AssetId) -> Option<&AssetInfo> {
         self.assets().get(asset.index())

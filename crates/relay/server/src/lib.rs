@@ -32,7 +32,7 @@ pub use evidence_task::submit_conflicts;
 pub use handover_proofs::submit_handover_proofs;
 pub use intake::{Intake, Reputation, SubmitResult};
 pub use ledger::{FinalBlock, FinalChain, LiveState, inbound_lanes};
-pub use outcomes::source_receipt;
+pub use outcomes::{first_header, source_receipt};
 pub use pool::SubmissionPool;
 pub use rpc::RelayService;
 pub use runtime::Runtime;

@@ -8,7 +8,7 @@
 use tidewater_connector::LedgerError;
 use tidewater_host::{Event, SourceReceipt, event_leaves, settlement_position};
 use tidewater_protocol::{
-    BatchWithProof, Era, Header, Height, LedgerId, MemoryTree, RangeProof, Sequence, SignedHeader,
+    BatchWithProof, Header, Height, LedgerId, MemoryTree, RangeProof, Sequence, SignedHeader,
     TreeHead,
 };
 
@@ -42,7 +42,8 @@ pub fn source_receipt(
 
     // The first event that passed the message may name a false root. The newest may cover it too.
     for count in [sequence.next().0, settled] {
-        let signed_header = first_header_at(ledger, tip, destination, (eras, count))?;
+        let has_passed = |it: &Header| settlement_position(it, destination) >= (eras, count);
+        let signed_header = first_header(ledger, tip, has_passed)?;
         let events = ledger.events_at(signed_header.header.height)?;
         for (index, event) in (0..).zip(&events) {
             let Event::Settled(settled) = event else { continue };
@@ -70,19 +71,18 @@ pub fn source_receipt(
     Err(LedgerError::NotYet)
 }
 
-/// Finds, by binary search, the oldest stored header that has reached a [`settlement_position`].
-/// `tip` must have reached it.
-fn first_header_at(
+/// Finds, by binary search, the oldest stored header that satisfies `holds`. The predicate must
+/// stay true once it is true, and hold for `tip`.
+pub fn first_header(
     ledger: &impl FinalChain,
     tip: &Header,
-    destination: LedgerId,
-    position: ((Era, Era), u64),
+    holds: impl Fn(&Header) -> bool,
 ) -> Result<SignedHeader, LedgerError> {
     let (mut low, mut high) = (1, tip.height.0);
     while low < high {
         let middle = low + (high - low) / 2;
         match ledger.header_from(Height(middle)) {
-            Ok(it) if settlement_position(&it.header, destination) >= position => high = middle,
+            Ok(it) if holds(&it.header) => high = middle,
             Ok(_) | Err(LedgerError::Pruned) => low = middle + 1,
             Err(error) => return Err(error),
         }

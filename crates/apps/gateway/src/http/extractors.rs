@@ -6,6 +6,7 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Deserialize, de::DeserializeOwned};
+use tidewater_ledger_client::Error;
 use tidewater_ledger_state::AccountId;
 use tidewater_net::Network;
 use tidewater_protocol::{Lane, LedgerId, MessageId, Sequence, TextError};
@@ -58,6 +59,11 @@ pub fn find_account(
     address: &str,
 ) -> HttpResult<(LedgerId, AccountId)> {
     let id = network.register().parse_ledger(ledger)?;
+    if !network.register().is_reference(id) {
+        return Err(
+            ProblemKind::NotFound.because(Error::NotReference(id).explain(network.register()))
+        );
+    }
     let number = address.parse().ok().and_then(|address| network.account_number(id, &address));
     let unknown = || format!("there is no account {address} on ledger {ledger}");
     Ok((id, AccountId(number.ok_or_else(|| ProblemKind::NotFound.because(unknown()))?)))

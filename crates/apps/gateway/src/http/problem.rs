@@ -106,7 +106,9 @@ impl Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let kind = match error {
-            Error::UnknownLedger(_) | Error::UnknownAccount(..) => ProblemKind::NotFound,
+            Error::UnknownLedger(_) | Error::NotReference(_) | Error::UnknownAccount(..) => {
+                ProblemKind::NotFound
+            }
             Error::NotApplied(_) | Error::Ledger(LedgerError::NotYet) => ProblemKind::NotYet,
             Error::Ledger(LedgerError::Pruned) | Error::TooOld(_) => ProblemKind::Pruned,
             Error::Displaced(_) => ProblemKind::Displaced,

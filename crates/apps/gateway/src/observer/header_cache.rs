@@ -1,25 +1,28 @@
 //! A cache of one ledger's final headers, with a binary search over them.
 //!
 //! A header holds its time and its lanes' sizes, so every age and rate is derived from headers and
-//! nothing is stored for each message. Headers that the ledger has pruned are not found.
+//! nothing is stored for each message. Headers that the ledger has pruned are not found. An agent
+//! also drops the headers of old blocks that did nothing, so a search may land on a later header.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::min_by_key, collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use tidewater_connector::Source;
+use tidewater_connector::{LedgerError, Source};
+use tidewater_ledger_client::Client;
 use tidewater_protocol::{Era, Header, Height};
 
 const CAPACITY: usize = 2048;
 
 pub struct HeaderCache {
     pub source: Arc<dyn Source>,
+    client: Client,
     headers: Mutex<BTreeMap<Height, Arc<Header>>>,
     era: Mutex<Era>,
 }
 
 impl HeaderCache {
-    pub fn new(source: Arc<dyn Source>) -> Self {
-        Self { source, headers: Mutex::default(), era: Mutex::default() }
+    pub fn new(source: Arc<dyn Source>, client: Client) -> Self {
+        Self { source, client, headers: Mutex::default(), era: Mutex::default() }
     }
 
     /// Clears the cache when a new era begins, because the ledger may have lost or abandoned
@@ -32,17 +35,38 @@ impl HeaderCache {
         }
     }
 
-    pub async fn at(&self, height: Height) -> Option<Arc<Header>> {
+    /// Returns the header at `height`. If an agent has dropped it, returns the next that it has kept.
+    pub async fn at_or_after(&self, height: Height) -> Option<Arc<Header>> {
         if let Some(header) = self.headers.lock().get(&height) {
             return Some(header.clone());
         }
-        let header = Arc::new(self.source.header_at(height).await.ok()?.header().clone());
+        let header = match self.source.header_at(height).await {
+            Err(LedgerError::Pruned) => {
+                self.client.kept_header(self.source.ledger(), height).await.ok()
+            }
+            found => found.ok(),
+        };
+        let header = Arc::new(header?.header().clone());
         let mut headers = self.headers.lock();
-        if headers.len() == CAPACITY {
+        if headers.len() >= CAPACITY {
             headers.clear();
         }
-        headers.insert(height, header.clone());
+        headers.insert(header.height, header.clone());
         Some(header)
+    }
+
+    /// Like [`first`](Self::first), but finds nothing unless an earlier header shows that the first
+    /// one has not been pruned.
+    pub async fn exactly_first(
+        &self,
+        tip: &Arc<Header>,
+        holds: impl Fn(&Header) -> bool,
+    ) -> Option<Arc<Header>> {
+        let first = self.first(tip, &holds).await?;
+        let fails =
+            async |height| self.at_or_after(Height(height)).await.is_some_and(|it| !holds(&it));
+        let height = first.height.0;
+        (height <= 1 || fails(height - 1).await || fails(1).await).then_some(first)
     }
 
     /// Finds the first header that satisfies `holds`, by exponential search back from `tip`. The
@@ -62,11 +86,11 @@ impl HeaderCache {
             first = header.clone();
         }
         // Most answers are a block or two back, so the steps start short.
-        let mut step = 1u64;
-        while before + 1 < first.height.0 {
-            let probe = first.height.0.saturating_sub(step).max(before.midpoint(first.height.0));
-            match self.at(Height(probe)).await.filter(|header| holds(header)) {
-                Some(header) => first = header,
+        let (mut step, mut after) = (1u64, first.height.0);
+        while before + 1 < after {
+            let probe = after.saturating_sub(step).max(before.midpoint(after));
+            match self.at_or_after(Height(probe)).await.filter(|header| holds(header)) {
+                Some(header) => (first, after) = (min_by_key(first, header, |it| it.height), probe),
                 None => before = probe,
             }
             step = step.saturating_mul(2);

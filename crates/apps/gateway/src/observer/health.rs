@@ -125,7 +125,7 @@ async fn lag(chain: &HeaderCache, tip: &Arc<Header>, signed: Height) -> Option<u
     let last = match signed {
         _ if signed >= tip.height => return None,
         Height(0) => None,
-        _ => chain.at(signed).await,
+        _ => chain.at_or_after(signed).await,
     };
     let has_moved = |it: &Header| match &last {
         Some(last) => it.outbound != last.outbound || it.applied != last.applied,

@@ -150,7 +150,8 @@ impl Observer {
                 return None;
             }
             let (tip, cursor) = (&to?.tip, cursor?);
-            let earlier = inbox.at(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
+            let earlier =
+                inbox.at_or_after(Height(tip.height.0.saturating_sub(RATE_BLOCKS).max(1))).await?;
             let gained = cursor.saturating_sub(applied(&earlier, source));
             let span_ms = tip.time_ms.saturating_sub(earlier.time_ms).max(1);
             health.rate = Some(gained as f64 * 1000.0 / span_ms as f64);

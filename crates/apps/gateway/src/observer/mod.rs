@@ -109,8 +109,9 @@ impl Observer {
     /// Creates an observer. Connections are made on first use.
     pub fn new(network: &Network, dialer: &Dialer) -> Self {
         let (sources, destinations) = connect_all(network, dialer, rand::random());
+        let client = Client::new(network, dialer);
         let ledger = |((source, destination), id)| Ledger {
-            chain: HeaderCache::new(source),
+            chain: HeaderCache::new(source, client.clone()),
             destination,
             tip: Cached::with_ttl(TIP_TTL),
             summaries: Cached::with_ttl(EVIDENCE_TTL),
@@ -119,7 +120,7 @@ impl Observer {
         };
         Self {
             network: network.clone(),
-            client: Client::new(network, dialer),
+            client: client.clone(),
             committees: SharedChain::of(network),
             ledgers: sources
                 .into_iter()

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
-use tidewater_protocol::{Encode, Header, Height, MessageId, Register};
+use tidewater_protocol::{Encode, Header, MessageId, Register};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -295,11 +295,7 @@ impl Observer {
         tip: &Arc<Header>,
     ) -> (Option<Arc<Header>>, Option<MessageBody>) {
         let (chain, to) = (&self.ledgers[lane.source.index()].chain, lane.destination);
-        let block = async {
-            let first = chain.first(tip, |it| sent(it, to) > sequence.0).await?;
-            let before = Height(first.height.0.saturating_sub(1));
-            (before == Height(0) || chain.at(before).await.is_some()).then_some(first)
-        };
+        let block = chain.exactly_first(tip, |it| sent(it, to) > sequence.0);
         let body = async {
             let head = *tip.outbound.get(to.index()).filter(|head| head.size > sequence.0)?;
             let excerpt = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;

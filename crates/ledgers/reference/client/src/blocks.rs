@@ -2,19 +2,22 @@
 //! header.
 //!
 //! A stream that starts at a given height has no gaps. It ends if the next block has been pruned.
+//! That holds for a reference ledger. An agent keeps only some blocks, and is trusted to show all
+//! that had an event, since its one key could sign anything.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, fmt::Display, sync::Arc};
 
 use futures::stream::BoxStream;
 use tidewater_connector::{
     LedgerError,
+    pb::{BlockReply, BlockRequest},
     replicas::{Feed, Opening, Position, ReplicaError, Replicas, Route, Stub, follow},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
-use tidewater_ledger_state::{Block, Item, LedgerEvent};
+use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{
-    Decode, Frontier, Height, SignedHeader, Submission, VerifiedHeader, leaf_hash,
+    Bytes, Decode, Delivery, Frontier, Height, SignedHeader, VerifiedHeader, leaf_hash,
 };
 use tokio::task::spawn_blocking;
 
@@ -34,6 +37,9 @@ pub struct FinalBlock {
 /// skip ahead once for each replica, because the first replica to answer may have been behind.
 pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
     let next = from.map(|height| height.max(Height(1)));
+    if !replicas.is_reference() {
+        return follow(replicas.clone(), KeptBlocks { replicas, next: next.unwrap_or_default() });
+    }
     let (at_newest, pruned) = Default::default();
     follow(replicas.clone(), Blocks { replicas, next, at_newest, pruned })
 }
@@ -74,18 +80,10 @@ impl Feed for Blocks {
             self.at_newest.remove(&replica) || self.next == Some(height),
             "a gap",
         )?;
-        let finality = self.replicas.verify(&finality)?;
-        let mut tree = Frontier::new();
-        raw.entries.iter().for_each(|entry| tree.append(leaf_hash(entry)));
-        ReplicaError::unless(
-            tree.head() == finality.header().entries,
-            "entries that are not the block's",
-        )?;
-        let entries =
-            raw.entries.into_iter().map(LedgerEvent::from_bytes).collect::<Result<_, _>>()?;
+        let block = verify_block(&self.replicas, &finality, raw.entries)?;
         self.next = Some(height.next());
         self.pruned.clear();
-        Ok(FinalBlock { finality, entries })
+        Ok(block)
     }
 
     fn ends_with(&mut self, replica: usize, error: &ReplicaError) -> bool {
@@ -97,11 +95,75 @@ impl Feed for Blocks {
     }
 }
 
-/// Returns the submissions in the final block at a height, including the invalid ones.
-pub async fn submissions(
+/// The blocks that an agent has kept.
+struct KeptBlocks {
+    replicas: Arc<Replicas>,
+    next: Height,
+}
+
+impl Feed for KeptBlocks {
+    type Raw = BlockReply;
+    type Item = FinalBlock;
+
+    fn open(&mut self, _: usize, stub: Stub) -> Opening<BlockReply> {
+        let mut stub = stub.max_decoding_message_size(MAX_FRAME).history();
+        let request = BlockRequest { from_height: self.next.0, with_deliveries: false };
+        Box::pin(async move { stub.blocks(request).await })
+    }
+
+    fn position(raw: &BlockReply) -> Result<Position, ReplicaError> {
+        Ok(SignedHeader::from_bytes(raw.finality.clone())?.header.position())
+    }
+
+    fn verify(&mut self, _: usize, raw: BlockReply) -> Result<FinalBlock, ReplicaError> {
+        let block = verify_block(&self.replicas, &Decode::from_bytes(raw.finality)?, raw.events)?;
+        self.next = Height(block.finality.header().height.0.saturating_add(1));
+        Ok(block)
+    }
+}
+
+fn verify_block(
+    replicas: &Replicas,
+    header: &SignedHeader,
+    events: Vec<Bytes>,
+) -> Result<FinalBlock, ReplicaError> {
+    let (finality, mut tree) = (replicas.verify(header)?, Frontier::new());
+    events.iter().for_each(|event| tree.append(leaf_hash(event)));
+    ReplicaError::unless(tree.head() == header.header.entries, "entries that are not the block's")?;
+    let entries = events.into_iter().map(LedgerEvent::from_bytes).collect::<Result<_, _>>()?;
+    Ok(FinalBlock { finality, entries })
+}
+
+/// Returns the header of the first block at or above `height` that an agent has kept, and that
+/// block's encoded deliveries if they are asked for.
+pub async fn kept_block(
     replicas: &Replicas,
     height: Height,
-) -> Result<Vec<Submission>, LedgerError> {
+    with_deliveries: bool,
+) -> Result<(VerifiedHeader, Bytes), LedgerError> {
+    let request = BlockRequest { from_height: height.0.max(1), with_deliveries };
+    let request_fn = |stub: Stub| async move {
+        let reply = stub.history().block(request).await?.into_inner();
+        let header = replicas.verify(&Decode::from_bytes(reply.finality)?)?;
+        ReplicaError::unless(header.header().height >= height, "an earlier block")?;
+        Ok((header, reply.deliveries))
+    };
+    replicas.ask(Route::Bulk, request_fn).await
+}
+
+/// Returns the deliveries in the final block at a height. Their messages are verified against their
+/// certificates, whose signatures may be invalid.
+pub async fn deliveries(replicas: &Replicas, height: Height) -> Result<Vec<Delivery>, LedgerError> {
+    if !replicas.is_reference() {
+        let invalid =
+            |error: &dyn Display| LedgerError::Unavailable(format!("an invalid delivery: {error}"));
+        let (_, encoded) = kept_block(replicas, height, true).await?;
+        let deliveries = Vec::<Delivery>::from_bytes(encoded).map_err(|it| invalid(&it))?;
+        for Delivery { batch, certificate } in &deliveries {
+            batch.verify_under(&certificate.checkpoint).map_err(|it| invalid(&it))?;
+        }
+        return Ok(deliveries);
+    }
     let request_fn = |stub: Stub| async move {
         let request = pb::FollowRequest { from_height: height.0, with_blocks: true };
         let reply = stub.ledger().follow(request).await?.into_inner().message().await?;
@@ -117,11 +179,7 @@ pub async fn submissions(
         for delivery in block.deliveries() {
             delivery.batch.verify_under(&delivery.certificate.checkpoint)?;
         }
-        let submissions = block.items.into_iter().filter_map(|item| match item {
-            Item::Submission(submission) => Some(Submission::clone(&submission)),
-            Item::Transaction(_) => None,
-        });
-        Ok(submissions.collect())
+        Ok(block.deliveries().cloned().collect())
     };
     replicas.ask(Route::Bulk, request_fn).await
 }

@@ -14,12 +14,15 @@ use tidewater_ledger_state::{
     AccountId, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
 };
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Encode, Height, LedgerId, MAX_LEDGERS, Message, SigningKey};
+use tidewater_protocol::{
+    Encode, Height, LedgerId, MAX_LEDGERS, Message, SigningKey, VerifiedHeader,
+};
 use tokio::sync::mpsc::Receiver;
 
 use crate::{
     Error, Event, Events, FinalBlock, Session, SessionOptions, TransactionId, Wallet,
-    blocks::blocks, lookup::Lookups,
+    blocks::{blocks, kept_block},
+    lookup::Lookups,
 };
 
 /// The pause before an unanswered request is repeated.
@@ -66,6 +69,11 @@ impl Client {
         Ok(place.get_or_init(|| Replicas::of(&network, ledger, &self.dialer, self.salt)))
     }
 
+    /// Like [`ledger`](Self::ledger), for the calls of `ledger.proto`.
+    pub(crate) fn reference(&self, ledger: LedgerId) -> Result<&Arc<Replicas>, Error> {
+        Some(self.ledger(ledger)?).filter(|it| it.is_reference()).ok_or(Error::NotReference(ledger))
+    }
+
     /// Returns a wallet that starts at the account's next nonce, as of a quorum's newest block.
     /// With a stale nonce, a second, equal payment would be taken for a repetition of the first.
     pub async fn wallet(
@@ -94,7 +102,7 @@ impl Client {
         ledger: LedgerId,
         options: SessionOptions,
     ) -> Result<(Session, Receiver<Events>), Error> {
-        Ok(Session::among(slice::from_ref(self.ledger(ledger)?), options))
+        Ok(Session::among(slice::from_ref(self.reference(ledger)?), options))
     }
 
     /// Sends a transaction until it is final or found invalid. Sending the same transaction again
@@ -147,14 +155,14 @@ impl Client {
         account: AccountId,
         nonce: u64,
     ) -> Result<Receipt, Error> {
-        Ok(self.ledger(ledger)?.find_nonce(account, nonce).await?)
+        Ok(self.reference(ledger)?.find_nonce(account, nonce).await?)
     }
 
     /// Returns the verified receipt of the transaction with this id. A ledger that has pruned
     /// anything cannot tell an unknown id from a pruned one, unless the transaction is in a
     /// mempool.
     pub async fn transaction_by_id(&self, id: TransactionId) -> Result<Receipt, Error> {
-        let replicas = self.ledger(id.ledger)?;
+        let replicas = self.reference(id.ledger)?;
         let matches = |it: &LedgerEvent| matches!(*it, LedgerEvent::Transaction(TransactionEvent { id: hash, .. }) if hash == id.hash);
         match replicas.find(id.lookup(false), matches).await {
             Err(LedgerError::Pruned) => Ok(replicas.find(id.lookup(true), matches).await?),
@@ -172,8 +180,20 @@ impl Client {
         Ok(is_other.then_some(receipt))
     }
 
+    /// Returns the first header at or above `height` that a ledger's agent has kept. A reference
+    /// ledger keeps every header until it prunes, so for one this fails with "pruned".
+    pub async fn kept_header(
+        &self,
+        ledger: LedgerId,
+        height: Height,
+    ) -> Result<VerifiedHeader, Error> {
+        let replicas = Some(self.ledger(ledger)?).filter(|it| !it.is_reference());
+        Ok(kept_block(replicas.ok_or(LedgerError::Pruned)?, height, false).await?.0)
+    }
+
     /// Streams a ledger's final blocks, from the newest or from a given height. From a given height
-    /// there are no gaps, and the stream ends at a pruned block.
+    /// a reference ledger's stream has no gaps, and ends at a pruned block. Any other ledger's may
+    /// leave out the blocks that had no event and no message, and starts after those that it pruned.
     pub fn blocks(
         &self,
         ledger: LedgerId,

@@ -11,6 +11,13 @@ pub enum Error {
     /// The network has no such ledger.
     #[error("there is no ledger {0} in this network")]
     UnknownLedger(LedgerId),
+    /// The call needs accounts, transactions or contracts, which only a reference ledger serves.
+    #[error(
+        "ledger {0} is connected through an agent, and keeps its accounts and transactions to itself. \
+         Send and read balances with its own interface, which for PostgreSQL is SQL (docs/postgres.md). \
+         The status and the proof of its messages are available here"
+    )]
+    NotReference(LedgerId),
     /// The ledger has no such account.
     #[error("there is no account {1} on ledger {0}")]
     UnknownAccount(LedgerId, AccountId),
@@ -52,7 +59,9 @@ impl Error {
         let text = self.to_string();
         match self {
             Self::Failed(why) => text.replacen(&why.to_string(), &why.explain(register), 1),
-            Self::UnknownAccount(ledger, _) | Self::WrongKey(ledger, _) => {
+            Self::NotReference(ledger)
+            | Self::UnknownAccount(ledger, _)
+            | Self::WrongKey(ledger, _) => {
                 let name = format!("ledger {}", register.ledger_name(*ledger));
                 text.replacen(&format!("ledger {ledger}"), &name, 1)
             }

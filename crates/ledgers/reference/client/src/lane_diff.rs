@@ -9,16 +9,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{Applied, LedgerEvent, MessageFailure};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Delivery, Era, Header, Height, Lane, LedgerId, MemoryTree,
-    Resumption, Sequence, Submission, TreeHead,
+    Resumption, Sequence, TreeHead,
 };
 use tokio::sync::OnceCell;
 
-use crate::{Client, Error, FinalBlock, blocks::submissions};
+use crate::{Client, Error, FinalBlock, blocks::deliveries};
 
 const CONCURRENT_BLOCKS: usize = 32;
 const READ_BYTES: usize = 4 << 20;
@@ -142,13 +143,13 @@ impl Client {
         }
 
         let oldest = self.oldest_block(destination, tip.height).await?;
-        let (length, mut last) = ((tip.height.0 + 1 - oldest.0) as usize, Height(0));
-        let blocks = self.blocks(destination, Some(oldest))?.take(length);
+        let mut last = Height(0);
+        let blocks = until(self.blocks(destination, Some(oldest))?, tip.height);
         let findings = blocks.flat_map(|FinalBlock { finality, entries }| {
             last = finality.header().height;
             let (height, ends, mut lanes) = (last, &ends, BTreeMap::<_, Vec<_>>::new());
             let eras = finality.header().adopted.clone();
-            for entry in entries {
+            for entry in entries.into_iter().filter(|_| height <= tip.height) {
                 if let LedgerEvent::Applied(applied) = entry
                     && let Some(lane) = sources.iter().position(|it| *it == applied.source)
                 {
@@ -166,7 +167,7 @@ impl Client {
             ready(Ok(()))
         };
         findings.buffered(CONCURRENT_BLOCKS).try_for_each(add).await?;
-        if last == tip.height { Ok(diffs) } else { Err(LedgerError::Pruned.into()) }
+        if last >= tip.height { Ok(diffs) } else { Err(LedgerError::Pruned.into()) }
     }
 
     /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).
@@ -219,6 +220,16 @@ impl Client {
     }
 }
 
+/// Ends a stream after its first block at or above `end`, without waiting for another.
+fn until(blocks: BoxStream<'static, FinalBlock>, end: Height) -> impl Stream<Item = FinalBlock> {
+    stream::unfold(Some(blocks), move |blocks| async move {
+        let mut blocks = blocks?;
+        let block = blocks.next().await?;
+        let rest = (block.finality.header().height < end).then_some(blocks);
+        Some((block, rest))
+    })
+}
+
 /// Returns the lane's head at the end of a batch.
 fn head_after(BatchWithProof { messages: run, proof }: &BatchWithProof) -> Option<TreeHead> {
     let mut frontier = proof.frontier(run.first().0)?;
@@ -253,12 +264,9 @@ impl LaneEnds {
                 continue;
             }
             // Bodies are fetched only for messages under a head that the source does not confirm.
-            let submissions =
-                block.get_or_try_init(|| submissions(&self.destination, height)).await?;
-            let copies = submissions.iter().filter_map(|submission| match submission {
-                Submission::Delivery(it) if applied.is_carried_by(it, to) => Some(it),
-                _ => None,
-            });
+            let deliveries =
+                block.get_or_try_init(|| deliveries(&self.destination, height)).await?;
+            let copies = deliveries.iter().filter(|it| applied.is_carried_by(it, to));
             // A faulty leader may add copies whose certificates name any era, and which were not applied.
             let delivery = copies
                 .max_by_key(|it| it.certificate.checkpoint.era == era)

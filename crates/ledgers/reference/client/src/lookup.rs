@@ -2,6 +2,7 @@
 
 use tidewater_connector::{
     LedgerError,
+    pb::{ReceiptReply, ReceiptRequest},
     replicas::{ReplicaError, Replicas, Route, Stub},
 };
 use tidewater_ledger_rpc::{
@@ -96,8 +97,8 @@ impl Lookups for Replicas {
         with_following: bool,
     ) -> Result<MessageStatus<Vec<Receipt>>, LedgerError> {
         let request_fn = |stub| async move {
-            let request = pb::LookupRequest { with_following, ..about(inbound(id)) };
-            let mut first = look_up(stub, request).await?;
+            let request = pb::LookupRequest { with_following, ..Default::default() };
+            let mut first = look_up_inbound(self, stub, id, request).await?;
             let following = std::mem::take(&mut first.following).into_iter().take(MAX_FOLLOWING);
             let following =
                 following.map(|pb::FollowingReceipt { finality, entry, index, path }| {
@@ -135,8 +136,8 @@ impl Lookups for Replicas {
         with_certificate: bool,
     ) -> Result<(BoundReceipt, bytes::Bytes), ReplicaError> {
         let request =
-            pb::LookupRequest { with_certificate, with_message: true, ..about(inbound(id)) };
-        let reply = look_up(stub, request).await?;
+            pb::LookupRequest { with_certificate, with_message: true, ..Default::default() };
+        let reply = look_up_inbound(self, stub, id, request).await?;
         let (batch, certificate) = (reply.excerpt.clone(), reply.certificate.clone());
         let receipt = receipt_in(self, reply)?;
         let bound = BoundReceipt { batch: BatchWithProof::from_bytes(batch)?, receipt };
@@ -173,8 +174,33 @@ async fn look_up(stub: Stub, request: pb::LookupRequest) -> Result<pb::LookupRep
     Ok(stub.max_decoding_message_size(MAX_FRAME).ledger().lookup(request).await?.into_inner())
 }
 
-fn inbound(id: MessageId) -> Subject {
-    Subject::Inbound(pb::LanePlace { ledger: id.lane.source.0.into(), sequence: id.sequence.0 })
+/// Asks a ledger of any kind for the receipt of message `id`, with the options in `request`.
+async fn look_up_inbound(
+    replicas: &Replicas,
+    stub: Stub,
+    id: MessageId,
+    request: pb::LookupRequest,
+) -> Result<pb::LookupReply, ReplicaError> {
+    let (source, sequence) = (id.lane.source.0.into(), id.sequence.0);
+    if replicas.is_reference() {
+        let subject = Some(Subject::Inbound(pb::LanePlace { ledger: source, sequence }));
+        return look_up(stub, pb::LookupRequest { subject, ..request }).await;
+    }
+    let request = ReceiptRequest { source, sequence, with_message: request.with_message };
+    let reply = stub.max_decoding_message_size(MAX_FRAME).history().receipt(request).await?;
+    let ReceiptReply { finality, event: entry, index, path, batch: excerpt, certificate } =
+        reply.into_inner();
+    let held = pb::Held::Here.into();
+    Ok(pb::LookupReply {
+        held,
+        finality,
+        entry,
+        index,
+        path,
+        excerpt,
+        certificate,
+        ..Default::default()
+    })
 }
 
 pub fn about(subject: Subject) -> pb::LookupRequest {

@@ -52,7 +52,7 @@ impl Client {
 
     /// Returns the next nonces of one or more accounts, starting with `first`.
     async fn nonce_page(&self, ledger: LedgerId, first: usize) -> Result<Vec<u64>, Error> {
-        let replicas = self.ledger(ledger)?;
+        let replicas = self.reference(ledger)?;
         let request = pb::BalancesRequest { first: first as u64 };
         let request_fn = |stub: Stub| async move {
             Ok(stub.ledger().balances(request).await?.into_inner().next_nonces)

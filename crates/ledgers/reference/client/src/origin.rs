@@ -30,7 +30,7 @@ impl Client {
         };
         let sent_it = |entry: &LedgerEvent| matches!(entry, LedgerEvent::Transaction(TransactionEvent { result: TransactionResult::Accepted(spans), .. }) if spans.iter().any(has_it));
         let request = about(Subject::Outbound(outbound(message)));
-        let receipt = self.ledger(lane.source)?.find(request, sent_it).await?;
+        let receipt = self.reference(lane.source)?.find(request, sent_it).await?;
         Ok(TransactionId::in_receipt(&receipt).ok_or(LedgerError::NotYet)?)
     }
 
@@ -42,12 +42,12 @@ impl Client {
     /// Like [`arrived_ms`](Self::arrived_ms), but only if f + 1 replicas report an arrival.
     pub async fn confirmed_arrived_ms(&self, id: TransactionId) -> Option<u64> {
         let arrivals = self.arrivals(id).await;
-        let is_confirmed = self.ledger(id.ledger).ok()?.quorums.confirms(arrivals.len());
+        let is_confirmed = self.reference(id.ledger).ok()?.quorums.confirms(arrivals.len());
         arrivals.into_iter().min().filter(|_| is_confirmed)
     }
 
     async fn arrivals(&self, id: TransactionId) -> Vec<u64> {
-        let Ok(replicas) = self.ledger(id.ledger) else { return Vec::new() };
+        let Ok(replicas) = self.reference(id.ledger) else { return Vec::new() };
         let request_fn = |stub: Stub| async move {
             Ok(stub.ledger().lookup(id.lookup(true)).await?.into_inner().arrived_ms)
         };
@@ -62,7 +62,7 @@ impl Client {
         first: Height,
         last: Height,
     ) -> Result<Receipt, Error> {
-        let replicas = self.ledger(message.lane.source)?;
+        let replicas = self.reference(message.lane.source)?;
         for from_height in (first.0..=last.0).step_by(ACKNOWLEDGEMENT_BLOCKS as usize) {
             let request = about(Subject::Acknowledged(outbound(message)));
             let covers = |entry: &LedgerEvent| matches!(*entry, LedgerEvent::Acknowledged { source, count, .. } if source == message.lane.destination && message.sequence.0 < count);

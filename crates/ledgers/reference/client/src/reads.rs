@@ -117,14 +117,14 @@ impl Client {
 
     /// Returns an account's key, balances and next nonce.
     pub async fn account(&self, ledger: LedgerId, account: AccountId) -> Result<Account, Error> {
-        let found = self.ledger(ledger)?.agree(|stub| read_account(stub, account)).await?;
+        let found = self.reference(ledger)?.agree(|stub| read_account(stub, account)).await?;
         found.ok_or(Error::UnknownAccount(ledger, account))
     }
 
     /// Returns a nonce above all that this client has seen the account use. Another signer may have
     /// used it since. This needs no quorum, so a transaction can be signed for a stalled ledger.
     pub async fn unseen_nonce(&self, ledger: LedgerId, account: AccountId) -> Result<u64, Error> {
-        let found = self.ledger(ledger)?.agree_since_seen(|stub| read_account(stub, account));
+        let found = self.reference(ledger)?.agree_since_seen(|stub| read_account(stub, account));
         Ok(found.await?.map_or(0, |found| found.next_nonce))
     }
 
@@ -140,7 +140,10 @@ impl Client {
             let reply = stub.ledger().contract(request.clone()).await?.into_inner();
             Ok((Height(reply.height), reply.exists.then_some(reply.value)))
         };
-        self.ledger(ledger)?.agree(request_fn).await?.ok_or(Error::UnknownAccount(ledger, contract))
+        self.reference(ledger)?
+            .agree(request_fn)
+            .await?
+            .ok_or(Error::UnknownAccount(ledger, contract))
     }
 
     /// Returns one page of an account's notices, oldest first. An empty page marks the end.
@@ -161,7 +164,7 @@ impl Client {
                 page.ok_or_else(|| ReplicaError::Failed("a malformed notice".into()))?,
             ))
         };
-        Ok(self.ledger(ledger)?.agree(request_fn).await?)
+        Ok(self.reference(ledger)?.agree(request_fn).await?)
     }
 
     /// Streams an account's notices, oldest first, and then each new one. The stream never ends.
@@ -174,7 +177,7 @@ impl Client {
         // A checkpoint follows every block that applies a message, so each checkpoint triggers a
         // read.
         let checkpoint_batches =
-            GrpcLedger::new(self.ledger(ledger)?.clone()).checkpoints(false).ready_chunks(64);
+            GrpcLedger::new(self.reference(ledger)?.clone()).checkpoints(false).ready_chunks(64);
         let start = (self.clone(), checkpoint_batches, after, VecDeque::new());
         let notices = stream::unfold(
             start,

@@ -132,6 +132,11 @@ impl Replicas {
         self.network.latest().ledgers().len()
     }
 
+    /// Whether this is a reference ledger. Any other has one agent, which serves `History`.
+    pub fn is_reference(&self) -> bool {
+        self.genesis.register.is_reference(self.ledger)
+    }
+
     /// The number of replicas.
     #[allow(clippy::len_without_is_empty, reason = "a ledger always has a replica")]
     pub fn len(&self) -> usize {

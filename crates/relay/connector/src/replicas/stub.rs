@@ -2,7 +2,7 @@
 
 use tidewater_net::Channel;
 
-use crate::pb::relay_client::RelayClient;
+use crate::pb::{history_client::HistoryClient, relay_client::RelayClient};
 
 /// A handle from which a client of any of the replica's gRPC services can be made.
 #[derive(Clone)]
@@ -22,6 +22,11 @@ impl Stub {
     /// Returns the same connection with another bound on replies.
     pub fn max_decoding_message_size(self, max_reply_bytes: usize) -> Self {
         Self { max_reply_bytes, ..self }
+    }
+
+    /// Returns a client of an agent's `History` service.
+    pub fn history(&self) -> HistoryClient<Channel> {
+        HistoryClient::new(self.channel.clone()).max_decoding_message_size(self.max_reply_bytes)
     }
 
     /// Returns a client of the replica's `Relay` service.

@@ -91,7 +91,9 @@ impl Driver {
         counters: Arc<SharedCounters>,
         options: SessionOptions,
     ) -> Self {
-        let queues = (0..replicas.len()).map(|_| SendQueue::new(SEND_QUEUE_BYTES)).collect();
+        // A ledger of another kind takes no transactions, and is followed only for its receipts.
+        let links = if replicas.is_reference() { replicas.len() } else { 0 };
+        let queues = (0..links).map(|_| SendQueue::new(SEND_QUEUE_BYTES)).collect();
         let timing = Timing::new(replicas.checkpoint_interval, Duration::ZERO);
         let dispatch = Dispatch::new(replicas.len(), timing, Instant::now());
         let (lookup_keys, lookups) = Default::default();

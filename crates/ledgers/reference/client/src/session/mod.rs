@@ -57,7 +57,7 @@ impl Default for SessionOptions {
 
 /// The error for a transaction that the session did not take. No event follows.
 #[derive(Debug, thiserror::Error)]
-#[error("ledger {0} is unknown, or too many transactions await it: try later")]
+#[error("ledger {0} is no reference ledger, or too many transactions await it: try later")]
 pub struct Busy(pub LedgerId);
 
 enum Command {
@@ -76,6 +76,7 @@ struct SharedCounters {
 
 struct LedgerHandle {
     ledger: LedgerId,
+    takes_transactions: bool,
     commands: mpsc::Sender<Command>,
     counters: Arc<SharedCounters>,
 }
@@ -120,7 +121,12 @@ impl Session {
                 options,
             );
             drivers.spawn(driver.run(inbox));
-            LedgerHandle { ledger: replicas.ledger, commands, counters }
+            LedgerHandle {
+                ledger: replicas.ledger,
+                takes_transactions: replicas.is_reference(),
+                commands,
+                counters,
+            }
         };
         let handles = ledgers.iter().map(open).collect();
         (Self { handles, options, _drivers: Arc::new(drivers) }, reader)
@@ -170,7 +176,7 @@ impl Session {
     }
 
     fn handle(&self, ledger: LedgerId) -> Option<&LedgerHandle> {
-        self.handles.iter().find(|handle| handle.ledger == ledger)
+        self.handles.iter().find(|handle| handle.ledger == ledger && handle.takes_transactions)
     }
 
     fn enqueue(&self, ledger: LedgerId, pending: PendingTransaction) -> Result<(), Busy> {

@@ -1,0 +1,148 @@
+//! The `History` service of `relay.proto`: the agent's blocks, and the receipts of inbound messages.
+//!
+//! The agent has no index. It finds a receipt by binary search over its headers, which count what
+//! each lane has applied. Every read of the store is charged to the caller's quota.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use tidewater_connector::LedgerError;
+use tidewater_connector::pb::{self, history_server::History};
+use tidewater_host::{Event, event_leaves};
+use tidewater_net::async_trait;
+use tidewater_net::tonic::{Request, Response, Status};
+use tidewater_protocol::{
+    Delivery, Encode, Era, Header, Height, InclusionProver, LedgerId, MemoryTree, RangeProof,
+    Sequence, SignedHeader, Submission,
+};
+use tidewater_server::rpc::{Connection, Frontend, to_status};
+use tidewater_server::{FinalBlock, FinalChain, LiveState, first_header};
+
+use crate::effects::NoEvent;
+use crate::ledger::AgentLedger;
+use crate::outbox::unavailable;
+use crate::records::Log;
+use crate::state::StepInput;
+
+/// How many of a source's earlier eras are searched for a receipt.
+const EARLIER_ERAS: u64 = 8;
+
+pub struct HistoryService(pub Arc<Frontend<AgentLedger>>);
+
+#[async_trait]
+impl History for HistoryService {
+    type BlocksStream = BoxStream<'static, Result<pb::BlockReply, Status>>;
+
+    async fn receipt(
+        &self,
+        request: Request<pb::ReceiptRequest>,
+    ) -> Result<Response<pb::ReceiptReply>, Status> {
+        let (connection, request) = self.0.accept(request)?;
+        let source = self.0.other_ledger(request.source)?;
+        // "Not yet" must not be said of a step whose header may already have been shown.
+        self.0.wait_until_final(self.0.ledger.signed_height()).await?;
+        let (ledger, tip) = (self.0.ledger.clone(), self.0.tip()?);
+        let read = move || receipt(&ledger, tip.header().header(), source, request);
+        connection.query(read).await?.map(Response::new).map_err(to_status)
+    }
+
+    async fn block(
+        &self,
+        request: Request<pb::BlockRequest>,
+    ) -> Result<Response<pb::BlockReply>, Status> {
+        let (connection, request) = self.0.accept(request)?;
+        Ok(Response::new(block(&self.0.ledger, &connection, request).await?.1))
+    }
+
+    async fn blocks(
+        &self,
+        request: Request<pb::BlockRequest>,
+    ) -> Result<Response<Self::BlocksStream>, Status> {
+        let (connection, request) = self.0.accept(request)?;
+        let held = (self.0.ledger.clone(), connection.stream_permit()?, connection);
+        let blocks = stream::try_unfold((held, request), async |(held, request)| {
+            let (ledger, _, connection) = &held;
+            let mut tip = ledger.tip();
+            let height = |block: &Arc<crate::ledger::Block>| block.header().header().height.0;
+            _ = tip.wait_for(|it| it.as_ref().map(height) >= Some(request.from_height)).await;
+            let (Height(height), reply) = block(ledger, connection, request).await?;
+            Ok(Some((reply, (held, pb::BlockRequest { from_height: height + 1, ..request }))))
+        });
+        Ok(Response::new(blocks.boxed()))
+    }
+}
+
+async fn block(
+    ledger: &AgentLedger,
+    connection: &Connection,
+    pb::BlockRequest { from_height, with_deliveries }: pb::BlockRequest,
+) -> Result<(Height, pb::BlockReply), Status> {
+    let ledger = ledger.clone();
+    let read = move || {
+        let (signed, events) =
+            ledger.block_from((from_height > 0).then_some(Height(from_height)))?;
+        let (height, events) =
+            (signed.header.height, events.iter().map(Encode::to_bytes).collect());
+        let deliveries = with_deliveries.then(|| deliveries(&ledger, height)).transpose()?;
+        let deliveries = deliveries.map(|it| it.to_bytes()).unwrap_or_default();
+        Ok((height, pb::BlockReply { finality: signed.to_bytes(), events, deliveries }))
+    };
+    connection.query(read).await?.map_err(to_status)
+}
+
+/// Reads a step's deliveries. There are none if they had no message, or have been pruned.
+fn deliveries(ledger: &AgentLedger, height: Height) -> Result<Vec<Delivery>, LedgerError> {
+    let stored = ledger.agent.records.load_blocking::<StepInput>(Log::Deliveries, height.0, 1);
+    let input = stored.map_err(unavailable)?.into_iter().filter(|(step, _)| *step == height.0);
+    let delivery = |it| if let Submission::Delivery(delivery) = it { Some(delivery) } else { None };
+    Ok(input.flat_map(|(_, input)| input.submissions).filter_map(delivery).collect())
+}
+
+fn receipt(
+    ledger: &AgentLedger,
+    tip: &Header,
+    source: LedgerId,
+    request: pb::ReceiptRequest,
+) -> Result<pb::ReceiptReply, LedgerError> {
+    let sequence = Sequence(request.sequence);
+    let (signed, events, index) = find_applied(ledger, tip, source, sequence)?;
+    let (tree, event) = (MemoryTree::from_iter(event_leaves(&events)), &events[index as usize]);
+    let path = RangeProof::build(&tree, index..index + 1, tree.size());
+    let (finality, path) = (signed.to_bytes(), path.expect("the event is in the tree").to_bytes());
+    let mut reply =
+        pb::ReceiptReply { finality, event: event.to_bytes(), index, path, ..Default::default() };
+    if let (Event::Applied(applied), true) = (event, request.with_message) {
+        // The server has verified every delivery, so any that carries the messages will do.
+        let deliveries = deliveries(ledger, signed.header.height)?;
+        let delivery = deliveries.iter().find(|it| applied.is_carried_by(it, ledger.id()));
+        let delivery = delivery.ok_or(LedgerError::Pruned)?;
+        let prover = InclusionProver::new(&delivery.batch, applied.head);
+        reply.batch =
+            prover.and_then(|it| it.prove(sequence)).ok_or(LedgerError::Pruned)?.to_bytes();
+        reply.certificate = delivery.certificate.to_bytes();
+    }
+    Ok(reply)
+}
+
+/// Finds the block that last applied a sequence number, and the index of the event that says so.
+/// An adoption can move the cursor back, so each of the source's eras is searched by itself.
+fn find_applied(
+    ledger: &AgentLedger,
+    tip: &Header,
+    source: LedgerId,
+    sequence: Sequence,
+) -> Result<(SignedHeader, Vec<Event<NoEvent>>, u64), LedgerError> {
+    let position = |it: &Header| (it.adopted.get(source.index()).copied(), it.cursor(source));
+    let (era, cursor) = position(tip);
+    let Era(newest) = era.filter(|_| sequence.0 < cursor).ok_or(LedgerError::NotYet)?;
+    for era in (newest.saturating_sub(EARLIER_ERAS)..=newest).rev() {
+        let signed = first_header(ledger, tip, |it| position(it) > (Some(Era(era)), sequence.0))?;
+        let events = ledger.events_at(signed.header.height)?;
+        let covers = |event: &Event<_>| matches!(event, Event::Applied(it) if it.source == source && it.sequences.contains(&sequence));
+        if let Some(index) = events.iter().rposition(covers) {
+            return Ok((signed, events, index as u64));
+        }
+    }
+    Err(LedgerError::Pruned)
+}
