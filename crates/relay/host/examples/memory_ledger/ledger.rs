@@ -89,7 +89,11 @@ impl MemoryLedger {
                 }
             }
         }
-        block.finish(Digest::of(&contents), checkpoint)
+        let output = block.finish(Digest::of(&contents), checkpoint);
+        // The block may have added assets to the register.
+        let assets = self.host.register().asset_count();
+        self.accounts.balances.iter_mut().for_each(|balances| balances.resize(assets, 0));
+        output
     }
 }
 

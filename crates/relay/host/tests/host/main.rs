@@ -2,6 +2,7 @@
 
 mod budgets;
 mod evidence;
+mod joins;
 mod lanes;
 #[path = "../../examples/memory_ledger/ledger.rs"]
 mod ledger;

@@ -40,6 +40,11 @@ pub fn reasons(executed: &Output) -> Vec<MessageError> {
     applied(executed).failures.iter().map(|failure| failure.reason).collect()
 }
 
+/// An empty outbox, with a lane to a ledger that may join.
+fn outbox(ledger: LedgerId) -> TestSource {
+    Testnet::new(4, 4).source(ledger)
+}
+
 pub struct Network {
     pub keys: Testnet,
     pub ledgers: Vec<MemoryLedger>,
@@ -70,8 +75,16 @@ impl Network {
             amend(&mut config);
             MemoryLedger::new(config, 4, OPENING)
         });
-        let outboxes = [A, B, C].map(|ledger| keys.source(ledger)).into();
+        let outboxes = [A, B, C].map(outbox).into();
         Self { keys, ledgers: ledgers.into(), time_ms: 1000, outboxes }
+    }
+
+    /// Starts the next ledger, which `admission` has admitted.
+    pub fn add_ledger(&mut self, admission: Admission) {
+        let ledger = LedgerId(self.ledgers.len() as u16);
+        let config = HostConfig { ledger, admission, ..self.of(A).config().clone() };
+        self.outboxes.push(outbox(ledger));
+        self.ledgers.push(MemoryLedger::new(config, 4, OPENING));
     }
 
     pub fn of(&self, ledger: LedgerId) -> &Host {
@@ -135,7 +148,7 @@ impl Network {
         let mut known = epoch_changes.iter().map(EpochChange::next).chain(recovered);
         let committee = known
             .find(|it| it.digest() == header.committee)
-            .unwrap_or(&self.keys.genesis.committee);
+            .unwrap_or(self.of(ledger).config().admission.start(&self.keys.genesis).1);
         testing::certify(&header.checkpoint(), committee)
     }
 
@@ -174,7 +187,7 @@ impl Network {
     }
 
     pub fn cursor(&self, source: LedgerId, destination: LedgerId) -> u64 {
-        self.of(destination).header().applied[source.index()].size
+        self.of(destination).header().cursor(source)
     }
 
     pub fn balance(&self, ledger: LedgerId, account: AccountId) -> u128 {
