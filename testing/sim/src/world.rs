@@ -13,15 +13,20 @@ use parking_lot::Mutex;
 use tidewater_ledger_node::Replica;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::Options;
-use tidewater_protocol::testing::{Testnet, committee};
-use tidewater_protocol::{Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
+use tidewater_protocol::testing::{Testnet, adding, committee, ledger_info};
+use tidewater_protocol::{Admission, AssetInfo, Epoch, Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
 
 use crate::Counters;
 use crate::invariants::Invariants;
 use crate::net::{Name, Net, Packet};
 use crate::rng::SimRng;
 
+/// The ledgers of genesis.
 pub const LEDGERS: [LedgerId; 2] = [LedgerId(0), LedgerId(1)];
+/// The ledger that joins in some scenarios.
+pub const NEWCOMER: LedgerId = LedgerId(2);
+/// The length of a list by ledger, with the newcomer.
+pub const ALL_LEDGERS: usize = 3;
 /// The validators that are in both committees. The next two ranges are those that leave and those
 /// that join.
 pub const STAYING: std::ops::Range<u16> = 0..37;
@@ -36,18 +41,31 @@ pub static NETWORK: LazyLock<Testnet> = LazyLock::new(|| {
 });
 pub static SUCCESSORS: LazyLock<Committee> = LazyLock::new(|| committee(JOINING.chain(STAYING)));
 
+/// The successors, with the newcomer and its asset in their register.
+pub static ADMITTING: LazyLock<Committee> = LazyLock::new(|| {
+    let asset = AssetInfo { name: "CHF".into(), home: NEWCOMER, decimals: 2 };
+    adding(&SUCCESSORS, &[ledger_info(NEWCOMER)], &[asset])
+});
+/// Genesis with that register, for the invariants and for connections to the newcomer.
+pub static JOINED: LazyLock<Genesis> = LazyLock::new(|| NETWORK.genesis.at(&ADMITTING));
+static ADMISSION: LazyLock<Admission> = LazyLock::new(|| {
+    Admission(vec![NETWORK.change(Epoch(0), &NETWORK.genesis.committee, &ADMITTING)])
+});
+
 /// The key of each ledger's one account.
 pub fn payer() -> SigningKey {
     SigningKey::from_seed([7; 32])
 }
 
-/// The ledger that is not this one.
+/// The first ledger of genesis that is not this one.
 pub fn other(ledger: LedgerId) -> LedgerId {
-    LedgerId(1 - ledger.0)
+    LedgerId((ledger.0 == 0).into())
 }
 
 /// What a seed decides before anything runs.
 pub struct Setup {
+    /// Whether the newcomer joins.
+    pub joins: bool,
     pub snapshot_blocks: u64,
     pub lane_limit: u64,
     pub retention_ms: u64,
@@ -59,12 +77,22 @@ pub struct Setup {
 }
 
 impl Setup {
+    /// Every ledger that runs sooner or later.
+    pub fn ledgers(&self) -> Vec<LedgerId> {
+        LEDGERS.into_iter().chain(self.joins.then_some(NEWCOMER)).collect()
+    }
+
+    /// Those ledgers, except `ledger`.
+    pub fn others(&self, ledger: LedgerId) -> Vec<LedgerId> {
+        self.ledgers().into_iter().filter(|it| *it != ledger).collect()
+    }
+
     pub fn charter(&self, ledger: LedgerId) -> LedgerConfig {
         let keys = payer().verifying_key().0.to_vec().into();
         let mut charter = LedgerConfig::new(NETWORK.genesis.clone(), ledger, keys);
         (charter.snapshots.blocks, charter.lane_limit) = (self.snapshot_blocks, self.lane_limit);
         charter.contracts.clear();
-        charter
+        if ledger == NEWCOMER { charter.admitted_by(ADMISSION.clone()) } else { charter }
     }
 
     pub fn store(&self, ledger: LedgerId) -> Options {
@@ -82,9 +110,9 @@ pub struct World {
     /// The replicas that are running.
     pub replicas: Mutex<BTreeMap<Name, Replica>>,
     /// The validators that are running, and the newest checkpoint that each signed, by ledger.
-    pub signed: Mutex<BTreeMap<Name, [Option<Checkpoint>; LEDGERS.len()]>>,
+    pub signed: Mutex<BTreeMap<Name, [Option<Checkpoint>; ALL_LEDGERS]>>,
     /// For each ledger, invalid submissions that its Byzantine replica will propose.
-    pub invalid_submissions: Mutex<[Vec<Submission>; LEDGERS.len()]>,
+    pub invalid_submissions: Mutex<[Vec<Submission>; ALL_LEDGERS]>,
     /// Each validator's record of the committee agreement. It is kept beside the key, so it
     /// survives a lost data disk.
     pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
@@ -152,7 +180,7 @@ impl World {
             let (held, unsealed) = (store.oldest().0..=store.committed().0, store.first_unsealed());
             tracing::info!(?name, ?tip, ?held, %unsealed, snapshot = ?store.snapshot_height());
         }
-        for source in LEDGERS {
+        for source in self.setup.ledgers() {
             let cast = &self.invariants.lock().votes.cast;
             for (checkpoint, votes) in
                 cast.iter().filter(|(it, _)| it.source == source).rev().take(3)
@@ -161,6 +189,12 @@ impl World {
                 tracing::info!(%source, %height, %epoch, ?applied, votes = votes.len());
             }
         }
+    }
+
+    /// Whether a ledger of genesis has ended epoch 0, which shows that the validators have decided.
+    pub fn has_handed_over(&self) -> bool {
+        let chains = &self.invariants.lock().chains;
+        LEDGERS.iter().any(|it| chains[it.index()].header().next_epoch() > Epoch(0))
     }
 
     pub fn verdict(&self) -> Result<()> {

@@ -66,6 +66,14 @@ fn a_recovery_under_random_faults_loses_no_message_and_repeats_none() {
 }
 
 #[test]
+fn a_ledger_joins_under_random_faults_and_its_lanes_lose_no_message() {
+    let counters = pass(Scenario::JOIN_SEEDS.take(6));
+    assert_eq!(counters.of("joins"), 6);
+    assert!(counters.of("ledgers that were down during a join") > 0);
+    assert!(counters.of("messages to and from a newcomer") > 0);
+}
+
+#[test]
 fn a_captured_ledger_costs_the_other_no_more_than_its_cap_and_frames_no_validator() {
     assert_eq!(pass(Scenario::CAPTURE_SEEDS.take(8)).of("captures"), 8);
 }

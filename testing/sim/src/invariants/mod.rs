@@ -24,17 +24,21 @@ use validator_votes::Votes;
 
 use crate::net::Name;
 use crate::storage::DriveId;
-use crate::world::{LEDGERS, NETWORK, SUCCESSORS, Setup, other};
+use crate::world::{ADMITTING, ALL_LEDGERS, JOINED, NETWORK, SUCCESSORS, Setup};
 
 pub const QUORUM: usize = 27;
 
 /// Returns the committee that must sign a true checkpoint.
 pub fn committee_of(checkpoint: &Checkpoint) -> &'static Committee {
-    if checkpoint.epoch == Epoch(0) { &NETWORK.genesis.committee } else { &SUCCESSORS }
+    match checkpoint.epoch {
+        Epoch(0) => &NETWORK.genesis.committee,
+        _ if checkpoint.outbound.len() == ALL_LEDGERS => &ADMITTING,
+        _ => &SUCCESSORS,
+    }
 }
 
 pub struct Invariants {
-    pub chains: [Chain; 2],
+    pub chains: Vec<Chain>,
     pub consensus_votes: ConsensusVotes,
     pub votes: Votes,
     /// What each honest validator first signed at each height, in whichever epoch.
@@ -56,7 +60,7 @@ pub struct Invariants {
 impl Invariants {
     pub fn new(setup: &Setup) -> Self {
         Self {
-            chains: LEDGERS.map(|ledger| Chain::new(setup.charter(ledger))),
+            chains: setup.ledgers().into_iter().map(|ledger| Chain::new(setup.charter(ledger))).collect(),
             consensus_votes: ConsensusVotes::default(),
             votes: Votes::default(),
             voted: BTreeMap::new(),
@@ -102,22 +106,29 @@ impl Invariants {
                 self.waiting.insert((tip.ledger, height), (block, header));
             }
         }
-        while self.audit_next(tip.ledger)? || self.audit_next(other(tip.ledger))? {}
+        while self.audit_any()? {}
         Ok(())
+    }
+
+    /// Audits the next block of some ledger, and says whether it could.
+    fn audit_any(&mut self) -> Result<bool> {
+        let mut ledgers = (0..self.chains.len() as u16).map(LedgerId);
+        ledgers.try_fold(false, |audited, ledger| Ok(self.audit_next(ledger)? || audited))
     }
 
     /// Audits a ledger's next block, and says whether it could.
     fn audit_next(&mut self, ledger: LedgerId) -> Result<bool> {
-        let [chain, source] =
-            self.chains.get_disjoint_mut([ledger, other(ledger)].map(LedgerId::index))?;
+        let (before, rest) = self.chains.split_at_mut(ledger.index());
+        let [chain, after @ ..] = rest else { return Ok(false) };
+        let sources = Vec::from_iter(before.iter().chain(&*after));
         let next = (ledger, chain.header().height.next());
         let Some((block, header)) = self.waiting.get(&next) else { return Ok(false) };
         // The source's blocks come first, unless this one relies on what never was final.
         let is_final = |it: &Checkpoint| is_final(&self.finals, it);
-        if source.is_behind(block, is_final) {
+        if sources.iter().any(|source| source.is_behind(block, is_final)) {
             return Ok(false);
         }
-        chain.extend(block, header, source, |it| self.votes.check(it, is_final))?;
+        chain.extend(block, header, &sources, |it| self.votes.check(it, is_final))?;
         Ok(self.waiting.remove(&next).is_some())
     }
 
@@ -158,7 +169,7 @@ impl Invariants {
         if !self.evidence.insert(evidence.id()) {
             return Ok(());
         }
-        let conviction = evidence.verify(&NETWORK.genesis)?;
+        let conviction = evidence.verify(&JOINED)?;
         // Only a guilty quorum can make a ledger follow a committee that was never elected.
         let has_sat = committee_of(&evidence.subject()).digest() == conviction.committee();
         ensure!(

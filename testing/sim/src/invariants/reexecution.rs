@@ -10,12 +10,14 @@ use tidewater_ledger_state::{
 };
 use tidewater_protocol::{Certificate, Checkpoint, Delivery, Header, Submission};
 
+use crate::world::ALL_LEDGERS;
+
 pub struct Chain {
     pub books: LedgerState,
-    /// The bodies of the outbound lane.
-    pub sent: Vec<Vec<u8>>,
-    /// How many messages of the inbound lane were applied, counted independently of the ledger.
-    pub applied: u64,
+    /// The bodies of each outbound lane, by destination.
+    pub sent: [Vec<Vec<u8>>; ALL_LEDGERS],
+    /// How many messages of each inbound lane were applied, counted independently of the ledger.
+    pub applied: [u64; ALL_LEDGERS],
     /// The inbound messages that were refused.
     refused: BTreeMap<u64, MessageError>,
     /// The nonces that clients have signed with, and that no block has used yet.
@@ -30,8 +32,8 @@ impl Chain {
         let (books, pending) = (LedgerState::new(charter), BTreeSet::new());
         Self {
             books,
-            sent: Vec::new(),
-            applied: 0,
+            sent: Default::default(),
+            applied: Default::default(),
             refused: BTreeMap::new(),
             pending,
             skipped: 0,
@@ -60,7 +62,7 @@ impl Chain {
         &mut self,
         block: &Block,
         header: &Header,
-        source: &Self,
+        sources: &[&Self],
         check: impl Fn(&Certificate) -> Result<()>,
     ) -> Result<()> {
         let Header { ledger, height, .. } = *header;
@@ -69,16 +71,17 @@ impl Chain {
             executed.header == *header,
             "block {ledger}/{height} gives another header when executed again"
         );
-        let bodies = |is_trail| {
-            let runs = executed.sent.iter();
-            let runs = runs.filter(move |run| (run.lane().destination == ledger) == is_trail);
+        let bodies = |destination| {
+            let runs = executed.sent.iter().filter(move |run| run.lane().destination == destination);
             runs.flat_map(|run| run.iter().map(|(_, body)| body.to_vec()))
         };
         ensure!(
-            bodies(true).eq(header.is_checkpoint.then(|| block.digest().0.to_vec())),
+            bodies(ledger).eq(header.is_checkpoint.then(|| block.digest().0.to_vec())),
             "block {ledger}/{height} leaves a false trail"
         );
-        self.sent.extend(bodies(false));
+        for destination in sources.iter().map(|it| it.header().ledger) {
+            self.sent[destination.index()].extend(bodies(destination));
+        }
         self.skipped += block.deliveries().count() as u64;
         for entry in &executed.events {
             match entry {
@@ -86,13 +89,15 @@ impl Chain {
                     ensure!(self.pending.remove(nonce), "ledger {ledger} took nonce {nonce} twice");
                 }
                 LedgerEvent::Applied(applied) => {
-                    let Applied { sequences, .. } = applied;
-                    let awaited = std::mem::replace(&mut self.applied, sequences.end.0);
+                    let Applied { source, sequences, .. } = applied;
+                    let awaited = std::mem::replace(&mut self.applied[source.index()], sequences.end.0);
                     ensure!(
                         sequences.start.0 == awaited,
                         "ledger {ledger} applied {sequences:?}, not {awaited}"
                     );
-                    let held = block.deliveries().filter(|it| holds(it, applied, source));
+                    let source = sources.iter().find(|it| it.header().ledger == *source);
+                    let sent = &source.context("an unknown source")?.sent[ledger.index()];
+                    let held = block.deliveries().filter(|it| holds(it, applied, sent));
                     let verdict = held.map(|it| check(&it.certificate)).reduce(Result::or);
                     verdict.with_context(|| {
                         format!(
@@ -129,13 +134,16 @@ impl Chain {
                 | LedgerEvent::LimitsChanged { .. } => {}
             }
         }
-        let claimed = header.applied[source.header().ledger.index()].size;
-        ensure!(claimed == self.applied, "ledger {ledger} claims {claimed} applied messages");
-        let acknowledged = executed.acknowledged[source.header().ledger.index()];
-        ensure!(
-            acknowledged <= source.applied,
-            "ledger {ledger} takes {acknowledged} messages for applied"
-        );
+        for source in sources {
+            let from = source.header().ledger;
+            let claimed = header.cursor(from);
+            ensure!(claimed == self.applied[from.index()], "ledger {ledger} claims {claimed} applied messages");
+            let acknowledged = executed.acknowledged.get(from.index()).copied().unwrap_or(0);
+            ensure!(
+                acknowledged <= source.applied[ledger.index()],
+                "ledger {ledger} takes {acknowledged} messages for applied"
+            );
+        }
         Ok(())
     }
 }
@@ -149,11 +157,11 @@ fn certificate(item: &Item) -> Option<&Certificate> {
     }
 }
 
-/// Whether `delivery` holds every message in `applied`, exactly as `source` sent it.
-fn holds(delivery: &Delivery, applied: &Applied, source: &Chain) -> bool {
+/// Whether `delivery` holds every message in `applied`, exactly as it was `sent`.
+fn holds(delivery: &Delivery, applied: &Applied, sent: &[Vec<u8>]) -> bool {
     let (checkpoint, range) = (&delivery.certificate.checkpoint, delivery.range());
     let mut bodies = delivery.batch.messages.iter();
     (checkpoint.source, checkpoint.height) == (applied.source, applied.certified)
         && (range.start <= applied.sequences.start && range.end == applied.sequences.end)
-        && bodies.all(|(at, body)| source.sent.get(at.0 as usize).is_some_and(|sent| sent == body))
+        && bodies.all(|(at, body)| sent.get(at.0 as usize).is_some_and(|sent| sent == body))
 }

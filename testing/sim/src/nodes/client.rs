@@ -8,11 +8,11 @@ use tidewater_ledger_state::{
 };
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::{approve, proposal};
-use tidewater_protocol::{Encode, Epoch, LedgerId, Submission};
+use tidewater_protocol::{Committee, Encode, Epoch, Lane, LedgerId, Submission};
 
 use super::{Caller, REPEAT};
 use crate::net::{Name, Packet};
-use crate::world::{NETWORK, SUCCESSORS, World, other, payer};
+use crate::world::{NETWORK, SUCCESSORS, World, payer};
 
 const ACCOUNT: AccountId = AccountId(0);
 
@@ -24,6 +24,15 @@ pub fn pay(
     ledger: LedgerId,
     transfers: u64,
 ) -> impl Future<Output = ()> {
+    let others = world.setup.others(ledger);
+    // A network of two draws no number here, so that its seeds keep their meaning.
+    let destination = if world.setup.joins { world.rng.one_of([others[0], others[1]]) } else { others[0] };
+    pay_on(world, me, Lane { source: ledger, destination }, transfers)
+}
+
+/// Like [`pay`], on a given lane.
+pub fn pay_on(world: Arc<World>, me: Name, lane: Lane, transfers: u64) -> impl Future<Output = ()> {
+    let Lane { source: ledger, destination } = lane;
     let nonce = world.invariants.lock().chains[ledger.index()].next_nonce();
     let nobody = world.rng.within(0..5 * transfers);
     let transfer = |number| {
@@ -32,7 +41,7 @@ pub fn pay(
             AccountId((number == nobody).into()),
             Payload::Transfer { asset: AssetId(0), amount: amount.into(), reference },
         );
-        SendRequest { destination: other(ledger), to: to.into(), expires_ms: None, payload }
+        SendRequest { destination, to: to.into(), expires_ms: None, payload }
     };
     let action = Action::Send((0..transfers).map(transfer).collect());
     let signed = Transaction::sign(world.genesis.network, ledger, ACCOUNT, nonce, action, &payer());
@@ -41,19 +50,18 @@ pub fn pay(
     retry_until(Caller { world, me }, ledger, packet, move |books| books.has_used(ACCOUNT, nonce))
 }
 
-/// Hands the validators an approved proposal, until a ledger has handed over to the successors.
-pub async fn propose(world: Arc<World>, me: Name) {
+/// Hands the validators an approved proposal, until a ledger has handed over to `next`.
+pub async fn propose(world: Arc<World>, me: Name, next: &Committee) {
     world.note("rotations", me);
     let founders = &world.genesis.committee;
     let approved =
-        approve(world.genesis.network, proposal(Epoch(0), founders, &SUCCESSORS), founders);
+        approve(world.genesis.network, proposal(Epoch(0), founders, next), founders);
     let request = Request {
         epoch: Epoch(0),
         committee: founders.digest(),
         offer: Some(Offer::Proposal(approved)),
     };
-    while world.invariants.lock().chains.iter().all(|chain| chain.header().next_epoch() == Epoch(0))
-    {
+    while !world.has_handed_over() {
         let chosen = Name::Validator {
             number: world.rng.within(0..founders.len() as u64) as u16,
             twin: false,

@@ -1,12 +1,12 @@
-//! The governors of both ledgers: the source's order a recovery, and the destination's adopt it.
+//! The ledgers' governors. A source's order a recovery, and a destination's adopt it or open a lane.
 
 use std::sync::Arc;
 
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_ledger_state::LedgerState;
-use tidewater_protocol::testing::adoption;
+use tidewater_protocol::testing::{adoption, governor_key};
 use tidewater_protocol::{
-    ConsistencyProof, Epoch, Era, Lane, LedgerId, MemoryTree, MessageId, RecoveryProof, Resumption,
+    AssetId, LimitChange, LimitOrder, ConsistencyProof, Epoch, Era, Lane, LedgerId, MemoryTree, MessageId, RecoveryProof, Resumption,
     Sequence, Submission,
 };
 
@@ -39,6 +39,22 @@ pub async fn recover(world: Arc<World>, me: Name, source: LedgerId) {
     retry_until(caller, other(source), adopt, has_adopted).await;
 }
 
+/// Gives a lane that began with a join a cap on asset 0, and then ends its pause.
+pub async fn open(world: Arc<World>, me: Name, lane: Lane) {
+    let cap = LimitChange::SetCap { asset: AssetId(0), cap: 1_000_000_000_000 };
+    for (number, change) in (0..).zip([cap, LimitChange::Resume]) {
+        let mut order = LimitOrder::new(lane, number, change);
+        for index in 0..2 {
+            order.approve(world.genesis.network, index, &governor_key(lane.destination, index));
+        }
+        let packet = || Packet::Submission(Submission::LimitOrder(order.clone()));
+        let is_executed = |books: &LedgerState| {
+            books.host().limits().inbound(lane.source).is_some_and(|it| it.next_order() > number)
+        };
+        retry_until(Caller { world: world.clone(), me }, lane.destination, packet, is_executed).await;
+    }
+}
+
 /// Resumes at the cursor as the referee has it. The destination refuses that if it has moved on.
 fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
     let (source, invariants) = (proof.recovery.source, world.invariants.lock());
@@ -46,8 +62,8 @@ fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
     let leaf = |(number, body): (u64, &Vec<u8>)| {
         MessageId { lane, sequence: Sequence(number) }.leaf_hash(body)
     };
-    let tree = MemoryTree::from_iter((0..).zip(&invariants.chains[source.index()].sent).map(leaf));
-    let cursor = invariants.chains[lane.destination.index()].applied;
+    let tree = MemoryTree::from_iter((0..).zip(&invariants.chains[source.index()].sent[lane.destination.index()]).map(leaf));
+    let cursor = invariants.chains[lane.destination.index()].applied[source.index()];
     let sent = proof.signed_header.header.outbound[lane.destination.index()].size;
     let prefix = tree.head_at(cursor).zip(ConsistencyProof::build(&tree, cursor, sent));
     prefix.map(|(from, proof)| Resumption::at(from, proof, Sequence(cursor))).unwrap_or_default()

@@ -16,7 +16,7 @@ use tidewater_protocol::{
 
 use crate::attack::private_handover;
 use crate::net::Name;
-use crate::world::World;
+use crate::world::{JOINED, World};
 
 /// How long a request waits for one replica before it tries the next.
 const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
@@ -87,7 +87,7 @@ impl Caller {
         };
         let finality = self.ask(ledger, read).await?;
         self.world.check_invariants(|invariants| invariants.on_final(&finality.header));
-        finality.verify(&self.world.genesis).map_err(|it| LedgerError::Unavailable(it.to_string()))
+        finality.verify(&JOINED).map_err(|it| LedgerError::Unavailable(it.to_string()))
     }
 
     pub async fn consistency(&self, lane: Lane, old: u64, new: u64) -> Answer<ConsistencyProof> {
@@ -137,7 +137,7 @@ impl Caller {
                 let stored = replica.store().finality(ending.header.height)?.found();
                 let finality = ending.signed_header.clone().or(stored);
                 handovers.changes.push(ending.change.clone());
-                match (ending.handover(), finality.map(|it| it.verify(&self.world.genesis))) {
+                match (ending.handover(), finality.map(|it| it.verify(&JOINED))) {
                     (Some(handover), _) => handovers.certified.push(handover),
                     (None, Some(Ok(finality))) => {
                         let next = ending.next().clone();
@@ -156,5 +156,5 @@ impl Caller {
 }
 
 fn is_sealed(tip: &Header, lane: Lane, size: u64) -> bool {
-    size <= tip.outbound[lane.destination.index()].size
+    tip.outbound.get(lane.destination.index()).is_some_and(|head| size <= head.size)
 }

@@ -26,13 +26,17 @@ pub use ledger_requests::Caller;
 use crate::attack::ByzantineRelayer;
 use crate::net::Name;
 use crate::storage::Drive;
-use crate::world::World;
+use crate::world::{NEWCOMER, World};
 
 /// The interval at which nodes resend, which stands for the time to reconnect a stream.
 const REPEAT: Duration = Duration::from_millis(400);
 
 /// Runs a node from its start until it fails or is stopped.
 pub async fn live(context: Context, world: Arc<World>, me: Name, drive: Drive) -> Result<()> {
+    // A newcomer's replicas wait for their admission.
+    while me.is_replica_of(NEWCOMER) && !world.has_handed_over() {
+        world.sleep(REPEAT).await;
+    }
     let mailbox = world.net.lock().connect(me);
     let caller = Caller { world, me };
     match me {

@@ -14,7 +14,7 @@ use tidewater_connector::{CheckpointUpdate, LedgerError};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::identity_key;
 use tidewater_protocol::{
-    Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Handover, Height,
+    Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Genesis, Handover, Height,
     Lane, LedgerId, Offence, Submission, VerifiedEvidence, VerifiedHeader,
 };
 use tidewater_relayer::{
@@ -25,7 +25,7 @@ use tidewater_server::{LiveState, Runtime as _};
 
 use super::{Caller, REPEAT};
 use crate::net::{Mailbox, Name, Packet};
-use crate::world::{LEDGERS, other};
+use crate::world::other;
 
 enum Answer {
     Read(ReadRequest, Option<BatchWithProof>),
@@ -52,14 +52,25 @@ struct Relayer {
     caller: Caller,
     chain: CommitteeChain,
     scheduler: DeliveryScheduler,
-    ledgers: [Followed; 2],
+    /// Genesis, with the register that the relayer knew when it last started.
+    genesis: Arc<Genesis>,
+    ledgers: Vec<Followed>,
     evidence_pool: EvidencePool,
     calls: FuturesUnordered<BoxFuture<'static, Option<Answer>>>,
 }
 
 pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
-    let (world, genesis) = (caller.world.clone(), caller.world.genesis.clone());
-    let ledgers = LEDGERS.map(|ledger| Followed {
+    let mut chain = CommitteeChain::from_genesis(&caller.world.genesis);
+    loop {
+        chain = relay(caller.clone(), chain, &mut mailbox).await;
+    }
+}
+
+/// Relays among the ledgers that `chain` has admitted. Returns the chain once it has admitted
+/// another, since the product's relayer then starts its tasks again.
+async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> CommitteeChain {
+    let (world, genesis) = (caller.world.clone(), Arc::new(chain.current_genesis()));
+    let ledgers = genesis.ledger_ids().map(|ledger| Followed {
         aggregator: SourceAggregator::new(&genesis, ledger),
         monitor: Monitor::new(genesis.clone(), ledger),
         checkpoint: Height(0),
@@ -69,10 +80,10 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
     });
     let (scheduler, evidence_pool, calls) =
         (DeliveryScheduler::new(&genesis), EvidencePool::default(), Default::default());
-    let chain = CommitteeChain::from_genesis(&genesis);
-    let mut relayer = Relayer { caller, chain, scheduler, ledgers, evidence_pool, calls };
+    let ledgers = ledgers.collect();
+    let mut relayer = Relayer { caller, chain, genesis: genesis.clone(), scheduler, ledgers, evidence_pool, calls };
     let (mut packets, mut repeat_at) = (Vec::new(), world.now());
-    loop {
+    while genesis.lane_count(relayer.chain.current()) == genesis.ledger_count() {
         tokio::select! {
             biased;
             Some(answer) = relayer.calls.next() => answer.into_iter().for_each(|it| relayer.on_answer(it)),
@@ -83,23 +94,27 @@ pub async fn live(caller: Caller, mut mailbox: Mailbox) -> Result<()> {
         if repeat_at <= world.now() {
             repeat_at = world.now() + REPEAT;
             relayer.ask_for_change();
-            LEDGERS.into_iter().for_each(|source| relayer.repeat(source));
+            genesis.ledger_ids().for_each(|source| relayer.repeat(source));
         }
-        LEDGERS.into_iter().for_each(|source| relayer.collect_and_monitor(source));
+        genesis.ledger_ids().for_each(|source| relayer.collect_and_monitor(source));
         relayer.scheduler.poll(world.now()).into_iter().for_each(|action| relayer.run(action));
     }
+    relayer.chain
 }
 
 impl Relayer {
     fn on_packet(&mut self, from: Name, packet: Arc<Packet>) {
-        let (now, genesis) = (self.caller.world.now(), &self.caller.world.genesis);
+        let (now, genesis) = (self.caller.world.now(), &self.genesis);
+        if matches!(from, Name::Replica { ledger, .. } if ledger.index() >= self.ledgers.len()) {
+            return;
+        }
         match (&*packet, from) {
             (Packet::Votes(votes), Name::Validator { number, .. }) => {
                 let from = identity_key(number).verifying_key();
                 for vote in votes {
-                    self.ledgers[vote.checkpoint.source.index()]
-                        .aggregator
-                        .on_vote(from, vote.clone());
+                    if let Some(source) = self.ledgers.get_mut(vote.checkpoint.source.index()) {
+                        source.aggregator.on_vote(from, vote.clone());
+                    }
                 }
             }
             (Packet::RotationReply(Reply::Decided(change)), _) => _ = self.chain.extend(change),
@@ -123,11 +138,12 @@ impl Relayer {
                 if *height > destination.inbound {
                     let lane = lanes[other(ledger).index()];
                     (destination.inbound, destination.has_frozen) = (*height, lane.frozen);
-                    self.scheduler.on_inbound(ledger, lane);
+                    lanes.iter().for_each(|lane| self.scheduler.on_inbound(ledger, *lane));
                 }
                 for (_, certificate) in certificates {
-                    let monitor = &mut self.ledgers[certificate.checkpoint.source.index()].monitor;
-                    monitor.on_accepted(now, certificate.clone());
+                    if let Some(it) = self.ledgers.get_mut(certificate.checkpoint.source.index()) {
+                        it.monitor.on_accepted(now, certificate.clone());
+                    }
                 }
             }
             _ => {}
@@ -197,7 +213,8 @@ impl Relayer {
         if let Some(change) = roster.change_due() {
             world.submit(me, source, Submission::CommitteeChange(change.clone()));
         }
-        if (roster.era(), roster.oldest_active_epoch()) < followed.term {
+        let aggregated = followed.aggregator.committees();
+        if (aggregated.era(), aggregated.oldest_active_epoch()) < followed.term {
             self.call(async |caller| {
                 caller.read_roster(roster).await.ok().map(Box::new).map(Answer::Roster)
             });
@@ -212,7 +229,7 @@ impl Relayer {
         self.call(async move |caller| {
             let trusted = caller.ask(other(source), |replica, _| {
                 let books = replica.state();
-                let client = &books.light_clients()[source.index()];
+                let Some(client) = books.light_clients().get(source.index()) else { return Ok(Lookup::NotYet) };
                 let with_committee = |certificate: &Certificate| {
                     let claimed = &certificate.checkpoint;
                     let link =
@@ -307,7 +324,7 @@ impl Relayer {
         let claimed = one.checkpoint();
         let committee =
             self.ledgers[claimed.source.index()].aggregator.committees().committee(claimed.epoch);
-        if let Some(found) = Evidence::find(&self.caller.world.genesis, one, other, committee, &[])
+        if let Some(found) = Evidence::find(&self.genesis, one, other, committee, &[])
         {
             self.file(found);
         }

@@ -19,7 +19,7 @@ use super::{Caller, REPEAT};
 use crate::attack::private_handover::public_votes;
 use crate::net::{Mailbox, Name, Packet};
 use crate::storage::Drive;
-use crate::world::LEDGERS;
+use crate::world::{ALL_LEDGERS, LEDGERS};
 
 const FILE: &str = "journal";
 
@@ -28,7 +28,7 @@ struct Validator {
     signer: Signer,
     rotation: RotationNode,
     /// For each source, the height of the newest checkpoint that has been handled.
-    dealt_with: [Height; 2],
+    dealt_with: [Height; ALL_LEDGERS],
     /// The votes sent since this validator started.
     posted: BTreeMap<(LedgerId, Height), Vote>,
 }
@@ -57,7 +57,7 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
     };
     let (mut packets, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
     loop {
-        world.signed.lock().insert(me, LEDGERS.map(|it| validator.signer.newest(it).cloned()));
+        world.signed.lock().insert(me, std::array::from_fn(|it| validator.signer.newest(LedgerId(it as u16)).cloned()));
         tokio::select! {
             biased;
             () = world.sleep(repeat_at.saturating_sub(world.now())) => {
@@ -87,7 +87,7 @@ impl Validator {
     /// Handles a batch of packets. A source that does not answer is asked only once in a batch,
     /// since it resends its headers anyway.
     async fn on_packets(&mut self, packets: Vec<(Name, Arc<Packet>)>) {
-        let (world, mut is_silent) = (self.caller.world.clone(), [false; 2]);
+        let mut is_silent = [false; ALL_LEDGERS];
         for (from, packet) in packets {
             match &*packet {
                 Packet::Checkpoint(finality, _) => {
@@ -95,7 +95,7 @@ impl Validator {
                     if is_silent[source] || height <= self.dealt_with[source] {
                         continue;
                     }
-                    let Ok(block) = finality.verify(&world.genesis) else { continue };
+                    let Ok(block) = finality.verify(&self.signer.chain().current_genesis()) else { continue };
                     let ledger = block.header().ledger;
                     match self.vote(ledger, Voting::streamed(block, Vec::new())).await {
                         true => self.dealt_with[source] = height,
@@ -104,6 +104,7 @@ impl Validator {
                 }
                 &Packet::Sign(source, height) => match self.posted.get(&(source, height)) {
                     Some(vote) => self.post(vec![vote.clone()]),
+                    None if self.signer.committees(source).is_none() => {}
                     None if std::mem::replace(&mut is_silent[source.index()], true) => {}
                     None => {
                         if let Ok(block) = self.caller.header_at(source, height).await {
@@ -120,7 +121,7 @@ impl Validator {
     /// Posts the newest vote on each source and all on handovers, and looks for handovers to sign.
     async fn repeat(&mut self) {
         self.rotation.repeat(&mut self.signer);
-        for source in LEDGERS {
+        for source in self.signer.chain().current_genesis().ledger_ids() {
             let signed = self.posted.values().filter(|vote| vote.checkpoint.source == source);
             let repeated = signed.rev().enumerate();
             let repeated =

@@ -34,6 +34,7 @@ const FALSE_HEADERS: usize = 40;
 pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     let (byzantine_validators, byzantine_replicas) = Default::default();
     let setup = Setup {
+joins: false,
         snapshot_blocks: 20,
         lane_limit: 1 << 20,
         retention_ms: 60_000,
@@ -67,7 +68,7 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     };
     cluster.reach(LIMIT, has_met_the_cap).await?;
 
-    cluster.spawn(|world| client::propose(world, Name::Client(1)));
+    cluster.spawn(|world| client::propose(world, Name::Client(1), &SUCCESSORS));
     let forged_committee = committee(100..140).digest();
     for _ in 0..FALSE_HEADERS {
         show(

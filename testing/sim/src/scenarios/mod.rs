@@ -3,6 +3,7 @@
 mod captured_ledger;
 mod far_handover;
 mod fork;
+mod join;
 mod random_faults;
 
 use anyhow::Result;
@@ -12,7 +13,8 @@ use crate::Counters;
 use crate::cluster::Cluster;
 use crate::net::Name;
 use crate::rng::SimRng;
-use crate::world::{JOINING, LEDGERS};
+use crate::world::JOINING;
+use random_faults::Governance;
 
 /// A kind of run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +23,8 @@ pub enum Scenario {
     RandomFaults,
     /// Random faults during a governance recovery of one ledger.
     Recovery,
+    /// Random faults while a third ledger joins.
+    Join,
     /// A source forks, and some validators sign both branches.
     Fork {
         /// How many validators sign both branches: 13 or 14.
@@ -44,6 +48,9 @@ impl Scenario {
     /// The seeds of [`Scenario::Capture`].
     pub const CAPTURE_SEEDS: std::ops::Range<u64> = 2_000_000_000..2_000_100_000;
 
+    /// The seeds of [`Scenario::Join`].
+    pub const JOIN_SEEDS: std::ops::Range<u64> = 3_000_000..4_000_000;
+
     /// Other seeds that end in 8 or 9 fork a source.
     /// Those of [`Self::RECOVERY_SEEDS`] recover one.
     pub fn of(seed: u64) -> Self {
@@ -51,6 +58,7 @@ impl Scenario {
             _ if Self::RECOVERY_SEEDS.contains(&seed) => Self::Recovery,
             _ if Self::FAR_HANDOVER_SEEDS.contains(&seed) => Self::FarHandover,
             _ if Self::CAPTURE_SEEDS.contains(&seed) => Self::Capture,
+            _ if Self::JOIN_SEEDS.contains(&seed) => Self::Join,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
             _ => Self::RandomFaults,
@@ -60,8 +68,9 @@ impl Scenario {
     pub(crate) async fn play(self, context: Context, seed: u64) -> Result<Counters> {
         let rng = SimRng::new(seed);
         let cluster = match self {
-            Self::RandomFaults => random_faults::play(context, rng, false).await?,
-            Self::Recovery => random_faults::play(context, rng, true).await?,
+            Self::RandomFaults => random_faults::play(context, rng, None).await?,
+            Self::Recovery => random_faults::play(context, rng, Some(Governance::Recovery)).await?,
+            Self::Join => random_faults::play(context, rng, Some(Governance::Join)).await?,
             Self::Fork { twins } => fork::play(context, rng, twins).await?,
             Self::Capture => captured_ledger::play(context, rng).await?,
             Self::FarHandover => far_handover::play(context, rng).await?,
@@ -70,7 +79,7 @@ impl Scenario {
             (cluster.world.counters.lock().clone(), cluster.world.invariants.lock());
         for chain in &invariants.chains {
             counters.add("blocks audited", chain.header().height.0);
-            counters.add("messages applied", chain.applied);
+            counters.add("messages applied", chain.applied.iter().sum());
             counters.add("deliveries that a block held in vain", chain.skipped);
         }
         counters.add("votes in doubt after a lost disk", invariants.consensus_votes.excused);
@@ -81,7 +90,7 @@ impl Scenario {
 
 /// Adds four replicas of each ledger, the founders, two relayers, and the newcomers if they are wanted.
 fn assemble(cluster: &mut Cluster, with_newcomers: bool) {
-    for ledger in LEDGERS {
+    for ledger in cluster.world.setup.ledgers() {
         (0..4).for_each(|index| cluster.add(Name::Replica { ledger, index, twin: false }));
     }
     let validators = 0..if with_newcomers { JOINING.end } else { JOINING.start };

@@ -14,27 +14,38 @@ use commonware_runtime::deterministic::Context;
 use tidewater_ledger_store::Fault;
 use tidewater_protocol::{Epoch, Era, Height, LedgerId};
 
-use super::assemble;
+use super::{assemble, join};
 use crate::cluster::{Cluster, FOR_GOOD};
 use crate::invariants::QUORUM;
 use crate::net::{LinkConditions, Name, Side};
 use crate::nodes::{client, governors};
 use crate::rng::SimRng;
-use crate::world::{LEDGERS, STAYING, Setup, other};
+use crate::world::{LEDGERS, NEWCOMER, STAYING, SUCCESSORS, Setup, World, other};
 
 const PROMISED: Duration = Duration::from_secs(10);
 const RECOVERED: LedgerId = LedgerId(0);
 const CLIENT: Name = Name::Client(0);
 
-/// Runs the scenario. If `recovers` is set, the governors take ledger 0 into a new era meanwhile,
-/// and the committee does not change.
-pub async fn play(context: Context, rng: SimRng, recovers: bool) -> Result<Cluster> {
+/// A change that takes place during the faults.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Governance {
+    /// The governors take ledger 0 into a new era, and the committee does not change.
+    Recovery,
+    /// A third ledger joins, and the committee changes with it.
+    Join,
+}
+
+/// Runs the scenario.
+pub async fn play(context: Context, rng: SimRng, change: Option<Governance>) -> Result<Cluster> {
+    let (recovers, joins) = (change == Some(Governance::Recovery), change == Some(Governance::Join));
+    let ledgers = LEDGERS.into_iter().chain(joins.then_some(NEWCOMER));
     let validators = rng.shuffled(STAYING);
     let (survivors, others) = validators.split_at(QUORUM);
     let others = rng.shuffled(others.iter().copied().chain(crate::world::LEAVING));
     let byzantine_replicas =
-        LEDGERS.map(|ledger| rng.percent(50).then(|| (ledger, rng.within(0..4) as u16)));
+        Vec::from_iter(ledgers.map(|ledger| rng.percent(50).then(|| (ledger, rng.within(0..4) as u16))));
     let setup = Setup {
+joins,
         snapshot_blocks: rng.one_of([3, 8, 20]),
         lane_limit: rng.one_of([20, 1 << 20, 1 << 20]),
         retention_ms: rng.one_of([0, 1000, 60_000]),
@@ -42,7 +53,7 @@ pub async fn play(context: Context, rng: SimRng, recovers: bool) -> Result<Clust
         byzantine_validators: others[..rng.one_of([0, 4, 13, 13])].iter().copied().collect(),
         byzantine_replicas: byzantine_replicas.into_iter().flatten().collect(),
     };
-    let rotates = rng.percent(25) && !recovers;
+    let rotates = rng.percent(25) && !recovers || joins;
     let mut cluster = Cluster::new(context, rng, setup);
     let world = cluster.world.clone();
     world.withholds_handovers.store(rotates, Relaxed);
@@ -64,11 +75,13 @@ pub async fn play(context: Context, rng: SimRng, recovers: bool) -> Result<Clust
         if recovery == Some(step) {
             cluster.spawn(|world| governors::recover(world, CLIENT, RECOVERED));
         }
-        if rotation == Some(step) {
-            cluster.spawn(|world| client::propose(world, CLIENT));
+        if rotation == Some(step) && joins {
+            join::begin(&mut cluster, CLIENT);
+        } else if rotation == Some(step) {
+            cluster.spawn(|world| client::propose(world, CLIENT, &SUCCESSORS));
         }
         if world.rng.within(0..steps) < 10 {
-            send(&cluster, world.rng.one_of(LEDGERS));
+            send(&cluster, any_ledger(&world));
         }
         inject_fault(&mut cluster);
         if world.rng.within(0..steps) < 2 {
@@ -81,15 +94,29 @@ pub async fn play(context: Context, rng: SimRng, recovers: bool) -> Result<Clust
     if recovers {
         cluster.reach(PROMISED, is_adopted).await?;
     }
+    if joins {
+        cluster.reach(PROMISED, join::is_open).await?;
+        join::send(&cluster, CLIENT);
+    }
     let (healed, epoch) = (world.now(), Epoch(rotates.into()));
-    let heights = world.invariants.lock().chains.each_ref().map(|chain| chain.header().height);
+    let heights = Vec::from_iter(world.invariants.lock().chains.iter().map(|chain| chain.header().height));
     cluster.reach(PROMISED, |cluster| is_delivered(cluster, epoch)).await?;
     world
         .counters
         .lock()
         .add("milliseconds from healing to delivery", (world.now() - healed).as_millis() as u64);
-    cluster.reach(PROMISED, |cluster| is_at_rest(cluster, heights)).await?;
+    cluster.reach(PROMISED, |cluster| is_at_rest(cluster, &heights)).await?;
+    if joins {
+        join::check(&cluster)?;
+    }
     Ok(cluster)
+}
+
+fn any_ledger(world: &World) -> LedgerId {
+    match world.setup.joins {
+        true => world.rng.one_of([LEDGERS[0], LEDGERS[1], NEWCOMER]),
+        false => world.rng.one_of(LEDGERS),
+    }
 }
 
 /// Sends a few transfers, or sometimes enough for a backlog.
@@ -103,7 +130,7 @@ fn send(cluster: &Cluster, ledger: LedgerId) {
 
 fn inject_fault(cluster: &mut Cluster) {
     let world = cluster.world.clone();
-    let (rng, ledger) = (&world.rng, world.rng.one_of(LEDGERS));
+    let (rng, ledger) = (&world.rng, any_ledger(&world));
     let role = rng.within(0..10);
     let names = rng.shuffled(cluster.names().into_iter().filter(|name| match role {
         0..6 => name.is_replica_of(ledger),
@@ -157,7 +184,7 @@ fn inject_fault(cluster: &mut Cluster) {
 /// Stops some of a ledger's replicas as they end a view, with their votes for its block unrecorded.
 fn fail_consensus_logs(cluster: &mut Cluster) {
     let world = cluster.world.clone();
-    let (rng, ledger) = (&world.rng, world.rng.one_of(LEDGERS));
+    let (rng, ledger) = (&world.rng, any_ledger(&world));
     let mut victims =
         rng.shuffled(cluster.names().into_iter().filter(|it| it.is_replica_of(ledger)));
     victims.truncate(rng.one_of([1, 2, 3, 5]));
@@ -211,41 +238,43 @@ fn is_adopted(cluster: &Cluster) -> Result<()> {
 
 fn is_delivered(cluster: &Cluster, epoch: Epoch) -> Result<()> {
     let chains = &cluster.world.invariants.lock().chains;
-    for ledger in LEDGERS {
-        let (source, destination) = (&chains[ledger.index()], &chains[other(ledger).index()]);
-        let (sent, applied) = (source.sent.len() as u64, destination.applied);
+    for (ledger, source) in (0..).map(LedgerId).zip(chains) {
         ensure!(
             source.pending.is_empty(),
             "ledger {ledger} has not taken nonces {:?}",
             source.pending
         );
-        ensure!(sent == applied, "ledger {ledger} sent {sent} messages, and {applied} are applied");
-        let followed = destination.books.light_clients()[ledger.index()].epoch();
-        ensure!(followed == epoch, "the handover of ledger {ledger} has not been followed");
+        for to in cluster.world.setup.others(ledger) {
+            let destination = &chains[to.index()];
+            let sent = source.sent[to.index()].len() as u64;
+            let applied = destination.applied[ledger.index()];
+            ensure!(sent == applied, "lane {ledger}/{to} has {sent} messages, and {applied} are applied");
+            let followed = destination.books.light_clients().get(ledger.index()).map(|it| it.epoch());
+            ensure!(followed == Some(epoch), "ledger {to} has not followed the handover of ledger {ledger}");
+        }
     }
     Ok(())
 }
 
 /// Checks that every replica has caught up, every message is acknowledged, and no value was created
 /// or lost.
-fn is_at_rest(cluster: &Cluster, heights: [Height; 2]) -> Result<()> {
+fn is_at_rest(cluster: &Cluster, heights: &[Height]) -> Result<()> {
     let (replicas, chains) =
         (cluster.world.replicas.lock(), &cluster.world.invariants.lock().chains);
     for name in cluster.names().into_iter().filter(|name| cluster.is_up(*name)) {
         let Name::Replica { ledger, .. } = name else { continue };
         let tip = replicas.get(&name).and_then(|replica| replica.tip().borrow().clone());
         let tip = tip.filter(|tip| tip.block.height > heights[ledger.index()]);
-        let lane = tip.with_context(|| format!("{name:?} has not caught up"))?.inbound
-            [other(ledger).index()];
-        let sent = chains[ledger.index()].sent.len() as u64;
-        ensure!(
-            lane.acknowledged == sent,
-            "{name:?} has {} of {sent} acknowledged",
-            lane.acknowledged
-        );
+        let tip = tip.with_context(|| format!("{name:?} has not caught up"))?;
+        for to in cluster.world.setup.others(ledger) {
+            let acknowledged = tip.inbound.get(to.index()).map(|lane| lane.acknowledged);
+            let sent = chains[ledger.index()].sent[to.index()].len() as u64;
+            ensure!(acknowledged == Some(sent), "{name:?} has {acknowledged:?} of {sent} acknowledged by {to}");
+        }
     }
-    let totals = chains.each_ref().map(|chain| chain.books.totals().remove(0));
-    let [opening, held] = [totals[0].opening + totals[1].opening, totals[0].held + totals[1].held];
+    let totals = Vec::from_iter(chains.iter().map(|chain| chain.books.totals().remove(0)));
+    let opening: u128 = totals.iter().map(|it| it.opening).sum();
+    let held: u128 = totals.iter().map(|it| it.held).sum();
     ensure!(opening == held, "the ledgers began with {opening}, and hold {held}");
     Ok(())
 }
