@@ -144,7 +144,7 @@ fn every_role_refuses_a_file_of_an_unknown_version_and_leaves_it_as_it_is() {
     drop(workspace.up(SMALL));
     let (host, newer) = (workspace.host(), checksummed_file::encode(99, &0u8));
     let network = fs::read_to_string(host.folder().join("network.toml")).unwrap();
-    let network = network.replacen("version = 2", "version = 99", 1);
+    let network = network.replacen("version = 3", "version = 99", 1);
     let config = fs::read_to_string(host.folder().join("validator-1.toml")).unwrap();
     let config = config.replacen("version = 1", "version = 99", 1);
     let cases = [

@@ -17,7 +17,7 @@ use tidewater_net::durable_file;
 
 use crate::TrustAnchor;
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 impl TrustAnchor {
     /// Where the validator with this vote key looks for its operator's trust anchor.

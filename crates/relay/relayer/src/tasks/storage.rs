@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 
 use crate::config::Error;
 
-const VERSION: u16 = 2;
+const VERSION: u16 = 3;
 const EXTENSION: &str = "evidence";
 
 /// The directory, and a lock that lets one clone write at a time.

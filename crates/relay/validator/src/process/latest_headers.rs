@@ -17,7 +17,7 @@ use tidewater_protocol::{Genesis, LedgerId, SignedHeader, VerifiedHeader};
 use crate::timing::TIMERS;
 use tidewater_net::durable_file;
 
-const VERSION: u16 = 1;
+const VERSION: u16 = 2;
 
 pub(super) struct LatestHeaders {
     path: PathBuf,
