@@ -8,6 +8,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use tidewater_net::keyfile;
+use tidewater_protocol::SigningKey;
+
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-2-network");
 
 /// Every path under `folder`, with the contents if it is a file.
@@ -28,6 +31,11 @@ fn every_command_refuses_a_network_of_an_older_format_and_changes_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let folder = directory.path().join("network");
     assert!(Command::new("cp").arg("-R").arg(FIXTURE).arg(&folder).status().unwrap().success());
+    fs::create_dir(folder.join("hosts/local/keys")).unwrap();
+    for node in ["ledger-0-0", "validator-0", "relayer-0"] {
+        let file = folder.join(format!("hosts/local/keys/{node}.identity.key"));
+        keyfile::write_signing_key(&file, &SigningKey::from_seed([7; 32])).unwrap();
+    }
     let before = contents(&folder);
     for line in [
         "up",
