@@ -14,7 +14,9 @@ use tidewater_ledger_node::Replica;
 use tidewater_ledger_state::LedgerConfig;
 use tidewater_ledger_store::Options;
 use tidewater_protocol::testing::{Testnet, adding, committee, ledger_info};
-use tidewater_protocol::{Admission, AssetInfo, Epoch, Checkpoint, Committee, Genesis, LedgerId, SigningKey, Submission};
+use tidewater_protocol::{
+    Admission, AssetInfo, Checkpoint, Committee, Epoch, Genesis, LedgerId, SigningKey, Submission,
+};
 
 use crate::Counters;
 use crate::invariants::Invariants;

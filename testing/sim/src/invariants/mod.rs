@@ -60,7 +60,11 @@ pub struct Invariants {
 impl Invariants {
     pub fn new(setup: &Setup) -> Self {
         Self {
-            chains: setup.ledgers().into_iter().map(|ledger| Chain::new(setup.charter(ledger))).collect(),
+            chains: setup
+                .ledgers()
+                .into_iter()
+                .map(|ledger| Chain::new(setup.charter(ledger)))
+                .collect(),
             consensus_votes: ConsensusVotes::default(),
             votes: Votes::default(),
             voted: BTreeMap::new(),

@@ -18,8 +18,8 @@ pub struct Chain {
     pub sent: [Vec<Vec<u8>>; ALL_LEDGERS],
     /// How many messages of each inbound lane were applied, counted independently of the ledger.
     pub applied: [u64; ALL_LEDGERS],
-    /// The inbound messages that were refused.
-    refused: BTreeMap<u64, MessageError>,
+    /// The inbound messages that were refused, by source.
+    refused: [BTreeMap<u64, MessageError>; ALL_LEDGERS],
     /// The nonces that clients have signed with, and that no block has used yet.
     pub pending: BTreeSet<u64>,
     /// Deliveries that were in a block and had no effect.
@@ -34,7 +34,7 @@ impl Chain {
             books,
             sent: Default::default(),
             applied: Default::default(),
-            refused: BTreeMap::new(),
+            refused: Default::default(),
             pending,
             skipped: 0,
             nonces: 0,
@@ -72,7 +72,8 @@ impl Chain {
             "block {ledger}/{height} gives another header when executed again"
         );
         let bodies = |destination| {
-            let runs = executed.sent.iter().filter(move |run| run.lane().destination == destination);
+            let runs =
+                executed.sent.iter().filter(move |run| run.lane().destination == destination);
             runs.flat_map(|run| run.iter().map(|(_, body)| body.to_vec()))
         };
         ensure!(
@@ -90,7 +91,8 @@ impl Chain {
                 }
                 LedgerEvent::Applied(applied) => {
                     let Applied { source, sequences, .. } = applied;
-                    let awaited = std::mem::replace(&mut self.applied[source.index()], sequences.end.0);
+                    let awaited =
+                        std::mem::replace(&mut self.applied[source.index()], sequences.end.0);
                     ensure!(
                         sequences.start.0 == awaited,
                         "ledger {ledger} applied {sequences:?}, not {awaited}"
@@ -105,19 +107,26 @@ impl Chain {
                         )
                     })??;
                     self.skipped -= 1;
-                    self.refused
+                    self.refused[applied.source.index()]
                         .extend(applied.failures.iter().map(|it| (it.sequence.0, it.reason)));
                 }
                 LedgerEvent::Settled(settled) => {
                     let (start, end) = (settled.sequences.start.0, settled.sequences.end.0);
                     // An answer that fails is not answered, so no event gives its outcome.
                     let is_answered = |(sequence, _): &(u64, _)| {
-                        let body = Body::parse(&self.sent[*sequence as usize]);
+                        let body = Body::parse(
+                            &self.sent[settled.destination.index()][*sequence as usize],
+                        );
                         !body.is_some_and(|body| body.content.is_answer())
                     };
-                    let refused = source.refused.range(start..end).map(|(at, why)| (*at, *why));
+                    let source =
+                        sources.iter().find(|it| it.header().ledger == settled.destination);
+                    let source = source.context("an unknown destination")?;
+                    let refused = source.refused[ledger.index()]
+                        .range(start..end)
+                        .map(|(at, why)| (*at, *why));
                     ensure!(
-                        end <= source.applied
+                        end <= source.applied[ledger.index()]
                             && refused
                                 .filter(is_answered)
                                 .eq(settled.refusal.map(|why| (end - 1, why))),
@@ -137,7 +146,10 @@ impl Chain {
         for source in sources {
             let from = source.header().ledger;
             let claimed = header.cursor(from);
-            ensure!(claimed == self.applied[from.index()], "ledger {ledger} claims {claimed} applied messages");
+            ensure!(
+                claimed == self.applied[from.index()],
+                "ledger {ledger} claims {claimed} applied messages"
+            );
             let acknowledged = executed.acknowledged.get(from.index()).copied().unwrap_or(0);
             ensure!(
                 acknowledged <= source.applied[ledger.index()],

@@ -26,7 +26,8 @@ pub fn pay(
 ) -> impl Future<Output = ()> {
     let others = world.setup.others(ledger);
     // A network of two draws no number here, so that its seeds keep their meaning.
-    let destination = if world.setup.joins { world.rng.one_of([others[0], others[1]]) } else { others[0] };
+    let destination =
+        if world.setup.joins { world.rng.one_of([others[0], others[1]]) } else { others[0] };
     pay_on(world, me, Lane { source: ledger, destination }, transfers)
 }
 
@@ -54,8 +55,7 @@ pub fn pay_on(world: Arc<World>, me: Name, lane: Lane, transfers: u64) -> impl F
 pub async fn propose(world: Arc<World>, me: Name, next: &Committee) {
     world.note("rotations", me);
     let founders = &world.genesis.committee;
-    let approved =
-        approve(world.genesis.network, proposal(Epoch(0), founders, next), founders);
+    let approved = approve(world.genesis.network, proposal(Epoch(0), founders, next), founders);
     let request = Request {
         epoch: Epoch(0),
         committee: founders.digest(),

@@ -6,8 +6,8 @@ use tidewater_aggregator::CommitteeHistory;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::testing::{adoption, governor_key};
 use tidewater_protocol::{
-    AssetId, LimitChange, LimitOrder, ConsistencyProof, Epoch, Era, Lane, LedgerId, MemoryTree, MessageId, RecoveryProof, Resumption,
-    Sequence, Submission,
+    AssetId, ConsistencyProof, Epoch, Era, Lane, LedgerId, LimitChange, LimitOrder, MemoryTree,
+    MessageId, RecoveryProof, Resumption, Sequence, Submission,
 };
 
 use super::client::retry_until;
@@ -51,7 +51,8 @@ pub async fn open(world: Arc<World>, me: Name, lane: Lane) {
         let is_executed = |books: &LedgerState| {
             books.host().limits().inbound(lane.source).is_some_and(|it| it.next_order() > number)
         };
-        retry_until(Caller { world: world.clone(), me }, lane.destination, packet, is_executed).await;
+        retry_until(Caller { world: world.clone(), me }, lane.destination, packet, is_executed)
+            .await;
     }
 }
 
@@ -62,7 +63,9 @@ fn resumption(world: &World, proof: &RecoveryProof) -> Resumption {
     let leaf = |(number, body): (u64, &Vec<u8>)| {
         MessageId { lane, sequence: Sequence(number) }.leaf_hash(body)
     };
-    let tree = MemoryTree::from_iter((0..).zip(&invariants.chains[source.index()].sent[lane.destination.index()]).map(leaf));
+    let tree = MemoryTree::from_iter(
+        (0..).zip(&invariants.chains[source.index()].sent[lane.destination.index()]).map(leaf),
+    );
     let cursor = invariants.chains[lane.destination.index()].applied[source.index()];
     let sent = proof.signed_header.header.outbound[lane.destination.index()].size;
     let prefix = tree.head_at(cursor).zip(ConsistencyProof::build(&tree, cursor, sent));

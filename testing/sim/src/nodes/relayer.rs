@@ -14,8 +14,8 @@ use tidewater_connector::{CheckpointUpdate, LedgerError};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::identity_key;
 use tidewater_protocol::{
-    Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Genesis, Handover, Height,
-    Lane, LedgerId, Offence, Submission, VerifiedEvidence, VerifiedHeader,
+    Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Genesis, Handover,
+    Height, Lane, LedgerId, Offence, Submission, VerifiedEvidence, VerifiedHeader,
 };
 use tidewater_relayer::{
     Action, ClaimResponse, DeliveryScheduler, EvidenceInputs, EvidencePool, EvidenceRequest,
@@ -81,7 +81,15 @@ async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> 
     let (scheduler, evidence_pool, calls) =
         (DeliveryScheduler::new(&genesis), EvidencePool::default(), Default::default());
     let ledgers = ledgers.collect();
-    let mut relayer = Relayer { caller, chain, genesis: genesis.clone(), scheduler, ledgers, evidence_pool, calls };
+    let mut relayer = Relayer {
+        caller,
+        chain,
+        genesis: genesis.clone(),
+        scheduler,
+        ledgers,
+        evidence_pool,
+        calls,
+    };
     let (mut packets, mut repeat_at) = (Vec::new(), world.now());
     while genesis.lane_count(relayer.chain.current()) == genesis.ledger_count() {
         tokio::select! {
@@ -229,7 +237,9 @@ impl Relayer {
         self.call(async move |caller| {
             let trusted = caller.ask(other(source), |replica, _| {
                 let books = replica.state();
-                let Some(client) = books.light_clients().get(source.index()) else { return Ok(Lookup::NotYet) };
+                let Some(client) = books.light_clients().get(source.index()) else {
+                    return Ok(Lookup::NotYet);
+                };
                 let with_committee = |certificate: &Certificate| {
                     let claimed = &certificate.checkpoint;
                     let link =
@@ -324,8 +334,7 @@ impl Relayer {
         let claimed = one.checkpoint();
         let committee =
             self.ledgers[claimed.source.index()].aggregator.committees().committee(claimed.epoch);
-        if let Some(found) = Evidence::find(&self.genesis, one, other, committee, &[])
-        {
+        if let Some(found) = Evidence::find(&self.genesis, one, other, committee, &[]) {
             self.file(found);
         }
     }

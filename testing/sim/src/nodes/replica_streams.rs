@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 
 use tidewater_ledger_node::{Replica, SealedBlock};
 use tidewater_ledger_state::{Item, LedgerEvent};
-use tidewater_protocol::{BatchWithProof, Certificate, Height, LedgerId, Sequence, SignedHeader, Submission};
+use tidewater_protocol::{
+    BatchWithProof, Certificate, Height, LedgerId, Sequence, SignedHeader, Submission,
+};
 
 use super::{Caller, REPEAT};
 use crate::net::{Name, Packet};
@@ -56,8 +58,8 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
         let stored = |height| replica.store().finality(Height(height)).ok()?.found();
         let fresh = unseen.rev().map_while(stored).find(|finality| finality.header.is_checkpoint);
         let batches = newest.iter().zip(&fresh).flat_map(|(old, new)| {
- new.header.lanes().filter_map(|(to, head)| gain(replica, old, to, head.size))
- });
+            new.header.lanes().filter_map(|(to, head)| gain(replica, old, to, head.size))
+        });
         let (batches, is_fresh) = (batches.collect(), fresh.is_some());
         newest = fresh.or(newest);
         if let Some(finality) = newest.clone().filter(|_| is_fresh || is_repeat) {
@@ -72,7 +74,12 @@ pub async fn publish(Caller { world, me }: &Caller, replica: &Replica) {
     }
 }
 
-fn gain(replica: &Replica, old: &SignedHeader, destination: LedgerId, new: u64) -> Option<BatchWithProof> {
+fn gain(
+    replica: &Replica,
+    old: &SignedHeader,
+    destination: LedgerId,
+    new: u64,
+) -> Option<BatchWithProof> {
     let old = old.header.outbound.get(destination.index()).map_or(0, |head| head.size);
     let range = (new - old <= EXCERPT_MESSAGES).then_some(Sequence(old)..Sequence(new))?;
     replica.store().read_messages(destination, range, new, usize::MAX).ok()?.found()

@@ -57,7 +57,10 @@ pub async fn live(caller: Caller, number: u16, drive: Drive, mut mailbox: Mailbo
     };
     let (mut packets, mut repeat_at) = (Vec::new(), world.now() + REPEAT);
     loop {
-        world.signed.lock().insert(me, std::array::from_fn(|it| validator.signer.newest(LedgerId(it as u16)).cloned()));
+        world.signed.lock().insert(
+            me,
+            std::array::from_fn(|it| validator.signer.newest(LedgerId(it as u16)).cloned()),
+        );
         tokio::select! {
             biased;
             () = world.sleep(repeat_at.saturating_sub(world.now())) => {
@@ -95,7 +98,9 @@ impl Validator {
                     if is_silent[source] || height <= self.dealt_with[source] {
                         continue;
                     }
-                    let Ok(block) = finality.verify(&self.signer.chain().current_genesis()) else { continue };
+                    let Ok(block) = finality.verify(&self.signer.chain().current_genesis()) else {
+                        continue;
+                    };
                     let ledger = block.header().ledger;
                     match self.vote(ledger, Voting::streamed(block, Vec::new())).await {
                         true => self.dealt_with[source] = height,

@@ -34,7 +34,7 @@ const FALSE_HEADERS: usize = 40;
 pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     let (byzantine_validators, byzantine_replicas) = Default::default();
     let setup = Setup {
-joins: false,
+        joins: false,
         snapshot_blocks: 20,
         lane_limit: 1 << 20,
         retention_ms: 60_000,

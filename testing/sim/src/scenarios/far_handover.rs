@@ -26,7 +26,7 @@ const LIMIT: Duration = Duration::from_secs(10);
 pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     let byzantine_validators = Vec::from_iter(rng.shuffled(0..40).into_iter().take(QUORUM));
     let setup = Setup {
-joins: false,
+        joins: false,
         snapshot_blocks: 20,
         lane_limit: 1 << 20,
         retention_ms: 60_000,
@@ -41,7 +41,8 @@ joins: false,
     assemble(&mut cluster, false);
     cluster.spawn(|world| client::pay(world, Name::Client(0), SOURCE, 3));
     let has_arrived = |cluster: &Cluster| {
-        let applied = cluster.world.invariants.lock().chains[DESTINATION.index()].applied[SOURCE.index()];
+        let applied =
+            cluster.world.invariants.lock().chains[DESTINATION.index()].applied[SOURCE.index()];
         (applied > 0).then_some(()).context("nothing arrives")
     };
     cluster.reach(LIMIT, has_arrived).await?;

@@ -41,7 +41,7 @@ pub async fn play(context: Context, rng: SimRng, twins: usize) -> Result<Cluster
     let handover =
         rng.one_of([Never, Never, BeforeTheFork, OnOneBranch(0), OnOneBranch(1), OnBothBranches]);
     let setup = Setup {
-joins: false,
+        joins: false,
         snapshot_blocks: 20,
         lane_limit: 1 << 20,
         retention_ms: 60_000,
@@ -107,9 +107,10 @@ fn send(cluster: &Cluster, client: u16) {
 /// Checks that no message is in flight, so that the first messages of the two branches will differ.
 fn is_quiet(world: &World, epoch: Epoch) -> Result<()> {
     let chains = &world.invariants.lock().chains;
- let (source, destination) = (&chains[SOURCE.index()], &chains[DESTINATION.index()]);
+    let (source, destination) = (&chains[SOURCE.index()], &chains[DESTINATION.index()]);
     ensure!(
-        source.pending.is_empty() && source.sent[DESTINATION.index()].len() as u64 == destination.applied[SOURCE.index()],
+        source.pending.is_empty()
+            && source.sent[DESTINATION.index()].len() as u64 == destination.applied[SOURCE.index()],
         "nothing arrives"
     );
     ensure!(destination.books.light_clients()[SOURCE.index()].epoch() == epoch, "no handover");

@@ -39,8 +39,10 @@ pub fn is_open(cluster: &Cluster) -> Result<()> {
     let chains = &cluster.world.invariants.lock().chains;
     for lane in new_lanes() {
         let limits = |of: LedgerId, other| chains[of.index()].books.host().limits().inbound(other);
-        let is_resumed = limits(lane.destination, lane.source).is_some_and(|it| it.pause().is_none());
-        let is_told = limits(lane.source, lane.destination).is_some_and(|it| it.assets()[0].announced_cap > 0);
+        let is_resumed =
+            limits(lane.destination, lane.source).is_some_and(|it| it.pause().is_none());
+        let is_told = limits(lane.source, lane.destination)
+            .is_some_and(|it| it.assets()[0].announced_cap > 0);
         ensure!(is_resumed && is_told, "lane {lane} is not open");
     }
     Ok(())

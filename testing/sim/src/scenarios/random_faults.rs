@@ -37,15 +37,17 @@ pub enum Governance {
 
 /// Runs the scenario.
 pub async fn play(context: Context, rng: SimRng, change: Option<Governance>) -> Result<Cluster> {
-    let (recovers, joins) = (change == Some(Governance::Recovery), change == Some(Governance::Join));
+    let (recovers, joins) =
+        (change == Some(Governance::Recovery), change == Some(Governance::Join));
     let ledgers = LEDGERS.into_iter().chain(joins.then_some(NEWCOMER));
     let validators = rng.shuffled(STAYING);
     let (survivors, others) = validators.split_at(QUORUM);
     let others = rng.shuffled(others.iter().copied().chain(crate::world::LEAVING));
-    let byzantine_replicas =
-        Vec::from_iter(ledgers.map(|ledger| rng.percent(50).then(|| (ledger, rng.within(0..4) as u16))));
+    let byzantine_replicas = Vec::from_iter(
+        ledgers.map(|ledger| rng.percent(50).then(|| (ledger, rng.within(0..4) as u16))),
+    );
     let setup = Setup {
-joins,
+        joins,
         snapshot_blocks: rng.one_of([3, 8, 20]),
         lane_limit: rng.one_of([20, 1 << 20, 1 << 20]),
         retention_ms: rng.one_of([0, 1000, 60_000]),
@@ -99,7 +101,8 @@ joins,
         join::send(&cluster, CLIENT);
     }
     let (healed, epoch) = (world.now(), Epoch(rotates.into()));
-    let heights = Vec::from_iter(world.invariants.lock().chains.iter().map(|chain| chain.header().height));
+    let heights =
+        Vec::from_iter(world.invariants.lock().chains.iter().map(|chain| chain.header().height));
     cluster.reach(PROMISED, |cluster| is_delivered(cluster, epoch)).await?;
     world
         .counters
@@ -248,9 +251,16 @@ fn is_delivered(cluster: &Cluster, epoch: Epoch) -> Result<()> {
             let destination = &chains[to.index()];
             let sent = source.sent[to.index()].len() as u64;
             let applied = destination.applied[ledger.index()];
-            ensure!(sent == applied, "lane {ledger}/{to} has {sent} messages, and {applied} are applied");
-            let followed = destination.books.light_clients().get(ledger.index()).map(|it| it.epoch());
-            ensure!(followed == Some(epoch), "ledger {to} has not followed the handover of ledger {ledger}");
+            ensure!(
+                sent == applied,
+                "lane {ledger}/{to} has {sent} messages, and {applied} are applied"
+            );
+            let followed =
+                destination.books.light_clients().get(ledger.index()).map(|it| it.epoch());
+            ensure!(
+                followed == Some(epoch),
+                "ledger {to} has not followed the handover of ledger {ledger}"
+            );
         }
     }
     Ok(())
@@ -269,7 +279,10 @@ fn is_at_rest(cluster: &Cluster, heights: &[Height]) -> Result<()> {
         for to in cluster.world.setup.others(ledger) {
             let acknowledged = tip.inbound.get(to.index()).map(|lane| lane.acknowledged);
             let sent = chains[ledger.index()].sent[to.index()].len() as u64;
-            ensure!(acknowledged == Some(sent), "{name:?} has {acknowledged:?} of {sent} acknowledged by {to}");
+            ensure!(
+                acknowledged == Some(sent),
+                "{name:?} has {acknowledged:?} of {sent} acknowledged by {to}"
+            );
         }
     }
     let totals = Vec::from_iter(chains.iter().map(|chain| chain.books.totals().remove(0)));

@@ -96,7 +96,10 @@ fn fork_of_newcomer(net: &Network, keys_of: LedgerId) -> Submission {
 #[test]
 fn lists_grow_in_the_first_block_of_the_epoch_that_admits_a_ledger() {
     let mut net = Network::new();
-    assert_eq!(net.of(A).config().check_send(&notice(D)), Err(InvalidSend::NoLane { destination: D }));
+    assert_eq!(
+        net.of(A).config().check_send(&notice(D)),
+        Err(InvalidSend::NoLane { destination: D })
+    );
     net.admit(&[A]);
     assert_eq!(net.of(A).header().check_lane_count(3), Ok(()));
     assert_eq!(net.of(A).register().find_ledger("tokyo"), Some(D));
@@ -112,10 +115,17 @@ fn lists_grow_in_the_first_block_of_the_epoch_that_admits_a_ledger() {
 fn a_newcomers_lanes_are_paused_and_every_new_cap_is_zero_until_governors_order_otherwise() {
     let mut net = Network::new();
     net.admit(&[A]);
-    let caps = |of, source| Vec::from_iter(net.of(of).limits().inbound(source).unwrap().assets().iter().map(|it| it.cap > 0));
+    let caps = |of, source| {
+        Vec::from_iter(
+            net.of(of).limits().inbound(source).unwrap().assets().iter().map(|it| it.cap > 0),
+        )
+    };
     assert_eq!(caps(A, B), [true, true, true, true, false]);
     assert_eq!([caps(A, D), caps(D, A)], [[false; 5]; 2]);
-    assert_eq!([net.of(A).pause(D), net.of(D).pause(A), net.of(A).pause(B)], [Some(Pause::Governors), Some(Pause::Governors), None]);
+    assert_eq!(
+        [net.of(A).pause(D), net.of(D).pause(A), net.of(A).pause(B)],
+        [Some(Pause::Governors), Some(Pause::Governors), None]
+    );
 
     net.send(D, [notice(A)]);
     net.deliver_all(D, A);
@@ -126,7 +136,10 @@ fn a_newcomers_lanes_are_paused_and_every_new_cap_is_zero_until_governors_order_
 
     net.send(A, [transfer(D, BOB, 5)]);
     assert_eq!(net.balance(A, ALICE), OPENING);
-    net.order(Lane { source: A, destination: D }, LimitChange::SetCap { asset: AssetId(0), cap: 5 });
+    net.order(
+        Lane { source: A, destination: D },
+        LimitChange::SetCap { asset: AssetId(0), cap: 5 },
+    );
     net.deliver_all(D, A);
     net.send(A, [transfer(D, BOB, 5)]);
     net.deliver_all(A, D);
@@ -179,7 +192,8 @@ fn no_quorum_can_alter_drop_or_shadow_an_entry() {
     net.execute_block(A, true, Vec::new());
     let by_quorum = |next: &Committee| Submission::CommitteeChange(net.change_to(A, next));
     let forged = |next: &Committee| {
-        let checkpoint = Checkpoint { next: Some(next.digest()), ..net.of(A).header().checkpoint() };
+        let checkpoint =
+            Checkpoint { next: Some(next.digest()), ..net.of(A).header().checkpoint() };
         Submission::Handover(Handover::certified(certify(&checkpoint, &admitting()), next.clone()))
     };
     for next in [impostor(), committee(0..4), adding(&committee(0..4), &[ledger_info(D)], &[])] {
@@ -210,13 +224,22 @@ fn a_forged_handover_with_a_false_register_chooses_no_keys_and_freezes_its_sourc
     let founders = Some(net.keys.genesis.committee.clone());
     let at_handover = net.of(A).relay_state().epoch_changes()[0].header.clone();
     for (destination, forged, truth) in [(B, forged, at_handover), (C, far, truth)] {
-        let found = Evidence::find(&net.keys.genesis, forged.attestation(), finalize(&truth), founders.as_ref(), &[]);
+        let found = Evidence::find(
+            &net.keys.genesis,
+            forged.attestation(),
+            finalize(&truth),
+            founders.as_ref(),
+            &[],
+        );
         let output = net.execute(destination, Submission::Evidence(found.expect("a dispute").0));
         assert!(output.events.contains(&Event::Frozen { source: A }));
     }
 
     net.hand_over(B, &admitting());
-    assert_eq!(net.would_apply(B, &fork_of_newcomer(&net, LedgerId(9))), Err(VerifyError::BadSignature));
+    assert_eq!(
+        net.would_apply(B, &fork_of_newcomer(&net, LedgerId(9))),
+        Err(VerifyError::BadSignature)
+    );
     let output = net.execute(B, fork_of_newcomer(&net, D));
     assert!(output.events.contains(&Event::Frozen { source: D }));
 }
@@ -243,7 +266,10 @@ fn another_ledgers_recovery_makes_no_destination_trust_other_keys_for_a_newcomer
 
     // B does not know D yet, so its governors can adopt that. It still takes no entry from it.
     net.execute(B, adopt(B, &proof));
-    assert_eq!((net.of(B).header().adopted[C.index()], net.of(B).register().ledger_count()), (Era(1), 3));
+    assert_eq!(
+        (net.of(B).header().adopted[C.index()], net.of(B).register().ledger_count()),
+        (Era(1), 3)
+    );
     net.hand_over(B, &admitting());
     assert_eq!(net.of(B).register().ledger(D), Some(&ledger_info(D)));
 }
@@ -284,7 +310,10 @@ fn a_newcomer_can_adopt_a_recovery_from_before_it_joined() {
     let (founders, rotated) = (committee(0..4), committee(1..5));
     let proof = net.recover_to(A, &rotated);
     let next = rotated.with_added(admitting().added().clone()).unwrap();
-    net.add_ledger(Admission(vec![net.keys.change(Epoch(0), &founders, &rotated), net.change_to(A, &next)]));
+    net.add_ledger(Admission(vec![
+        net.keys.change(Epoch(0), &founders, &rotated),
+        net.change_to(A, &next),
+    ]));
     let handover = net.hand_over(A, &next);
     net.open(A, D);
     net.send(A, [notice(D)]);
