@@ -84,11 +84,11 @@ async fn main() -> Result {
 /// Builds the step that follows one which took `sends`.
 fn request(step: u64, sends: &[Outgoing], sizes: &mut [u64; LANES]) -> Result<CommitRequest> {
     let mut request = CommitRequest { lease: 1, step, ..Default::default() };
-    for (lane, &before) in sizes.iter().enumerate() {
+    for lane in 0..LANES {
         let destination = format!("l{lane}");
-        request.settled.push(Settled { destination: destination.clone(), start: 0, before });
         request.takes.push(Take { destination, max_sends: 1000, max_bytes: 1 << 20 });
     }
+    let starts = *sizes;
     for send in sends {
         let size = &mut sizes[send.destination[1..].parse::<usize>()?];
         let (destination, sequence) =
@@ -102,6 +102,9 @@ fn request(step: u64, sends: &[Outgoing], sizes: &mut [u64; LANES]) -> Result<Co
             sequence,
             ..Default::default()
         });
+    }
+    for (lane, (start, before)) in starts.into_iter().zip(*sizes).enumerate() {
+        request.settled.push(Settled { destination: format!("l{lane}"), start, before });
     }
     request.records.push(Record {
         log: 0,

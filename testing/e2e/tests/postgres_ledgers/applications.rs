@@ -14,7 +14,8 @@ use crate::rows;
 const NAMES: [&str; 2] = ["london", "frankfurt"];
 const WRITERS: usize = 4;
 /// The sum of all EUR balances, in cents.
-const TOTAL: &str = "select (sum(balance) * 100)::numeric(39) from ledger.balances where asset = 'EUR'";
+const TOTAL: &str =
+    "select (sum(balance) * 100)::numeric(39) from ledger.balances where asset = 'EUR'";
 
 /// Four writers on each database. One payment in ten goes to an account that does not exist.
 pub struct Applications {
@@ -28,12 +29,14 @@ pub struct Applications {
 
 impl Applications {
     pub fn start(urls: [String; 2]) -> Self {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         let (runtime, is_stopping) = (runtime.unwrap(), Arc::<AtomicBool>::default());
         let opening_total = total(&urls);
         let writers = [0, 1].map(|ledger| {
             let database = Database::new(&urls[ledger]).unwrap();
-            let write = |writer| write(database.clone(), NAMES[1 - ledger], writer, is_stopping.clone());
+            let write =
+                |writer| write(database.clone(), NAMES[1 - ledger], writer, is_stopping.clone());
             Vec::from_iter((0..WRITERS).map(|writer| runtime.spawn(write(writer))))
         });
         Self { runtime, urls, opening_total, is_stopping, writers }
@@ -59,10 +62,13 @@ impl Applications {
         for (ledger, confirmed) in confirmed.iter().enumerate() {
             let (source, destination) = (&self.urls[ledger], &self.urls[1 - ledger]);
             let stored = rows(source, "select key, id from tidewater.sends");
-            assert!(BTreeSet::from_iter(stored.lines()) == confirmed.iter().map(|it| &**it).collect());
+            assert!(
+                BTreeSet::from_iter(stored.lines()) == confirmed.iter().map(|it| &**it).collect()
+            );
             let sent = "select sequence, reference, amount, status = 'refused' from tidewater.sends
                         order by sequence";
-            let received = "select sequence, reference, amount, refusal is not null from tidewater.received
+            let received =
+                "select sequence, reference, amount, refusal is not null from tidewater.received
                             where kind = 'transfer' order by step, index";
             assert!(rows(source, sent) == rows(destination, received), "from {}", NAMES[ledger]);
             let is_right = "select bool_and((status = 'refused') = (recipient = 'nobody')
@@ -80,12 +86,19 @@ fn total(urls: &[String; 2]) -> u128 {
 }
 
 /// Pays until it is told to stop, and repeats each payment with its key until it is confirmed.
-async fn write(database: Database, to: &str, writer: usize, is_stopping: Arc<AtomicBool>) -> Vec<String> {
+async fn write(
+    database: Database,
+    to: &str,
+    writer: usize,
+    is_stopping: Arc<AtomicBool>,
+) -> Vec<String> {
     let (mut confirmed, mut client) = (Vec::new(), None::<Client>);
     while !is_stopping.load(Relaxed) {
         let key = format!("{writer}-{}", confirmed.len());
         let recipient = if confirmed.len() % 10 == 9 { "nobody" } else { "7" };
-        let sql = format!("select ledger.pay('{key}', '{writer}', '{to}', '{recipient}', 'EUR', 0.25, '{key}')");
+        let sql = format!(
+            "select ledger.pay('{key}', '{writer}', '{to}', '{recipient}', 'EUR', 0.25, '{key}')"
+        );
         let mut attempt = async || -> Result<i64, Error> {
             let open = match client.take() {
                 Some(open) => open,

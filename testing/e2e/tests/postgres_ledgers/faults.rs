@@ -70,4 +70,3 @@ fn a_failover_to_a_synchronous_standby_loses_and_repeats_no_payment() {
     applications.await_progress();
     applications.check();
 }
-

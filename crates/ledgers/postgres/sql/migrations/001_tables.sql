@@ -22,7 +22,6 @@ create table tidewater_private.last_step (
     refused integer[] not null default '{}',  -- the indexes of the refused effects
     reasons text[] not null default '{}',
     taken bigint[] not null default '{}',     -- the ids of the sends that the step took
-    settled jsonb not null default '{}',      -- by destination, the first sequence number with no outcome
     deleted jsonb not null default '{}',      -- by log, a position below which no record exists
     released jsonb not null default '{}'      -- by log, the first position that must be kept
 ) with (vacuum_truncate = off);

@@ -63,22 +63,12 @@ begin
     return (select tidewater_private.result(s) from tidewater_private.last_step s);
 end $$;
 
--- Records a step's sequence numbers and outcomes, and returns the new value of `last_step.settled`.
-create function tidewater_private.record_outcomes(this_step bigint, request jsonb, settled jsonb) returns jsonb
+-- Records a step's sequence numbers and outcomes. A send keeps its first outcome.
+create function tidewater_private.record_outcomes(this_step bigint, request jsonb) returns void
 language plpgsql set enable_seqscan = off set enable_bitmapscan = off set plan_cache_mode = force_generic_plan as $$
-declare
-    lane record;
 begin
-    for lane in
-        with inserted as (
-            insert into tidewater_private.messages
-            select * from jsonb_to_recordset(request -> 'numbered') n (send bigint, sequence bigint, destination text)
-            returning destination, sequence)
-        select destination, min(sequence) as first from inserted group by destination
-    loop
-        -- Sequence numbers go back only after a governance recovery.
-        settled := settled || jsonb_build_object(lane.destination, least(lane.first, (settled ->> lane.destination)::bigint));
-    end loop;
+    insert into tidewater_private.messages
+    select * from jsonb_to_recordset(request -> 'numbered') n (send bigint, sequence bigint, destination text);
 
     insert into tidewater_private.outcomes (send, step, status, reason, detail)
     select r.send, this_step, 'returned', r.reason, r.detail
@@ -90,15 +80,12 @@ begin
                   where destination = r.destination and sequence = r.sequence offset 0) m
     on conflict do nothing;
 
-    for lane in select * from jsonb_to_recordset(request -> 'settled') s (destination text, start bigint, before bigint) loop
-        insert into tidewater_private.outcomes (send, step, status)
-        select send, this_step, 'delivered' from tidewater_private.messages
-        where destination = lane.destination and sequence < lane.before
-          and sequence >= greatest(lane.start, (settled ->> lane.destination)::bigint)
-        on conflict do nothing;
-        settled := settled || jsonb_build_object(lane.destination, greatest(lane.before, (settled ->> lane.destination)::bigint));
-    end loop;
-    return settled;
+    insert into tidewater_private.outcomes (send, step, status)
+    select m.send, this_step, 'delivered'
+    from jsonb_to_recordset(request -> 'settled') s (destination text, start bigint, before bigint),
+         lateral (select send from tidewater_private.messages
+                  where destination = s.destination and sequence >= s.start and sequence < s.before offset 0) m
+    on conflict do nothing;
 end $$;
 
 -- Checks the lease and the step's number, and stores the register and the records.
@@ -166,7 +153,7 @@ begin
     perform tidewater_private.require_durability();
     last := tidewater_private.begin_step(held_lease, this_step, request, logs, positions, blobs);
     last.step := this_step;
-    last.settled := tidewater_private.record_outcomes(this_step, request, last.settled);
+    perform tidewater_private.record_outcomes(this_step, request);
     last.refused := '{}';
     last.reasons := '{}';
     if request -> 'effects' <> '[]' or request -> 'returned' <> '[]' then

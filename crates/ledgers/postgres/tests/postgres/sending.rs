@@ -155,7 +155,7 @@ async fn an_application_reads_every_outcome_and_gets_its_value_back() {
     let second = CommitRequest {
         effects: vec![Effect { kind, refund_of: 2, ..transfer(0, "alice", 1000) }],
         refused: [0, 1, 2, 2].map(refuse).into(),
-        settled: vec![Settled { destination: paris(), start: 0, before: 3 }],
+        settled: vec![Settled { destination: paris(), start: 1, before: 3 }],
         ..Default::default()
     };
     ledger.agent.step(second).await;
