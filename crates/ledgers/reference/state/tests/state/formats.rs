@@ -66,3 +66,24 @@ proptest! {
         prop_assert!(is_canonical::<Block>(&bytes) && is_canonical::<Receipt>(&bytes));
     }
 }
+
+#[test]
+fn replicas_that_disagree_on_an_account_or_a_rule_have_different_genesis_blocks() {
+    let first_parent = |amend: fn(&mut LedgerConfig)| {
+        let mut config = LedgerConfig::new(testing::Testnet::new(4, 2).genesis, A, keys(4));
+        amend(&mut config);
+        LedgerState::first_parent(&config)
+    };
+    let usual = first_parent(|_| ());
+    assert_eq!(first_parent(|it| it.checkpoint_ms += 1), usual);
+    let amendments: [fn(&mut LedgerConfig); 7] = [
+        |it| it.keys = keys(5),
+        |it| it.opening_balance += 1,
+        |it| it.lane_limit += 1,
+        |it| it.limits.cap += 1,
+        |it| it.limits.budget.fuel_per_s += 1,
+        |it| it.state_quota += 1,
+        |it| it.snapshots.ms += 1,
+    ];
+    assert!(amendments.into_iter().all(|amend| first_parent(amend) != usual));
+}

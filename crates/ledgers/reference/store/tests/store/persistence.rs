@@ -49,6 +49,8 @@ fn another_networks_or_ledgers_folder_is_refused_untouched() {
         let refusal = Store::open(Arc::new(disk.clone()), options).err();
         assert!(matches!(refusal, Some(Error::Foreign { ledger: LedgerId(0), .. })));
     }
+    let other = Options { genesis: Digest::of(b"other accounts"), ..options() };
+    assert!(matches!(Store::open(Arc::new(disk.clone()), other).err(), Some(Error::OtherGenesis)));
     assert_eq!(disk.operations(), before);
 }
 
