@@ -36,6 +36,8 @@ const STEP_MESSAGES: usize = 8192;
 const STEP_BYTES: usize = 4 << 20;
 /// The least and the most messages in a lane's share.
 const LANE_MESSAGES: (usize, usize) = (8, 2048);
+/// The most bytes in a lane's share. A step holds several copies of what it takes.
+const LANE_BYTES: usize = 1 << 20;
 /// The most unknown destinations whose sends one step returns.
 const UNKNOWN_DESTINATIONS: usize = 4;
 
@@ -133,7 +135,7 @@ impl Sequencer<'_> {
     /// One lane's share of a step: its messages, and its bytes.
     fn lane_share(&self) -> (usize, usize) {
         let lanes = self.state.host.register().ledger_count().max(2) - 1;
-        ((STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1), STEP_BYTES / lanes)
+        ((STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1), (STEP_BYTES / lanes).min(LANE_BYTES))
     }
 
     /// Chooses the submissions of the next step.

@@ -1,0 +1,15 @@
+//! The owner's agent as a real process, between real validators and relayers. Its connector is in
+//! the test's process, on a socket, so that a test can fail it at an exact point.
+#![allow(clippy::unwrap_used)]
+
+mod broken_connector;
+mod crashes;
+#[path = "../driver/mod.rs"]
+mod driver;
+mod evidence;
+mod limits;
+mod memory_connector;
+mod messages;
+mod network;
+mod restore;
+mod storage;
