@@ -174,6 +174,7 @@ Each begins with a summary.
 | [Why fewer rules did not give fewer lines](size-after-fewer-rules.md) | current |
 | [Two binaries](two-binaries.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](postgres.md) | current |
+| [The agent: one transaction for each block](agent.md) | current |
 | [The register: a committee carries the entries added since genesis](register.md) | current |
 | [The host: what a ledger embeds](host.md) | current |
 | [The server and the connector: how any ledger is served and reached](server-and-connector.md) | current |

@@ -117,7 +117,7 @@ impl AgentMetrics {
                 }
             };
         for lane in inbound_lanes(host).into_iter().filter(|lane| lane.source != header.ledger) {
-            let (other, size) = (lane.source, header.outbound[lane.source.index()].size);
+            let (other, size) = (lane.source, header.lane_head(lane.source).size);
             let sent = [size, size.saturating_sub(lane.acknowledged), queues.waiting(other) as u64];
             set(&self.outbound, ("destination", other.to_string()), sent);
             let applied = [lane.cursor.0, lane.frozen.into(), lane.paused.is_some().into()];

@@ -135,7 +135,10 @@ impl Sequencer<'_> {
     /// One lane's share of a step: its messages, and its bytes.
     fn lane_share(&self) -> (usize, usize) {
         let lanes = self.state.host.register().ledger_count().max(2) - 1;
-        ((STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1), (STEP_BYTES / lanes).min(LANE_BYTES))
+        (
+            (STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1),
+            (STEP_BYTES / lanes).min(LANE_BYTES),
+        )
     }
 
     /// Chooses the submissions of the next step.

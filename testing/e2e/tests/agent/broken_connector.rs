@@ -49,7 +49,8 @@ fn an_oversized_repeated_or_malformed_result_stops_the_agent_before_it_signs() {
         network.start_node(agent(0));
         eventually(|| network.store(0).stage(send) == Delivered);
     }
-    network.connectors[0].set_hook(|_, _| Err(ConnectorError::Misconfigured("fsync is off".into())));
+    network.connectors[0]
+        .set_hook(|_, _| Err(ConnectorError::Misconfigured("fsync is off".into())));
     await_exit(&network, "misconfigured: fsync is off");
     network.connectors[0].clear_hook();
     network.start_node(agent(0));
@@ -63,12 +64,15 @@ fn altered_moved_or_missing_records_stop_the_agent_before_it_signs() {
         (
             |it| {
                 let mut data = it.records[&(0, 2)].to_vec();
-                data[40] ^= 1;
+                data[1] ^= 1;
                 it.records.insert((0, 2), data.into());
             },
             "record 2 of log 0 is damaged",
         ),
-        (|it| _ = it.records.insert((0, 2), it.records[&(0, 1)].clone()), "record 2 of log 0 is damaged"),
+        (
+            |it| _ = it.records.insert((0, 2), it.records[&(0, 1)].clone()),
+            "record 2 of log 0 is damaged",
+        ),
         (|it| _ = it.records.remove(&(0, 2)), "record 2 of log 0 is missing"),
         (|it| it.last.step -= 1, "but its records end at step"),
     ];
@@ -94,9 +98,11 @@ fn a_connector_that_changes_the_result_of_a_signed_step_gets_no_second_header() 
     let network = Network::start(2, |_| {});
     assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
     // The step after the one that takes the send fails, so the one that took it stays the last.
-    network.connectors[0].set_hook(|step, _| match step.numbered.is_empty() && step.ledgers.is_empty() {
-        true => Ok(()),
-        false => Err(ConnectorError::Unavailable("injected".into())),
+    network.connectors[0].set_hook(|step, _| {
+        match step.numbered.is_empty() && step.ledgers.is_empty() {
+            true => Ok(()),
+            false => Err(ConnectorError::Unavailable("injected".into())),
+        }
     });
     network.send(0, transfer(1, 5));
     eventually(|| network.metric(0, "agent_sessions_failed_total") > Some(0.0));

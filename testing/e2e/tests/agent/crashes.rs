@@ -67,14 +67,18 @@ const STEPS: [fn(&CommitRequest) -> bool; 5] = [
 
 #[test]
 fn a_crash_or_a_lost_reply_before_or_after_any_kind_of_commit_loses_and_repeats_nothing() {
-    let network = Network::start(2, |topology| topology.parameters.checkpoint_ms = 4.try_into().unwrap());
+    let network =
+        Network::start(2, |topology| topology.parameters.checkpoint_ms = 4.try_into().unwrap());
     under_load(&network, || {
         for is_wanted in STEPS {
-            for (is_after, is_crash) in [(false, false), (false, true), (true, false), (true, true)] {
-                let (faults, supervisor) = (Arc::new(AtomicUsize::new(0)), network.supervisor.clone());
+            for (is_after, is_crash) in [(false, false), (false, true), (true, false), (true, true)]
+            {
+                let (faults, supervisor) =
+                    (Arc::new(AtomicUsize::new(0)), network.supervisor.clone());
                 let injected = faults.clone();
                 network.connectors[0].set_hook(move |step, result| {
-                    if result.is_some() != is_after || !is_wanted(step) || injected.load(SeqCst) > 0 {
+                    if result.is_some() != is_after || !is_wanted(step) || injected.load(SeqCst) > 0
+                    {
                         return Ok(());
                     }
                     if is_crash {
@@ -82,7 +86,11 @@ fn a_crash_or_a_lost_reply_before_or_after_any_kind_of_commit_loses_and_repeats_
                     }
                     injected.fetch_add(1, SeqCst);
                     // A step whose agent has just crashed is still committed.
-                    if is_crash { Ok(()) } else { Err(ConnectorError::Unavailable("injected".into())) }
+                    if is_crash {
+                        Ok(())
+                    } else {
+                        Err(ConnectorError::Unavailable("injected".into()))
+                    }
                 });
                 eventually(|| faults.load(SeqCst) > 0);
                 if is_crash {
@@ -160,15 +168,23 @@ fn a_standby_takes_over_from_a_paused_agent_and_the_old_one_wakes_up_harmlessly(
     under_load(&network, || {
         // The active agent is paused while its step is being committed, so it wakes up to the reply.
         for (round, is_committed) in [true, false, true].into_iter().enumerate() {
-            let ((old, _, old_metrics), (_, listen, metrics)) = (agents[round % 2], agents[1 - round % 2]);
+            let ((old, _, old_metrics), (_, listen, metrics)) =
+                (agents[round % 2], agents[1 - round % 2]);
             let (supervisor, mut is_armed) = (network.supervisor.clone(), true);
             network.connectors[0].set_hook(move |step, result| {
-                if result.is_some() != is_committed || step.effects.is_empty() || !std::mem::take(&mut is_armed) {
+                if result.is_some() != is_committed
+                    || step.effects.is_empty()
+                    || !std::mem::take(&mut is_armed)
+                {
                     return Ok(());
                 }
                 supervisor.pause(old);
                 eventually(|| supervisor.is_paused(old));
-                if is_committed { Ok(()) } else { Err(ConnectorError::Unavailable("injected".into())) }
+                if is_committed {
+                    Ok(())
+                } else {
+                    Err(ConnectorError::Unavailable("injected".into()))
+                }
             });
             eventually(|| metric_at(metrics, "agent_active") == Some(1.0));
             target.send_replace(listen);

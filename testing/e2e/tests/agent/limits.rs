@@ -49,7 +49,11 @@ fn a_transfer_over_the_cap_is_refunded_though_a_refusal_in_its_step_would_have_l
     assert_eq!(network.outcome(0, notice(1, 1)), Delivered);
     network.supervisor.kill(relayer);
     network.submit(1, network.order(0, 1, 0, LimitChange::SetCap { asset: AssetId(0), cap: 100 }));
-    let sends = [Outgoing { recipient: "nobody".into(), ..transfer(1, 60) }, transfer(1, 60), transfer(1, 40)];
+    let sends = [
+        Outgoing { recipient: "nobody".into(), ..transfer(1, 60) },
+        transfer(1, 60),
+        transfer(1, 40),
+    ];
     let mut store = network.store(0);
     let ids = sends.map(|send| store.send(send));
     drop(store);
@@ -70,8 +74,16 @@ fn a_refund_to_a_closed_account_is_suspended_until_the_governors_name_an_open_on
     let suspense = || network.metric(0, "lane_suspense{source=\"1\",asset=\"0\"}");
     eventually(|| suspense() == Some(70.0));
 
-    let pay_out = |to: &str| LimitChange::PayOut { asset: AssetId(0), to: to.parse().unwrap(), amount: 70 };
-    let submit = || network.runtime.block_on(network.destinations[0].submit(network.order(1, 0, 0, pay_out("alice"))));
+    let pay_out =
+        |to: &str| LimitChange::PayOut { asset: AssetId(0), to: to.parse().unwrap(), amount: 70 };
+    let submit = || {
+        network.runtime.block_on(network.destinations[0].submit(network.order(
+            1,
+            0,
+            0,
+            pay_out("alice"),
+        )))
+    };
     eventually(|| submit() == SubmitResult::Accepted);
     eventually(|| network.store(0).effects.iter().any(|(it, _)| it.kind() == EffectKind::PayOut));
     network.start_node(agent(0));

@@ -87,7 +87,8 @@ impl Store {
         if !request.ledgers.is_empty() {
             self.ledgers = request.ledgers.clone();
         }
-        self.records.extend(request.records.iter().map(|it| ((it.log, it.position), it.data.clone())));
+        self.records
+            .extend(request.records.iter().map(|it| ((it.log, it.position), it.data.clone())));
         for LogPrefix { log, before } in &request.deletions {
             self.records.retain(|key, _| key.0 != *log || key.1 >= *before);
         }
@@ -117,7 +118,9 @@ impl Store {
                 to => self.closed.contains(to).then_some(RefusalReason::Declined),
             };
             match reason {
-                Some(reason) => result.refusals.push(EffectRefusal { index, reason: reason.into() }),
+                Some(reason) => {
+                    result.refusals.push(EffectRefusal { index, reason: reason.into() })
+                }
                 None => self.credit(&effect.recipient, amount(&effect.amount)),
             }
             self.effects.push((effect.clone(), reason.is_none()));
@@ -188,7 +191,11 @@ impl MemoryConnector {
         *self.hook.lock().unwrap() = None;
     }
 
-    fn run_hook(&self, request: &CommitRequest, result: Option<&mut StepResult>) -> Result<(), ConnectorError> {
+    fn run_hook(
+        &self,
+        request: &CommitRequest,
+        result: Option<&mut StepResult>,
+    ) -> Result<(), ConnectorError> {
         self.hook.lock().unwrap().as_mut().map_or(Ok(()), |hook| hook(request, result))
     }
 }
@@ -225,7 +232,8 @@ impl Connector for MemoryConnector {
             bytes += data.len();
             bytes - data.len() < max_bytes as usize
         });
-        let record = |(&(log, position), data): (_, &Bytes)| Record { log, position, data: data.clone() };
+        let record =
+            |(&(log, position), data): (_, &Bytes)| Record { log, position, data: data.clone() };
         Ok(LoadReply { records: found.map(record).collect() })
     }
 }

@@ -16,7 +16,10 @@ fn a_send_is_delivered_refused_and_refunded_or_returned_with_its_reason() {
     assert_eq!(outcome(Outgoing { data: "invoice 7".into(), ..transfer(1, 250) }), Delivered);
     assert_eq!(outcome(notice(1, 1 << 20)), Delivered);
     assert_eq!(network.outcome(1, transfer(0, 50)), Delivered);
-    assert_eq!(Vec::from_iter(network.store(0).ledgers.iter().map(|it| it.name.clone())), [NAMES[1]]);
+    assert_eq!(
+        Vec::from_iter(network.store(0).ledgers.iter().map(|it| it.name.clone())),
+        [NAMES[1]]
+    );
 
     network.store(1).closed.insert("carol".into());
     for (send, reason) in [
@@ -47,7 +50,8 @@ fn a_send_is_delivered_refused_and_refunded_or_returned_with_its_reason() {
 #[test]
 fn a_reference_ledger_pays_an_agents_ledger_and_is_paid_and_its_call_is_refused() {
     let network = Network::of_kinds(&[Kind::Connector, Kind::Reference], |_| {});
-    let send = |what| network.workspace.run(&format!("send {what} --from 1/5 --to 0/bob {LONG_TIMEOUT}"));
+    let send =
+        |what| network.workspace.run(&format!("send {what} --from 1/5 --to 0/bob {LONG_TIMEOUT}"));
     assert_eq!(network.outcome(0, Outgoing { recipient: "5".into(), ..transfer(1, 9) }), Delivered);
     assert_eq!(network.outcome(0, transfer(1, 9)), Refused("unknown_recipient".into()));
     send("call --hex 00");
@@ -67,7 +71,9 @@ fn an_agent_hands_over_and_follows_handovers_that_it_missed() {
         run(&format!("committee candidate validator/{newcomer}"));
         network.start_node(format!("validator/{newcomer}").parse().unwrap());
         let (file, keys) = (format!("{newcomer}.toml"), ".tidewater/hosts/local/keys/validator");
-        run(&format!("committee propose {file} --remove validator/{leaver} --add validator-{newcomer}.member"));
+        run(&format!(
+            "committee propose {file} --remove validator/{leaver} --add validator-{newcomer}.member"
+        ));
         let keys = [1, 2, 3].map(|number| format!("{keys}-{number}.vote.key")).join(" ");
         run(&format!("committee approve {file} {LONG_TIMEOUT} --key {keys}"));
         network.send(0, transfer(1, 1));
@@ -81,4 +87,31 @@ fn an_agent_hands_over_and_follows_handovers_that_it_missed() {
     }
     network.start_node(agent(0));
     assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
+}
+
+#[test]
+fn an_agents_ledger_joins_a_running_network_of_agents() {
+    let mut network = Network::start(2, |_| {});
+    assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
+    network.workspace.run("ledger candidate new-york --kind connector --socket joining.sock");
+    network.add_connector();
+    network.start_node(agent(2));
+    let run = |line: &str| network.workspace.run(line);
+    run("committee propose join.toml --add-ledger new-york.ledger");
+    let keys = [1, 2, 3].map(|it| format!(".tidewater/hosts/local/keys/validator-{it}.vote.key"));
+    run(&format!("committee approve join.toml {LONG_TIMEOUT} --key {}", keys.join(" ")));
+    eventually(|| (0..3).all(|ledger| network.store(ledger).ledgers.len() == 2));
+    assert_eq!(network.outcome(0, transfer(2, 1)), Returned("over_cap".into()));
+    for (from, to) in [(0, 2), (2, 0)] {
+        let key = format!("--key .tidewater/faucet/governor-{to}");
+        for order in [format!("set {from}/{to} --cap 5"), format!("resume {from}/{to}")] {
+            run(&format!("limits {order} {key}-0.key {key}-1.key {LONG_TIMEOUT}"));
+        }
+    }
+    // The announcement of the cap is ahead of this notice on its lane.
+    assert_eq!(network.outcome(2, notice(0, 1)), Delivered);
+    assert_eq!(network.outcome(0, transfer(2, 300)), Delivered);
+    (0..3).for_each(|ledger| network.start_node(agent(ledger)));
+    assert_eq!(network.outcome(2, transfer(0, 100)), Delivered);
+    network.audit();
 }

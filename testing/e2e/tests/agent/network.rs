@@ -8,7 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tidewater_connector::api::{EffectKind, Outgoing, socket};
-use tidewater_connector::pb::{self, diagnostics_client::DiagnosticsClient, relay_client::RelayClient};
+use tidewater_connector::pb::{
+    self, diagnostics_client::DiagnosticsClient, relay_client::RelayClient,
+};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_deploy::{Kind, NetworkDir, Shape, Supervisor, Topology, init};
 use tidewater_net::{Channel, NodeName};
@@ -35,7 +37,13 @@ pub fn transfer(destination: usize, amount: u128) -> Outgoing {
 /// A notice of this many bytes from alice to bob.
 pub fn notice(destination: usize, bytes: usize) -> Outgoing {
     let (sender, recipient, data) = ("alice".into(), "bob".into(), vec![b'x'; bytes].into());
-    Outgoing { destination: NAMES[destination].into(), sender, recipient, data, ..Outgoing::default() }
+    Outgoing {
+        destination: NAMES[destination].into(),
+        sender,
+        recipient,
+        data,
+        ..Outgoing::default()
+    }
 }
 
 /// Every header that a ledger was seen to sign, and the heights at which it signed two.
@@ -50,7 +58,8 @@ impl SeenHeaders {
         let own = (header.height.0, header.digest());
         let parent = (!is_first_of_era).then(|| (header.height.0 - 1, header.parent));
         for (height, digest) in [own].into_iter().chain(parent) {
-            if *self.digests.entry((header.ledger, header.era, height)).or_insert(digest) != digest {
+            if *self.digests.entry((header.ledger, header.era, height)).or_insert(digest) != digest
+            {
                 self.forks.push((header.ledger, height));
             }
         }
@@ -78,29 +87,41 @@ impl Network {
     pub fn of_kinds(kinds: &[Kind], configure: impl FnOnce(&mut Topology)) -> Self {
         let (workspace, ledgers) = (Workspace::new(), kinds.len() as u16);
         let shape = Shape { ledgers, replicas: 1, validators: 4, relayers: 1, accounts: 300 };
-        let mut topology = Topology::local_with_kinds(shape, kinds, Ipv4Addr::LOCALHOST.into()).unwrap();
+        let mut topology =
+            Topology::local_with_kinds(shape, kinds, Ipv4Addr::LOCALHOST.into()).unwrap();
         topology.parameters.checkpoint_ms = 10.try_into().unwrap();
         configure(&mut topology);
         let dir = init(&topology, &workspace.path(".tidewater")).unwrap();
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build();
         let (runtime, host) = (runtime.unwrap(), dir.local().unwrap());
-        let agents = 0..kinds.iter().filter(|kind| **kind == Kind::Connector).count();
-        let connectors = Vec::from_iter(agents.map(|ledger| {
-            let (connector, path) = (Arc::<MemoryConnector>::default(), host.socket(agent(ledger)).unwrap());
-            let served = connector.clone();
-            runtime.spawn(async move { socket::serve(served, &path).await.unwrap() });
-            connector
-        }));
-        let (sources, destinations) = runtime.block_on(async { connect_all(dir.network(), dir.dialer(), 0) });
+        let (sources, destinations) =
+            runtime.block_on(async { connect_all(dir.network(), dir.dialer(), 0) });
         let (supervisor, seen) = (Arc::new(Supervisor::new().unwrap()), Arc::default());
-        let network = Self { supervisor, connectors, sources, destinations, seen, runtime, dir, workspace };
-        for ledger in 0..network.connectors.len() {
-            let guard = format!("ledger-{ledger}-0.last-signed");
-            network.configure(&host.config(agent(ledger)), "last_signed", guard);
+        let mut network = Self {
+            supervisor,
+            connectors: Vec::new(),
+            sources,
+            destinations,
+            seen,
+            runtime,
+            dir,
+            workspace,
+        };
+        for ledger in 0..kinds.iter().filter(|kind| **kind == Kind::Connector).count() {
+            network.add_connector();
             network.watch(network.channel(ledger, None));
         }
         host.nodes().into_iter().for_each(|name| network.start_node(name));
         network
+    }
+
+    /// Serves a new connector for the next ledger.
+    pub fn add_connector(&mut self) {
+        let path = self.workspace.host().socket(agent(self.connectors.len())).unwrap();
+        let connector = Arc::<MemoryConnector>::default();
+        self.connectors.push(connector.clone());
+        self.runtime.spawn(async move { socket::serve(connector, &path).await.unwrap() });
     }
 
     /// Sets a key in a node's configuration file.
@@ -154,8 +175,11 @@ impl Network {
             let mut era = Era(0);
             loop {
                 if let Ok(reply) = client.latest_header(pb::LatestHeaderRequest {}).await {
-                    let header = SignedHeader::from_bytes(reply.into_inner().finality).unwrap().header;
-                    seen.lock().unwrap().add(&header, header.era != std::mem::replace(&mut era, header.era));
+                    let header =
+                        SignedHeader::from_bytes(reply.into_inner().finality).unwrap().header;
+                    seen.lock()
+                        .unwrap()
+                        .add(&header, header.era != std::mem::replace(&mut era, header.era));
                 }
                 tokio::time::sleep(Duration::from_millis(3)).await;
             }
@@ -164,7 +188,10 @@ impl Network {
 
     pub fn condition(&self, ledger: usize) -> Option<pb::ConditionReply> {
         let mut client = DiagnosticsClient::new(self.channel(ledger, None));
-        self.runtime.block_on(client.condition(pb::ConditionRequest {})).ok().map(|it| it.into_inner())
+        self.runtime
+            .block_on(client.condition(pb::ConditionRequest {}))
+            .ok()
+            .map(|it| it.into_inner())
     }
 
     /// The value of an agent's metric, whose name includes its labels.
@@ -180,11 +207,22 @@ impl Network {
     }
 
     /// The order with this `number` of the governors of `destination`, about the lane from `source`.
-    pub fn order(&self, source: u16, destination: u16, number: u64, change: LimitChange) -> Submission {
+    pub fn order(
+        &self,
+        source: u16,
+        destination: u16,
+        number: u64,
+        change: LimitChange,
+    ) -> Submission {
         let lane = Lane { source: LedgerId(source), destination: LedgerId(destination) };
-        let (mut order, faucet) = (LimitOrder::new(lane, number, change), self.dir.faucet().unwrap());
+        let (mut order, faucet) =
+            (LimitOrder::new(lane, number, change), self.dir.faucet().unwrap());
         for index in 0..2 {
-            order.approve(self.dir.network().id(), index, &faucet.governor(lane.destination, index));
+            order.approve(
+                self.dir.network().id(),
+                index,
+                &faucet.governor(lane.destination, index),
+            );
         }
         Submission::LimitOrder(order)
     }
@@ -222,7 +260,10 @@ impl Drop for Network {
         self.supervisor.stop();
         for name in self.workspace.host().nodes().into_iter().filter(|_| std::thread::panicking()) {
             let log = self.log(name);
-            eprintln!("--- {name}\n{}", &log[log.floor_char_boundary(log.len().saturating_sub(3000))..]);
+            eprintln!(
+                "--- {name}\n{}",
+                &log[log.floor_char_boundary(log.len().saturating_sub(3000))..]
+            );
         }
     }
 }
@@ -238,19 +279,24 @@ fn audit_lane(source: &Store, from: &str, destination: &Store, to: &str) {
     let numbered = source.numbered.get(to).into_iter().flatten();
     let sent = numbered.map(|(sequence, id)| (*sequence, &source.sends[*id as usize]));
     let delivered = sent.clone().filter(|(_, (_, stage))| *stage == Stage::Delivered);
-    let delivered =
-        delivered.map(|(sequence, (it, _))| (sequence, &it.sender, &it.recipient, &it.amount, &it.data));
+    let delivered = delivered
+        .map(|(sequence, (it, _))| (sequence, &it.sender, &it.recipient, &it.amount, &it.data));
     let is_message = |kind| matches!(kind, EffectKind::Transfer | EffectKind::Notice);
-    let applied = destination.effects.iter().filter(|(it, is_applied)| {
-        *is_applied && it.source == from && is_message(it.kind())
-    });
-    let applied = applied.map(|(it, _)| (it.sequence, &it.sender, &it.recipient, &it.amount, &it.data));
+    let applied = destination
+        .effects
+        .iter()
+        .filter(|(it, is_applied)| *is_applied && it.source == from && is_message(it.kind()));
+    let applied =
+        applied.map(|(it, _)| (it.sequence, &it.sender, &it.recipient, &it.amount, &it.data));
     assert!(delivered.eq(applied), "{to} did not apply exactly what {from} was told was delivered");
 
-    let refused = sent.filter(|(_, (it, stage))| matches!(stage, Stage::Refused(_)) && !it.asset.is_empty());
+    let refused =
+        sent.filter(|(_, (it, stage))| matches!(stage, Stage::Refused(_)) && !it.asset.is_empty());
     let refused = refused.map(|(sequence, (it, _))| (sequence, (&it.sender, &it.amount)));
-    let refunds = source.effects.iter().filter(|(it, _)| it.source == to && it.kind() == EffectKind::Refund);
-    let refunds = Vec::from_iter(refunds.map(|(it, _)| (it.refund_of, (&it.recipient, &it.amount))));
+    let refunds =
+        source.effects.iter().filter(|(it, _)| it.source == to && it.kind() == EffectKind::Refund);
+    let refunds =
+        Vec::from_iter(refunds.map(|(it, _)| (it.refund_of, (&it.recipient, &it.amount))));
     assert_eq!(Vec::from_iter(BTreeMap::from_iter(refused)), refunds);
 }
 

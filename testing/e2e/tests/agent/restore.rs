@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_protocol::{Adoption, Epoch, LedgerId, Resumption, Sequence, Submission, MemoryTree};
+use tidewater_protocol::{Adoption, Epoch, LedgerId, MemoryTree, Resumption, Sequence, Submission};
 
 use crate::driver::eventually;
 use crate::memory_connector::Stage::Delivered;
@@ -52,7 +52,7 @@ fn an_agent_learns_from_the_validators_of_a_restore_and_goes_on_only_after_a_rec
     assert_eq!(network.outcome(0, transfer(1, 1)), Delivered);
     let backup = network.store(0).clone();
     assert_eq!(network.outcome(0, transfer(1, 10)), Delivered);
- let applied = first_two_messages(&network);
+    let applied = first_two_messages(&network);
     network.supervisor.kill(agent(0));
     *network.store(0) = backup;
     let waiting = network.send(0, transfer(1, 100));
