@@ -74,7 +74,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: The validator in seat {{ $labels.seat }} is silent or far behind.
+          summary: The validator at index {{ $labels.index }} is silent or far behind.
 
       - alert: EvidenceFound
         expr: tidewater_relayer_evidence > tidewater_relayer_evidence offset 1h

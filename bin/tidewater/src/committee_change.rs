@@ -41,11 +41,11 @@ impl ChangeArgs {
                 .with_context(|| format!("cannot read a candidate from {}", file.display()))
         };
         let mut added = self.add.iter().map(read).collect::<Result<Vec<_>>>()?.into_iter();
-        let seat = |it: &ValidatorEntry| match removed.contains(&&it.name) {
+        let index = |it: &ValidatorEntry| match removed.contains(&&it.name) {
             true => added.next(),
             false => Some(it.clone()),
         };
-        let mut members = Vec::from_iter(sitting.iter().filter_map(seat));
+        let mut members = Vec::from_iter(sitting.iter().filter_map(index));
         members.extend(added);
         ValidatorEntry::split(&members)
             .context("the resulting members are not a valid committee")?;

@@ -45,7 +45,7 @@ pub struct EvidenceSummary {
     #[schema(value_type = String)]
     pub evidence: Bytes,
     #[serde(skip)]
-    conviction: VerifiedEvidence,
+    verified: VerifiedEvidence,
 }
 
 /// A node that evidence convicts.
@@ -61,34 +61,34 @@ impl EvidenceSummary {
     /// Verifies the evidence and its chain.
     pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
         let evidence = &offline.resolve_committee(genesis)?;
-        let conviction = evidence.verify(&genesis.at(offline.chain.admission.start(genesis).1))?;
-        let source = conviction.source();
+        let verified = evidence.verify(&genesis.at(offline.chain.admission.start(genesis).1))?;
+        let source = verified.source();
         let validator = |it: &Offender| Guilty { name: it.name.clone(), key: it.key.to_string() };
-        let replicas = conviction.replicas().iter().map(|(index, key)| Guilty {
+        let replicas = verified.replicas().iter().map(|(index, key)| Guilty {
             name: NodeName::Replica(source, *index).to_string(),
             key: key.to_string(),
         });
         Ok(Self {
             id: evidence.id(),
             source,
-            era: conviction.era().0,
-            epoch: conviction.epoch().0,
-            height: conviction.height().0,
-            offence: conviction.offence(),
+            era: verified.era().0,
+            epoch: verified.epoch().0,
+            height: verified.height().0,
+            offence: verified.offence(),
             kind: kind(evidence),
-            clash: conviction.conflict().to_string(),
-            validators: conviction.offenders().iter().map(validator).collect(),
+            clash: verified.conflict().to_string(),
+            validators: verified.offenders().iter().map(validator).collect(),
             replicas: replicas.collect(),
-            freezes: conviction.freezes(),
+            freezes: verified.freezes(),
             held_by: Vec::new(),
             evidence: offline.to_bytes(),
-            conviction,
+            verified,
         })
     }
 
     /// Whether the source's governors have begun a new era since.
-    pub fn is_overtaken(&self, roster: &CommitteeHistory) -> bool {
-        self.conviction.era() < roster.era()
+    pub fn is_overtaken(&self, committee_history: &CommitteeHistory) -> bool {
+        self.verified.era() < committee_history.era()
     }
 }
 

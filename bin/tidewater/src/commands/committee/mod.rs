@@ -173,7 +173,7 @@ fn print_pending(
     let members = chain.validators(chain.epoch());
     let change = CommitteeDiff::between(&members, &proposal.members);
     let added = RegisterDiff::of(proposal, chain, chain.epoch());
-    let approvers = proposal.approvers().filter_map(|seat| Some(members.get(seat.index())?.name));
+    let approvers = proposal.approvers().filter_map(|index| Some(members.get(index.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
         "{} would end epoch {}:\n\n{added}{change}\nIt has {} of the {needed} approvals that it needs, and they expire in {}. A member adds one with\n  {}",

@@ -76,9 +76,9 @@ pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) ->
         }));
 
     let mut members = Table::new(["index", "name", "key", "address"]).left_aligned();
-    for (seat, it) in committee.indices().zip(chain.validators(epoch)) {
+    for (index, it) in committee.indices().zip(chain.validators(epoch)) {
         members.row([
-            seat.to_string(),
+            index.to_string(),
             it.name.to_string(),
             format!("{:.16}", it.member.key),
             it.address.clone(),

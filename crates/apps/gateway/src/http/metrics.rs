@@ -71,8 +71,8 @@ fn measure(health: &Health) -> Metrics {
     let voting = count("validator_voting", "Whether the validator answers and keeps up");
     let lag =
         seconds("validator_lag_seconds", "The age of the oldest block that it has yet to sign");
-    for (seat, validator) in health.validators.iter().enumerate() {
-        let labels = vec![("seat", seat.to_string())];
+    for (index, validator) in health.validators.iter().enumerate() {
+        let labels = vec![("index", index.to_string())];
         voting.get_or_create(&labels).set(validator.voting.into());
         if let Some(lag_ms) = validator.lag_ms {
             lag.get_or_create(&labels).set(lag_ms as f64 / 1000.0);

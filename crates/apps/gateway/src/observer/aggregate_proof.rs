@@ -19,18 +19,18 @@ impl Observer {
         self.client.sent(id, tip.header().lane_head(to)).await?;
 
         let unusable = |why: &str| Error::from(LedgerError::Unavailable(why.into()));
-        let roster = self.roster(id.lane.source, Some(tip.header())).await;
-        let validators = roster.validators(roster.epoch());
+        let committee_history = self.committee_history(id.lane.source, Some(tip.header())).await;
+        let validators = committee_history.validators(committee_history.epoch());
         let validators = Vec::from_iter(validators.iter().map(|it| self.validators.channel(it)));
         let source = &*self.ledgers[id.lane.source.index()].chain.source;
         let includes = |header: &Header| sent(header, to) > id.sequence.0;
-        let sitting = (roster.epoch(), roster.current());
+        let sitting = (committee_history.epoch(), committee_history.current());
         let certified = request_aggregate(genesis, source, includes, sitting, &validators).await?;
 
         let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;
-        let excerpt = self.client.sent(id, *head).await?;
-        let delivery = Delivery { certificate: certified.certificate().clone(), batch: excerpt };
-        let proof = MessageProof::new(delivery, &roster.chain());
+        let batch = self.client.sent(id, *head).await?;
+        let delivery = Delivery { certificate: certified.certificate().clone(), batch };
+        let proof = MessageProof::new(delivery, &committee_history.chain());
         let proof = proof.filter(|it| it.verify(genesis).is_ok());
         proof
             .map(OutcomeProof::Certified)

@@ -64,11 +64,14 @@ impl Observer {
             join3(self.snapshots(), self.pending_recoveries(), self.conditions.read()).await;
         let time_ms = now_ms();
         let tips = self.network.ledgers().zip(snapshots.iter());
-        let rosters =
-            join_all(tips.map(|(id, it)| self.roster(id, it.as_ref().map(|it| &*it.tip)))).await;
-        let roster = CommitteeHistory::majority_view(&rosters).expect("a network has a ledger");
-        let committee = roster.current();
-        let members = roster.current_validators();
+        let histories = join_all(
+            tips.map(|(id, it)| self.committee_history(id, it.as_ref().map(|it| &*it.tip))),
+        )
+        .await;
+        let committee_history =
+            CommitteeHistory::majority_view(&histories).expect("a network has a ledger");
+        let committee = committee_history.current();
+        let members = committee_history.current_validators();
         let poll_validators = async {
             let answers = self.validators.call(&members, None).await;
             let lags = snapshots.iter().flatten().map(|it| self.lags(&it.tip, &answers));
@@ -77,20 +80,20 @@ impl Observer {
         };
         let (Lanes { ledgers, lanes }, (answers, lags)) =
             join(self.lanes_between(&snapshots), poll_validators).await;
-        let validator = |(seat, member): (usize, &ValidatorEntry)| {
-            let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[seat]));
+        let validator = |(index, member): (usize, &ValidatorEntry)| {
+            let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[index]));
             lags.sort_unstable();
             // A captured ledger can show the gateway blocks that it shows to no validator, so the
             // largest lag is ignored.
             let second = lags.into_iter().nth_back(1).unwrap_or_default();
-            let lag_ms = answers[seat].as_ref().map(|_| second);
+            let lag_ms = answers[index].as_ref().map(|_| second);
             let voting = lag_ms.is_some_and(|lag| lag < STALE_MS);
             ValidatorHealth { name: member.name.to_string(), lag_ms, voting }
         };
         let validators = Vec::from_iter(members.iter().enumerate().map(validator));
         let (voting, quorum) =
             (validators.iter().filter(|it| it.voting).count(), committee.quorum());
-        let (epoch, margin) = (roster.epoch().0, voting as i64 - quorum as i64);
+        let (epoch, margin) = (committee_history.epoch().0, voting as i64 - quorum as i64);
         let health = Health {
             time_ms,
             epoch,

@@ -79,8 +79,8 @@ pub struct Ledger {
     tip: Cached<Result<(Arc<Header>, u64), Error>>,
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
-    roster: Mutex<CommitteeHistory>,
-    roster_read: Cached<()>,
+    committee_history: Mutex<CommitteeHistory>,
+    history_read: Cached<()>,
 }
 
 /// A ledger's newest header and the state of its inbound lanes.
@@ -115,8 +115,8 @@ impl Observer {
             destination,
             tip: Cached::with_ttl(TIP_TTL),
             summaries: Cached::with_ttl(EVIDENCE_TTL),
-            roster: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
-            roster_read: Cached::with_ttl(TIP_TTL),
+            committee_history: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
+            history_read: Cached::with_ttl(TIP_TTL),
         };
         Self {
             network: network.clone(),
@@ -179,20 +179,24 @@ impl Observer {
 
     /// Returns a ledger's committees, as far as they are on the gateway's own chain. They are
     /// fetched again only if `tip` shows a change, and then once for all callers.
-    pub(crate) async fn roster(&self, ledger: LedgerId, tip: Option<&Header>) -> CommitteeHistory {
-        let Ledger { chain, roster, roster_read, .. } = &self.ledgers[ledger.index()];
-        let known = roster.lock().clone();
+    pub(crate) async fn committee_history(
+        &self,
+        ledger: LedgerId,
+        tip: Option<&Header>,
+    ) -> CommitteeHistory {
+        let Ledger { chain, committee_history, history_read, .. } = &self.ledgers[ledger.index()];
+        let known = committee_history.lock().clone();
         let term = (known.era(), known.oldest_active_epoch());
         if tip.is_some_and(|tip| (tip.era, tip.epoch) != term || !known.is_on_chain()) {
             let read = async {
-                let known = roster.lock().clone();
+                let known = committee_history.lock().clone();
                 if let Ok(newer) = self.committees.read_committees(known, &*chain.source).await {
-                    *roster.lock() = newer;
+                    *committee_history.lock() = newer;
                 }
             };
-            roster_read.or(read).await;
+            history_read.or(read).await;
         }
-        roster.lock().clone()
+        committee_history.lock().clone()
     }
 }
 

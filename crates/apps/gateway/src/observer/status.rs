@@ -298,8 +298,8 @@ impl Observer {
         let block = chain.exactly_first(tip, |it| sent(it, to) > sequence.0);
         let body = async {
             let head = *tip.outbound.get(to.index()).filter(|head| head.size > sequence.0)?;
-            let excerpt = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;
-            excerpt
+            let batch = chain.source.read(to, sequence..sequence.next(), head, 0).await.ok()?;
+            batch
                 .messages
                 .iter()
                 .find_map(|(_, bytes)| MessageBody::parse(lane, bytes, self.network.register()))
@@ -322,7 +322,7 @@ impl Observer {
         };
         if let Some(from) = from {
             observations.is_off_chain =
-                !self.roster(lane.source, Some(&from.tip)).await.is_on_chain();
+                !self.committee_history(lane.source, Some(&from.tip)).await.is_on_chain();
             observations.vote_count = self.vote_count(block.unwrap_or(&from.tip), &from.tip).await;
         }
         let lead_ms =

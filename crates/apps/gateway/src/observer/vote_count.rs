@@ -30,9 +30,10 @@ impl Observer {
     /// Returns when a quorum had voted for `block`, if a quorum remembers. Validators that are
     /// silent or have restarted can only make the result later than the true time.
     pub(crate) async fn certified_ms(&self, block: &Header, tip: &Header) -> Option<u64> {
-        let roster = self.roster(tip.ledger, Some(tip)).await;
-        let committee = roster.committee(block.epoch)?;
-        let answers = self.validators.call(&roster.validators(block.epoch), Some(block)).await;
+        let committee_history = self.committee_history(tip.ledger, Some(tip)).await;
+        let committee = committee_history.committee(block.epoch)?;
+        let answers =
+            self.validators.call(&committee_history.validators(block.epoch), Some(block)).await;
         let mut times =
             Vec::from_iter(answers.iter().flatten().filter_map(ValidatorReply::voted_ms));
         times.sort_unstable();
@@ -41,13 +42,16 @@ impl Observer {
 
     /// Counts the votes for `block`. Returns `None` if its committee is unknown.
     pub(crate) async fn vote_count(&self, block: &Header, tip: &Header) -> Option<VoteCount> {
-        let (source, roster) = (tip.ledger, self.roster(tip.ledger, Some(tip)).await);
+        let (source, committee_history) =
+            (tip.ledger, self.committee_history(tip.ledger, Some(tip)).await);
         // Until a handover is certified, delivery waits for the outgoing committee.
-        let (epoch, height) = match roster.awaited().next().map(|it| it.finality.header()) {
-            Some(last) => (last.epoch, last.height.min(block.height)),
-            None => (roster.epoch(), block.height),
-        };
-        let (committee, validators) = (roster.committee(epoch)?, roster.validators(epoch));
+        let (epoch, height) =
+            match committee_history.awaited().next().map(|it| it.finality.header()) {
+                Some(last) => (last.epoch, last.height.min(block.height)),
+                None => (committee_history.epoch(), block.height),
+            };
+        let (committee, validators) =
+            (committee_history.committee(epoch)?, committee_history.validators(epoch));
         let (answers, quorum) = (self.validators.call(&validators, None).await, committee.quorum());
         let mut missing = Vec::new();
         for (validator, answer) in validators.iter().zip(&answers) {

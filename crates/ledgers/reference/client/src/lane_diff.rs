@@ -204,7 +204,7 @@ impl Client {
         let resumption =
             prefix.map(|(from, proof)| Resumption::at(from, proof, first.max(*held_from)));
         let pages = resumption.and_then(|it| it.pages(tree, *applied));
-        Ok(pages.expect("the excerpt was verified, and the tree holds its suffix"))
+        Ok(pages.expect("the batch was verified, and the tree holds its suffix"))
     }
 
     async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {

@@ -119,7 +119,7 @@ impl Feed for Checkpoints {
         ReplicaError::unless(header.is_checkpoint, "a header that is no checkpoint")?;
         ReplicaError::unless(
             raw.batches.len() <= header.outbound.len(),
-            "more excerpts than lanes",
+            "more batches than lanes",
         )?;
         let finality = self.replicas.verify(&finality)?;
         let header = finality.header();

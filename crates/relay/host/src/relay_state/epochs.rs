@@ -210,9 +210,9 @@ impl Epochs {
     ) -> Result<(), VerifyError> {
         let is_recent = |it: &&EpochChange| now_ms.saturating_sub(it.header.time_ms) < DAY_MS;
         let recent = self.current_changes().iter().rev().take_while(is_recent);
-        let seats = recent.map(|it| it.next().to_bytes().len() / MEMBER_BYTES).sum();
-        let may_end = epoch != self.epoch(config) || seats < MEMBERS_PER_DAY;
-        may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { members: seats })
+        let members = recent.map(|it| it.next().to_bytes().len() / MEMBER_BYTES).sum();
+        let may_end = epoch != self.epoch(config) || members < MEMBERS_PER_DAY;
+        may_end.then_some(()).ok_or(VerifyError::ChangesTooFast { members })
     }
 
     /// Makes the current block end the epoch with `change`. Returns false if the epoch has already

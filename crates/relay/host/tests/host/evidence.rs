@@ -158,7 +158,7 @@ fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction()
             committee,
         })
     };
-    let lone = |seat| piece(twins(&late).map(|it| vote(&it, &largest, seat).into()), &largest);
+    let lone = |index| piece(twins(&late).map(|it| vote(&it, &largest, index).into()), &largest);
     let dispute =
         piece([testing::certify(&late, &largest).into(), finalize(&header).into()], &largest);
     let guilt = piece(
@@ -171,7 +171,7 @@ fn a_full_evidence_log_takes_what_freezes_and_each_committees_first_conviction()
             net.execute(ledger, submission);
             net.of(ledger).relay_state().evidence().len()
         };
-        assert_eq!([0, 1, 2, 3, 4].map(|seat| count_after(lone(seat))), [1, 2, 3, 4, 4]);
+        assert_eq!([0, 1, 2, 3, 4].map(|index| count_after(lone(index))), [1, 2, 3, 4, 4]);
         assert_eq!([dispute.clone(), guilt.clone()].map(count_after), [5, 6]);
     }
 }

@@ -61,10 +61,10 @@ fn a_leader_cannot_turn_the_clock_back() {
 #[test]
 fn nobody_can_acknowledge_what_was_never_sent() {
     let net = Network::new();
-    let mut liar = net.keys.source(B);
-    liar.applied[A.index()].size = 1;
-    let checkpoint = liar.cut().checkpoint();
-    let acknowledgement = Submission::Acknowledgement(liar.certify(&checkpoint));
+    let mut byzantine = net.keys.source(B);
+    byzantine.applied[A.index()].size = 1;
+    let checkpoint = byzantine.cut().checkpoint();
+    let acknowledgement = Submission::Acknowledgement(byzantine.certify(&checkpoint));
     assert_eq!(
         net.would_apply(A, &acknowledgement),
         Err(VerifyError::NeverSent { found: 1, sent: 0 })

@@ -78,12 +78,12 @@ fn another_branch_of_the_reverse_lane_settles_nothing() {
 #[test]
 fn a_false_root_lets_nothing_be_pruned_and_cannot_fill_the_disk() {
     let mut net = Network::with(|config| config.lane_limit = 2);
-    let mut liar = net.keys.source(B);
+    let mut byzantine = net.keys.source(B);
     for _ in 0..10 {
         net.send(A, [notice(BOB)]);
-        liar.applied[A.index()].size = net.sent(A, B);
-        let checkpoint = liar.cut().checkpoint();
-        net.execute(A, Submission::Acknowledgement(liar.certify(&checkpoint)));
+        byzantine.applied[A.index()].size = net.sent(A, B);
+        let checkpoint = byzantine.cut().checkpoint();
+        net.execute(A, Submission::Acknowledgement(byzantine.certify(&checkpoint)));
         assert!(net.of(A).relay_state().lanes_to_keep().contains(&B));
     }
     assert_eq!(net.sent(A, B), 4, "twice the lane limit");

@@ -87,12 +87,12 @@ fn a_monitor_is_shown_the_kept_certificates_the_last_handover_and_one_page_of_ha
 
 #[test]
 fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_nothing() {
-    let (net, puppets) = (Testnet::new(4, 2), committee(10..14));
+    let (net, attackers) = (Testnet::new(4, 2), committee(10..14));
     let (mut client, source) = following(&net);
-    let one = changed(&source.header, |it| it.committee = puppets.digest());
+    let one = changed(&source.header, |it| it.committee = attackers.digest());
     let both = [changed(&one, |it| it.time_ms += 1), one];
-    let [a, b] = both.each_ref().map(|it| testing::certify(&it.checkpoint(), &puppets));
-    let (invented, verified) = Evidence::find(&net.genesis, a, b, Some(&puppets), &[]).unwrap();
+    let [a, b] = both.each_ref().map(|it| testing::certify(&it.checkpoint(), &attackers));
+    let (invented, verified) = Evidence::find(&net.genesis, a, b, Some(&attackers), &[]).unwrap();
     assert!(client.check_evidence(&invented).is_err() && !client.freeze(&verified));
 
     let [a, b] = both.each_ref().map(testing::finalize);
@@ -100,7 +100,7 @@ fn a_fork_freezes_whatever_committee_it_names_and_an_invented_committee_freezes_
     assert!(client.freeze(&verified));
     assert_ne!(fork.id(), invented.id());
     // With a committee, two signed headers would verify as a dispute that names no replica.
-    assert!(Evidence { committee: Some(puppets), ..fork }.verify(&net.genesis).is_err());
+    assert!(Evidence { committee: Some(attackers), ..fork }.verify(&net.genesis).is_err());
 }
 
 #[test]

@@ -106,8 +106,8 @@ impl LaneQueue {
     /// stores.
     pub(crate) fn next_to_propose(&self, cursor: Sequence, room: u64) -> Option<(Delivery, u64)> {
         let queued = self.containing(cursor)?;
-        let Delivery { certificate, batch: excerpt } = queued.proven.delivery();
-        let (applied, rest) = excerpt.messages.split_at(cursor);
+        let Delivery { certificate, batch } = queued.proven.delivery();
+        let (applied, rest) = batch.messages.split_at(cursor);
         if queued.fuel <= room && weight(&applied) <= weight(&rest).max(SMALL_OVERLAP) {
             return Some((queued.proven.delivery().clone(), queued.fuel));
         }
@@ -117,8 +117,8 @@ impl LaneQueue {
         });
         let (end, fuel) = sums.take_while(|(_, sum)| *sum <= room).last()?;
         let head = *certificate.checkpoint.lane(rest.lane().destination)?;
-        let excerpt = InclusionProver::new(excerpt, head)?.prove_part(cursor..end)?;
-        Some((Delivery { certificate: certificate.clone(), batch: excerpt }, fuel))
+        let batch = InclusionProver::new(batch, head)?.prove_part(cursor..end)?;
+        Some((Delivery { certificate: certificate.clone(), batch }, fuel))
     }
 
     fn containing(&self, from: Sequence) -> Option<&Queued> {

@@ -273,14 +273,14 @@ fn a_validator_stays_within_a_few_epochs_of_a_handover_that_is_not_final() {
 /// A source whose governors recovered it to a committee of their own keys, which has handed over
 /// twenty times.
 fn puppet_history(genesis: &Arc<Genesis>) -> (TrustAnchor, Handovers) {
-    let (mut history, puppets) = (History::new(genesis, SOURCE), committee(4..8));
-    let addresses = testing::addresses(&puppets);
-    history.recover(puppets.clone(), addresses.clone());
+    let (mut history, attackers) = (History::new(genesis, SOURCE), committee(4..8));
+    let addresses = testing::addresses(&attackers);
+    history.recover(attackers.clone(), addresses.clone());
     let certified = Vec::from_iter((0..20).map(|_| {
-        let last = history.hand_over(puppets.clone()).header().checkpoint();
-        Handover::certified(testing::certify(&last, &puppets), puppets.clone())
+        let last = history.hand_over(attackers.clone()).header().checkpoint();
+        Handover::certified(testing::certify(&last, &attackers), attackers.clone())
     }));
-    let anchor = TrustAnchor { epoch: Epoch(1), committee: puppets, addresses };
+    let anchor = TrustAnchor { epoch: Epoch(1), committee: attackers, addresses };
     (anchor, Handovers { certified, ..history.handovers() })
 }
 

@@ -66,9 +66,9 @@ impl CompactBlock {
         for (OmittedDelivery { position, certificate, proof, .. }, run) in
             self.omitted.iter().zip(runs)
         {
-            let excerpt = BatchWithProof { messages: run, proof: proof.clone() };
+            let batch = BatchWithProof { messages: run, proof: proof.clone() };
             let delivery =
-                Submission::Delivery(Delivery { certificate: certificate.clone(), batch: excerpt });
+                Submission::Delivery(Delivery { certificate: certificate.clone(), batch });
             block.items.insert(block.items.len().min(*position as usize), delivery.into());
         }
         Some(block)

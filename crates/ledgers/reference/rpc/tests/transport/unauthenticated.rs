@@ -71,13 +71,13 @@ async fn handshakes_that_never_end_keep_nobody_out() {
 #[tokio::test]
 async fn a_node_connects_while_the_public_has_used_up_the_time_for_handshakes() {
     let mut receiver = Receiver::start(Limits { public_cores: 1e-9, ..TIGHT }, true);
-    let mut strangers = JoinSet::new();
+    let mut clients = JoinSet::new();
     for network in 1..=20 {
         let dialer = Dialer::anonymous().from_address([127, network, 0, 1].into());
         let mut channel = dialer.channel(&receiver.peers[0]);
-        strangers.spawn(channel.call(http::Request::post("/").body(Body::empty()).unwrap()));
+        clients.spawn(channel.call(http::Request::post("/").body(Body::empty()).unwrap()));
     }
-    strangers.join_all().await;
+    clients.join_all().await;
     let mesh = receiver.sender(&Dialer::new(&key(1)));
     receiver.hears(&mesh, "let in").await;
 }

@@ -58,9 +58,9 @@ fn a_requested_checkpoint_is_made_only_when_something_has_changed() {
     assert!(net.execute_block(A, true, vec![]).header.is_checkpoint);
     assert!(!net.execute_block(A, true, vec![]).header.is_checkpoint);
     assert!(net.deliver_all(A, B).header.is_checkpoint);
-    let greeting =
+    let with_nonce =
         Block { checkpoint_requested: true, recovery_nonces: vec![7], ..Block::default() };
-    assert!(net.of(A).clone().execute(&greeting, &mut net.verifier()).header.is_checkpoint);
+    assert!(net.of(A).clone().execute(&with_nonce, &mut net.verifier()).header.is_checkpoint);
 }
 
 #[test]

@@ -57,9 +57,9 @@ fn the_nodes_for_proofs_are_pruned_after_their_own_retention() {
 fn the_proofs_survive_the_loss_of_every_disk_in_turn_despite_a_byzantine_peer() {
     let (_, mut pruned_store) = played(HEIGHTS);
     pruned_store.prune(LATER_MS, &[]).unwrap();
-    for liar in [InflatesClaims, FlipsBits(1), FlipsBits(2), Silent] {
+    for byzantine in [InflatesClaims, FlipsBits(1), FlipsBits(2), Silent] {
         let (_, store) = played(0);
-        let peers = ThreePeers::new(&pruned_store, [liar, Honest, Honest]);
+        let peers = ThreePeers::new(&pruned_store, [byzantine, Honest, Honest]);
         block_on(restore(&store, &peers, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
         assert!(!proves(&store, 1, HEIGHTS));
         block_on(backfill_archive(&store, &peers, &GENESIS, 0, LATER_MS)).unwrap();

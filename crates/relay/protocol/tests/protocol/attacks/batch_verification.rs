@@ -82,15 +82,18 @@ fn an_honest_key_cannot_join_with_anothers_batch_key() {
     let (honest, attacker) = (testing::member(0), vote_key(99));
     assert!(Committee::new(vec![honest.clone()]).is_ok());
     let framed = changed(&honest, |it| it.batch_key = attacker.batch_key().verifying_key());
-    let puppets = unchecked_committee(&[framed]);
-    puppets.inherit_possession(&NET.genesis.committee);
-    let lie = changed(&Target::new().checkpoint, |it| it.committee = puppets.digest());
+    let attackers = unchecked_committee(&[framed]);
+    attackers.inherit_possession(&NET.genesis.committee);
+    let lie = changed(&Target::new().checkpoint, |it| it.committee = attackers.digest());
     let vote = Vote::sign_batch(&[(lie.clone(), ValidatorIndex(0))], &attacker).remove(0);
     let certificate =
-        Certificate::from_votes(lie, &puppets, [(ValidatorIndex(0), &vote.signature)]).unwrap();
-    assert_eq!(vote.verify(&puppets), Err(VerifyError::NoPossession { signer: ValidatorIndex(0) }));
+        Certificate::from_votes(lie, &attackers, [(ValidatorIndex(0), &vote.signature)]).unwrap();
     assert_eq!(
-        certificate.verify(&puppets),
+        vote.verify(&attackers),
+        Err(VerifyError::NoPossession { signer: ValidatorIndex(0) })
+    );
+    assert_eq!(
+        certificate.verify(&attackers),
         Err(VerifyError::NoPossession { signer: ValidatorIndex(0) })
     );
 }

@@ -153,8 +153,8 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     let mut source = source(net, 2);
     let mut fork = forge(&source, 2);
     fork.header.height = Height(1 << 60);
-    let puppets = committee(100..104);
-    let usurpations = [fork.hand_over(&puppets), fork.hand_over(&puppets)];
+    let attackers = committee(100..104);
+    let usurpations = [fork.hand_over(&attackers), fork.hand_over(&attackers)];
     let forged = fork.cut().checkpoint();
     send(&mut source, 3);
     let truth = source.cut();
@@ -166,12 +166,13 @@ fn recovery(net: &Testnet) -> Vec<Value> {
     let past = changed(&truth, |header| header.height = Height(u64::MAX)).checkpoint();
     let evidence = find(first, source.certify(&past).into(), founders);
     let again = changed(&forged, |c| c.block = Digest::default());
-    let staged = find(fork.certify(&forged), certify(&again, &puppets).into(), &puppets);
+    let staged = find(fork.certify(&forged), certify(&again, &attackers).into(), &attackers);
 
     story.refused("evidence against a committee not yet followed", "UnknownCommittee", &staged);
-    let invented = changed(&truth, |header| header.committee = puppets.digest()).checkpoint();
+    let invented = changed(&truth, |header| header.committee = attackers.digest()).checkpoint();
     let other = changed(&invented, |c| c.block = Digest::default());
-    let framed = find(certify(&invented, &puppets), certify(&other, &puppets).into(), &puppets);
+    let framed =
+        find(certify(&invented, &attackers), certify(&other, &attackers).into(), &attackers);
     story.refused("evidence against an invented committee", "UnknownCommittee", &framed);
     story.valid("a forged handover at a far height", &Submission::Handover(usurpations[0].clone()));
     story.valid("and another", &Submission::Handover(usurpations[1].clone()));

@@ -119,8 +119,8 @@ fn message_proofs_keep_their_bytes_and_verdicts() {
     cases.refused("a batch vote twice", "SignersMismatch", &twice);
     let empty = SignatureGroup { path: BatchPath::default(), signatures: Vec::new() };
     cases.refused("an empty group", "SignersMismatch", &regrouped(&|it| it.push(empty.clone())));
-    let stranger = regrouped(&|groups| groups[0].signatures[0].0 = ValidatorIndex(7));
-    cases.refused("a batch vote past the last seat", "NoSuchSeat", &stranger);
+    let outsider = regrouped(&|groups| groups[0].signatures[0].0 = ValidatorIndex(7));
+    cases.refused("a batch vote past the last seat", "NoSuchSeat", &outsider);
     let flipped = regrouped(&|groups| groups[1].path.0[0].0 ^= true);
     cases.refused("a sibling on the wrong side", "BadSignature", &flipped);
     let borrowed = regrouped(&|groups| groups[0].signatures[0].1 = groups[0].signatures[1].1);
