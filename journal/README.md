@@ -179,3 +179,4 @@ Each begins with a summary.
 | [The host: what a ledger embeds](host.md) | current |
 | [The server and the connector: how any ledger is served and reached](server-and-connector.md) | current |
 | [The reference node's parts get only what they use](node-wiring.md) | current |
+| [A source learns every outcome](outcomes.md) | current |

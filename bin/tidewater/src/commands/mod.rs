@@ -18,6 +18,7 @@ mod ledger;
 mod limits;
 mod nodes;
 mod notices;
+mod positions;
 mod postgres;
 mod proof;
 mod recovery;
@@ -54,6 +55,8 @@ pub enum Command {
     Lanes(lanes::Args),
     /// Show caps and budgets. As governors, change them or pause a lane
     Limits(limits::Args),
+    /// Show what each ledger owes each other one, by asset
+    Positions(positions::Args),
     /// Deploy a WebAssembly contract on a ledger
     Deploy(deploy::Args),
     /// Remove a contract that you deployed, and free its quota
@@ -111,6 +114,7 @@ impl Command {
             Self::Balance(args) => balance::run(args, out),
             Self::Notices(args) => notices::run(args, out),
             Self::Lanes(args) => lanes::run(args, out),
+            Self::Positions(args) => positions::run(args, out),
             Self::Limits(args) => limits::run(args, out),
             Self::Deploy(args) => deploy::run(args, out),
             Self::Undeploy(args) => undeploy::run(args, out),

@@ -16,6 +16,7 @@ mod governors;
 mod long_chains;
 mod off_chain_committee;
 mod old_votes;
+mod outcomes;
 mod private_handover;
 mod recovery;
 mod repeated_forgery;

@@ -44,7 +44,7 @@ fn fork(workspace: &Workspace, colluders: &ColludingValidators) {
 }
 
 /// Replaces the Byzantine validators. It takes two governors each time, and one who signs twice is one.
-fn recover(workspace: &Workspace) {
+pub fn recover(workspace: &Workspace) {
     (4..7).for_each(|number| _ = workspace.run(&format!("committee candidate validator/{number}")));
     let add = "--add validator-4.member validator-5.member validator-6.member";
     workspace.assert_fails(

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{
-    Applied, Block, ExecutionError, Item, LedgerEvent, TransactionEvent, TransactionResult,
+    Applied, Block, ExecutionError, Item, LedgerEvent, Settled, TransactionEvent, TransactionResult,
 };
 use tidewater_protocol::{
     Certificate, Checkpoint, Committee, Decode, Delivery, Digest, Encode, Frontier, Genesis,
@@ -41,6 +41,7 @@ pub struct VerifiedBlock {
     /// Its header, which is final.
     pub header: Header,
     rulings: Vec<ExecutedTransaction>,
+    settled: Vec<Settled>,
     /// Each entry of applied messages, with what proves it, if anything does.
     applied: Vec<(Applied, Option<CertifiedMessages>)>,
     frozen: Vec<LedgerId>,
@@ -112,7 +113,7 @@ impl BlockVerifier {
         ensure!(content.digest() == header.block, "the block is not the header's");
         let deliveries = Vec::from_iter(content.deliveries());
         let (mut rulings, mut applied, mut frozen) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut limits, mut unrecorded) = (Vec::new(), Vec::new());
+        let (mut limits, mut unrecorded, mut settled) = (Vec::new(), Vec::new(), Vec::new());
         for entry in &block.entries {
             match LedgerEvent::from_bytes(entry.clone())? {
                 LedgerEvent::Transaction(TransactionEvent {
@@ -132,8 +133,8 @@ impl BlockVerifier {
                     applied.push((entry, proof));
                 }
                 LedgerEvent::Frozen { source } => frozen.push(source),
-                LedgerEvent::Settled(_)
-                | LedgerEvent::HandedOver { .. }
+                LedgerEvent::Settled(entry) => settled.push(entry),
+                LedgerEvent::HandedOver { .. }
                 | LedgerEvent::HandoverFollowed { .. }
                 | LedgerEvent::EvidenceRecorded { .. }
                 | LedgerEvent::Acknowledged { .. } => {}
@@ -143,6 +144,7 @@ impl BlockVerifier {
         Ok(VerifiedBlock {
             header,
             rulings,
+            settled,
             applied,
             frozen,
             unrecorded,
@@ -236,7 +238,16 @@ fn weigh(deliveries: &[&Delivery]) -> DeliveryBytes {
 impl Ledger {
     /// Adds the next block. Fails if it does not follow the one before.
     pub fn append(&mut self, block: VerifiedBlock, flaws: &mut Findings) -> anyhow::Result<()> {
-        let VerifiedBlock { header, rulings, applied, frozen, unrecorded, limits, carried } = block;
+        let VerifiedBlock {
+            header,
+            rulings,
+            settled,
+            applied,
+            frozen,
+            unrecorded,
+            limits,
+            carried,
+        } = block;
         let (id, height) = (self.id, header.height);
         let linked = self.headers.last().is_none_or(|last| last.digest() == header.parent);
         ensure!(linked && height.0 == self.headers.len() as u64 + 1, "it does not follow");
@@ -259,6 +270,7 @@ impl Ledger {
             inbox.orders.push((height, change));
         }
         self.rulings.extend(rulings);
+        self.settled.extend(settled);
         self.unrecorded.extend(unrecorded);
         self.carried.body_bytes += carried.body_bytes;
         self.carried.proof_bytes += carried.proof_bytes;

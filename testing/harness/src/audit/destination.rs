@@ -3,6 +3,7 @@
 //! replicas must agree.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use tidewater_protocol::{Header, Height, Lane, MessageId};
 
@@ -14,6 +15,13 @@ pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings)
         check_order(case, lane, findings);
         if !case.is_captured(lane.source) {
             check_origin(case, lane, findings);
+        }
+        // Forged certificates, and those of a captured ledger, can say anything.
+        if !case.run_context.evidence_expected
+            && !case.is_captured(lane.source)
+            && !case.is_captured(lane.destination)
+        {
+            check_settled(case, lane, findings);
         }
     }
     for (sending, message) in case.records.iter().flat_map(|record| record.accepted()) {
@@ -51,6 +59,24 @@ fn check_order(case: AuditInputs, lane: Lane, findings: &mut Findings) {
     let sent = case.contents.outbox(lane).len() as u64;
     if cursor < sent && !is_excused(case, lane) {
         findings.add(Promise::Delivered, || format!("{lane} stands at {cursor} of {sent}"));
+    }
+}
+
+/// Each outcome that the source has learnt is the one that the destination gave.
+fn check_settled(case: AuditInputs, lane: Lane, findings: &mut Findings) {
+    let inbox = case.contents.inbox(lane);
+    let failures = inbox.entries.iter().flat_map(|(_, entry, _)| &entry.failures);
+    let answered = failures.filter(|it| it.refusal.is_some());
+    let refused = BTreeMap::from_iter(answered.map(|it| (it.sequence.0, it.reason)));
+    let learnt = case.contents.ledgers[lane.source.index()].settled.iter();
+    for settled in learnt.filter(|it| it.destination == lane.destination) {
+        let (start, end) = (settled.sequences.start.0, settled.sequences.end.0);
+        let given = refused.range(start.min(end)..end).map(|(at, why)| (*at, *why));
+        let told = settled.refusal.map(|why| (end.saturating_sub(1), why));
+        if end > inbox.messages.len() as u64 || !given.eq(told) {
+            findings
+                .add(Promise::Receipts, || format!("the source of {lane} has learnt {settled:?}"));
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use tidewater_ledger_state::limits::LaneSummary;
 use tidewater_ledger_state::{
     AccountAddress, AccountId, Applied, AssetId, Body, Content, MessageError, MessageFailure,
-    Outcome,
+    Outcome, Settled,
 };
 use tidewater_net::NodeName;
 use tidewater_protocol::{
@@ -38,6 +38,8 @@ pub struct Ledger {
     pub headers: Vec<Header>,
     /// Every transaction that left an entry.
     pub rulings: Vec<ExecutedTransaction>,
+    /// The outcomes that it has learnt of its own messages.
+    pub settled: Vec<Settled>,
     /// The messages that hostile users asked for, as their transactions in its blocks have them.
     pub unrecorded: Vec<(MessageId, Fingerprint)>,
     /// By destination, every message that it sent.

@@ -61,6 +61,11 @@ impl Notice {
 }
 
 impl Client {
+    /// Returns a final header that is at least as new as any that any client saw before this call.
+    pub async fn newest(&self, ledger: LedgerId) -> Result<VerifiedHeader, Error> {
+        Ok(self.ledger(ledger)?.newest().await?)
+    }
+
     /// Returns the newest final header among the replicas that answer. The ledger may have a newer
     /// one.
     pub async fn tip(&self, ledger: LedgerId) -> Result<VerifiedHeader, Error> {

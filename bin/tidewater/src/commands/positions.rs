@@ -1,0 +1,222 @@
+//! `tidewater positions`: what each ledger owes each other one, by asset (limits.md, "Positions and
+//! settlement").
+//!
+//! A transfer counts once both ends have it: its source has sent it, and its destination has credited
+//! it under a certificate. Each ledger is read twice. What was credited comes from the first reading
+//! and what was sent from the second, so traffic between the two can only add to what is in flight.
+
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use serde::Serialize;
+use serde_json::json;
+use tidewater_cli::Output;
+use tidewater_ledger_client::{Client, Error};
+use tidewater_ledger_state::limits::{AssetLimits, LaneSummary};
+use tidewater_protocol::{AssetId, Decimal, Header, LedgerId, Register};
+
+use crate::connection::{NETWORK_DOWN_HINT, with_client};
+use crate::network_dir::NetworkDirArg;
+use crate::table::{Table, comma_separated};
+
+/// The exit code when two ends disagree, or a ledger does not answer.
+const INCOMPLETE: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print every pair and asset as CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+
+    #[command(flatten)]
+    dir_arg: NetworkDirArg,
+}
+
+/// One pair of ledgers and one asset.
+#[derive(Serialize)]
+struct Position {
+    /// The ledger whose accounts have paid the other's more than they were paid.
+    debtor: String,
+    creditor: String,
+    asset: String,
+    /// The net total of the transfers that both ends have.
+    owed: Decimal,
+    /// What the debtor has sent, and is neither credited nor refunded yet.
+    in_flight_from_debtor: Decimal,
+    in_flight_from_creditor: Decimal,
+    /// The refunds in the suspense accounts of both ends.
+    in_suspense: Decimal,
+    /// How much more the debtor may send under the creditor's cap.
+    room: Decimal,
+    /// The value that one end has credited and the other never sent, or that vanished on the way.
+    disputed: Decimal,
+    /// Whether the two ends' totals and lanes are consistent.
+    agreed: bool,
+}
+
+const COLUMNS: [&str; 10] = [
+    "debtor",
+    "creditor",
+    "asset",
+    "owed",
+    "in_flight_from_debtor",
+    "in_flight_from_creditor",
+    "in_suspense",
+    "room",
+    "disputed",
+    "agreed",
+];
+
+impl Position {
+    fn cells(&self, show: impl Fn(Decimal) -> String) -> Vec<String> {
+        let Self { in_flight_from_debtor: out, in_flight_from_creditor: back, .. } = *self;
+        let amounts = [self.owed, out, back, self.in_suspense, self.room, self.disputed].map(show);
+        let names = [&self.debtor, &self.creditor, &self.asset].map(String::clone);
+        let agreed = if self.agreed { "yes" } else { "no" };
+        names.into_iter().chain(amounts).chain([agreed.into()]).collect()
+    }
+
+    fn is_empty(&self) -> bool {
+        let Self { in_flight_from_debtor: out, in_flight_from_creditor: back, .. } = *self;
+        self.agreed && [self.owed, out, back, self.in_suspense].iter().all(|it| it.minor == 0)
+    }
+}
+
+/// One ledger's limits, read twice between two of its headers.
+struct Reading {
+    before: Header,
+    first: Vec<LaneSummary>,
+    second: Vec<LaneSummary>,
+    after: Header,
+}
+
+/// One direction between two ledgers, in one asset.
+struct Flow {
+    /// What the source has sent and the destination has credited.
+    confirmed: i128,
+    in_flight: u128,
+    disputed: u128,
+    /// The source's limits on the destination.
+    limits: AssetLimits,
+}
+
+fn flow(source: &Reading, destination: &Reading, asset: AssetId) -> Option<Flow> {
+    let on = |lanes: &[LaneSummary], other: &Reading| {
+        let lane = lanes.iter().find(|lane| lane.source == other.after.ledger)?;
+        lane.assets.get(asset.index()).copied()
+    };
+    let (limits, received) = (on(&source.second, destination)?, on(&destination.first, source)?);
+    let (sent, received) = (limits.sent(), 0i128.saturating_add_unsigned(received.received));
+    // With both lanes empty throughout, no message can account for a difference.
+    let is_idle = is_drained(source, destination) && is_drained(destination, source);
+    let gap = sent.abs_diff(received);
+    let (in_flight, disputed) = if received > sent || is_idle { (0, gap) } else { (gap, 0) };
+    Some(Flow { confirmed: sent.min(received).max(0), in_flight, disputed, limits })
+}
+
+/// Whether `destination` had applied, before it was read, all that `source` had sent afterwards.
+fn is_drained(source: &Reading, destination: &Reading) -> bool {
+    let sent = source.after.lane_head(destination.after.ledger);
+    destination.before.cursor(source.after.ledger) == sent.size
+}
+
+/// Whether the headers show that `destination` has applied messages that `source` never sent.
+fn has_diverged(source: &Reading, destination: &Reading) -> bool {
+    let sent = source.after.lane_head(destination.after.ledger);
+    let applied = destination.before.applied.get(source.after.ledger.index());
+    applied.is_some_and(|it| it.size > sent.size || (it.size == sent.size && *it != sent))
+}
+
+fn position(register: &Register, a: &Reading, b: &Reading, asset: AssetId) -> Option<Position> {
+    let mut ends = [(a, flow(a, b, asset)?), (b, flow(b, a, asset)?)];
+    ends.sort_by_key(|(_, flow)| std::cmp::Reverse(flow.confirmed));
+    let [(debtor, out), (creditor, back)] = ends;
+    let decimal = |minor| register.decimal(asset, minor);
+    let disputed = out.disputed.saturating_add(back.disputed);
+    Some(Position {
+        debtor: register.ledger_name(debtor.after.ledger),
+        creditor: register.ledger_name(creditor.after.ledger),
+        asset: register.asset_name(asset),
+        owed: decimal(out.confirmed.abs_diff(back.confirmed)),
+        in_flight_from_debtor: decimal(out.in_flight),
+        in_flight_from_creditor: decimal(back.in_flight),
+        in_suspense: decimal(out.limits.suspense.saturating_add(back.limits.suspense)),
+        room: decimal(out.limits.room()),
+        disputed: decimal(disputed),
+        agreed: disputed == 0 && !has_diverged(a, b) && !has_diverged(b, a),
+    })
+}
+
+/// Reads all `ledgers` in four rounds. Returns the readings, and the ledgers that did not answer.
+async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<LedgerId>) {
+    let header = async |ledger| client.newest(ledger).await.map(|it| it.header().clone());
+    let before = join_all(ledgers.iter().map(|&ledger| header(ledger))).await;
+    let mut started = Vec::from_iter(before.into_iter().flatten());
+    let limits = async |started: &[Header]| {
+        join_all(started.iter().map(|header| client.limits(header.ledger))).await
+    };
+    let (first, second) = (limits(&started).await, limits(&started).await);
+    let after = join_all(started.iter().map(|it| header(it.ledger))).await;
+    let rounds = started.drain(..).zip(first).zip(second).zip(after);
+    let complete = rounds.map(|(((before, first), second), after)| -> Result<_, Error> {
+        Ok(Reading { before, first: first?, second: second?, after: after? })
+    });
+    let readings = Vec::from_iter(complete.flatten());
+    let is_silent = |ledger: &LedgerId| readings.iter().all(|it| it.after.ledger != *ledger);
+    let silent = ledgers.iter().copied().filter(is_silent).collect();
+    (readings, silent)
+}
+
+pub fn run(args: Args, out: Output) -> Result<ExitCode> {
+    with_client(&args.dir_arg, async |dir, client| {
+        let register = dir.network().register();
+        let (readings, silent) = read(client, &Vec::from_iter(register.ledger_ids())).await;
+        ensure!(!readings.is_empty(), "no ledger answers. {NETWORK_DOWN_HINT}");
+        let mut positions = Vec::new();
+        for (index, a) in readings.iter().enumerate() {
+            for b in &readings[index + 1..] {
+                positions
+                    .extend(register.asset_ids().filter_map(|it| position(register, a, b, it)));
+            }
+        }
+        let silent = Vec::from_iter(silent.into_iter().map(|it| register.ledger_name(it)));
+        let warnings = warnings(&positions, &silent);
+        let text = if args.csv {
+            warnings.iter().for_each(|warning| eprintln!("{warning}"));
+            // Names and amounts hold no comma or quote, so no cell needs quoting.
+            let rows = positions.iter().map(|it| it.cells(|it| it.to_string()).join(","));
+            Vec::from_iter([COLUMNS.join(",")].into_iter().chain(rows)).join("\n")
+        } else {
+            format!("{}\n{}", table(&positions), warnings.join("\n"))
+        };
+        out.result(&json!({ "positions": positions, "silent": silent }), text)?;
+        Ok(if warnings.is_empty() { ExitCode::SUCCESS } else { ExitCode::from(INCOMPLETE) })
+    })
+}
+
+fn table(positions: &[Position]) -> String {
+    let mut table = Table::new(COLUMNS.map(|column| column.replace('_', " ")));
+    let mut open = positions.iter().filter(|it| !it.is_empty()).peekable();
+    if open.peek().is_none() {
+        return "Among the ledgers that answered, nothing is owed or in flight.\n".into();
+    }
+    open.for_each(|position| table.row(position.cells(|it| format!("{it:#}"))));
+    table.to_string()
+}
+
+fn warnings(positions: &[Position], silent: &[String]) -> Vec<String> {
+    let disagreeing = positions.iter().filter(|it| !it.agreed);
+    let mut warnings = Vec::from_iter(disagreeing.map(|it| {
+        let (first, second) = ((&it.debtor).min(&it.creditor), (&it.debtor).max(&it.creditor));
+        format!("Ledgers {first} and {second} disagree about what was sent between them. Do not settle until that is explained.")
+    }));
+    warnings.dedup();
+    if !silent.is_empty() {
+        warnings.push(format!(
+            "No answer from {}, whose positions are left out.",
+            comma_separated(silent)
+        ));
+    }
+    warnings
+}
