@@ -65,6 +65,13 @@ fn a_source_that_is_restored_from_a_backup_shows_no_sender_another_messages_rece
     assert_eq!(workspace.run("balance 1/2")["balances"]["EUR"], eur(OPENING_BALANCE + 11));
 }
 
+/// Holds a message on lane 1/0, so that ledger 0 learns no further outcome from ledger 1.
+fn hold_the_reverse_lane(workspace: &Workspace) {
+    let key = |governor| format!("--key .tidewater/faucet/governor-0-{governor}.key");
+    workspace.run(&format!("limits pause 1/0 {} {}", key(0), key(1)));
+    workspace.run(&format!("send notice --from 1/1 --to 0/1 --text held {LONG_TIMEOUT}"));
+}
+
 #[test]
 fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     let (workspace, partition) = (Workspace::new(), Partition::start());
@@ -72,6 +79,7 @@ fn a_replica_that_is_cut_off_is_not_ready_and_denies_no_receipt() {
     let gateway = Gateway::of(&up);
     route_replica_0_through(&workspace, 1, &partition);
     workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
+    hold_the_reverse_lane(&workspace);
     workspace.wait_for("health", "/ledgers/1/margin", 1);
     let nodes = workspace.run("nodes");
     let victim = nodes["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "ledger/1/0");
@@ -107,12 +115,15 @@ fn a_settled_payment_is_unknown_and_does_not_wait_while_a_ledger_does_not_answer
     workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
     workspace.run(&format!("send transfer --from 0/1 --to 1/999 --amount 0.01 {LONG_TIMEOUT}"));
     workspace.wait_for("status 0/1/1", "/stage", "refunded");
+    hold_the_reverse_lane(&workspace);
+    workspace.send("transfer --from 0/1 --to 1/2 --amount 0.01");
 
     workspace.run("nodes stop ledger/1/0..3");
-    assert_eq!(status("0/1/0")["stage"], "unknown");
+    assert_eq!(status("0/1/2")["stage"], "unknown");
     let said =
-        String::from_utf8(workspace.command("status 0/1/0").output().unwrap().stdout).unwrap();
-    assert!(said.contains("cannot tell") && !said.contains("It waits"), "{said}");
+        String::from_utf8(workspace.command("status 0/1/2").output().unwrap().stdout).unwrap();
+    assert!(said.contains("This command cannot tell") && !said.contains("It waits"), "{said}");
+    workspace.wait_for("status 0/1/0", "/stage", "applied");
     workspace.run("nodes start ledger/1/0..3");
     workspace.wait_for("status 0/1/1", "/stage", "refunded");
 
