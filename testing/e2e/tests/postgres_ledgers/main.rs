@@ -2,10 +2,12 @@
 #![allow(clippy::unwrap_used)]
 
 mod applications;
+mod commands;
 #[path = "../driver/mod.rs"]
 mod driver;
 mod faults;
 mod readme;
+mod restore;
 #[path = "../../../../crates/ledgers/postgres/tests/postgres/standby.rs"]
 mod standby;
 
