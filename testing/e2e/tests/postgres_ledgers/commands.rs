@@ -20,7 +20,8 @@ fn an_operator_installs_and_prunes_beside_a_running_agent_and_is_told_of_mistake
     deliver("first");
     let installed = workspace.run(&format!("postgres install --example-ledger --database {owner}"));
     assert_eq!(installed["previous_version"], SCHEMA_VERSION);
-    let prune = |days| workspace.run(&format!("postgres prune --keep-days {days} --database {owner}"));
+    let prune =
+        |days| workspace.run(&format!("postgres prune --keep-days {days} --database {owner}"));
     assert_eq!([&prune(1)["deleted"], &prune(0)["deleted"]], [0, 1]);
     workspace.run("nodes stop ledger/0/0");
 

@@ -15,7 +15,9 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
         let sql = format!("select ledger.pay('{key}', '0', '{to}', '7', 'EUR', 1, '{key}')");
         eventually(|| !rows(url, &sql).is_empty());
     };
-    let status = |url: &str, key: &str| rows(url, &format!("select status from tidewater.sends where key = '{key}'"));
+    let status = |url: &str, key: &str| {
+        rows(url, &format!("select status from tidewater.sends where key = '{key}'"))
+    };
     let deliver = |url: &str, to: &str, key: &str| {
         pay(url, to, key);
         eventually(|| status(url, key) == "delivered");
@@ -35,7 +37,8 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
     workspace.run("nodes start database/0");
     let log = workspace.host().log("ledger/0/0".parse().unwrap());
     eventually(|| fs::read_to_string(&log).unwrap().contains("refuses to sign"));
-    let last_step = || rows(&servers[0].url(Login::Owner), "select step from tidewater_private.last_step");
+    let last_step =
+        || rows(&servers[0].url(Login::Owner), "select step from tidewater_private.last_step");
     let step = last_step();
     pay(&london, "frankfurt", "new");
     assert!(!workspace.attempt("health").0);
