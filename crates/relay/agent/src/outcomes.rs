@@ -81,3 +81,43 @@ fn snake_case(name: &str) -> String {
     let words = name.chars().flat_map(|it| [it.is_uppercase().then_some('_'), Some(it)]);
     String::from_iter(words.flatten().skip(1)).to_lowercase()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater_protocol::testing::{Testnet, replica_key};
+    use tidewater_protocol::{Digest, Frontier, Lane, MemoryTree, MessageBatchBuilder, Sequence};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_false_root_or_an_earlier_application_leaves_a_send_without_an_outcome() {
+        let (source, destination) = (LedgerId(0), LedgerId(1));
+        let (lane, register) = (Lane { source, destination }, Testnet::new(4, 2).genesis.register);
+        let connector = Arc::new(api::socket::connect("unused"));
+        let records = Records::new(connector, &replica_key(source, 0), Digest::default());
+        let mut batch = MessageBatchBuilder::new(lane, Sequence(0));
+        (0..10).for_each(|byte| _ = batch.push(&[byte]));
+        let (batch, mut outboxes) = (batch.finish(), vec![Outbox::new(lane, Frontier::new()); 2]);
+        outboxes[1].append(&batch, &records);
+        let tree = MemoryTree::from_iter(batch.leaf_hashes());
+        let event = |start, end, refusal| {
+            let (sequences, head) = (Sequence(start)..Sequence(end), tree.head_at(end).unwrap());
+            Settled { destination, sequences, head, refusal }
+        };
+        let mut forged = event(3, 5, Some(MessageError::Expired));
+        forged.head.root = Digest::of(b"another lane");
+
+        let (mut outcomes, mut request) = (Outcomes::default(), CommitRequest::default());
+        for events in [
+            [event(0, 2, None), event(0, 3, Some(MessageError::OverCap))],
+            [event(2, 3, Some(MessageError::Declined)), forged],
+            [event(5, 7, Some(MessageError::AppliedEarlier)), event(7, 10, None)],
+        ] {
+            outcomes.report(&events, &register, &outboxes, &records, &mut request).await.unwrap();
+        }
+        assert!(request.settled.iter().map(|it| it.start..it.before).eq([0..3, 5..6, 7..10]));
+        assert!(request.refused.iter().map(|it| (it.sequence, &*it.reason)).eq([(2, "over_cap")]));
+    }
+}
