@@ -176,6 +176,7 @@ Each begins with a summary.
 | [PostgreSQL: a queue with a cursor of transaction ids](postgres.md) | current |
 | [The agent: one transaction for each block](agent.md) | current |
 | [The register: a committee carries the entries added since genesis](register.md) | current |
+| [Addresses, amounts and what a home has locked](addresses-and-amounts.md) | current |
 | [The host: what a ledger embeds](host.md) | current |
 | [The server and the connector: how any ledger is served and reached](server-and-connector.md) | current |
 | [The reference node's parts get only what they use](node-wiring.md) | current |

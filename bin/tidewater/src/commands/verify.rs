@@ -17,7 +17,7 @@ use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
     TransactionResult, VerifiedOutcome,
 };
-use tidewater_protocol::{Bytes, Committee, Decode, Era, Genesis, WithAdmission};
+use tidewater_protocol::{Bytes, Committee, Decode, Era, Genesis, Register, WithAdmission};
 
 use crate::message_text::describe_message;
 use crate::names;
@@ -85,6 +85,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     if let Ok(receipt) = WithAdmission::<Receipt>::from_bytes(bytes.clone()) {
         let genesis = receipt.genesis(network.genesis()).with_context(invalid)?;
         receipt.proof.verify(&genesis).with_context(invalid)?;
+        names::set_register(&genesis.register);
         return report_transaction(&receipt.proof, &args, out);
     }
     ensure!(args.transaction.is_none(), "{file} is not a transaction's receipt");
@@ -97,12 +98,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     // The proof's own committee names the ledgers and assets that were added since genesis,
     // unless one ledger's governors installed it.
     let committee = certifying_committee(&proof, network.genesis());
-    let register = match &attester {
-        Attester::Committee(it) if it.checkpoint().era == Era(0) => {
-            network.genesis().at(committee).register
-        }
-        _ => network.register().clone(),
-    };
+    let is_recovered = matches!(&attester, Attester::Committee(it) if it.checkpoint().era > Era(0));
+    let size = |register: &Register| register.ledger_count() + register.asset_count();
+    let certified = genesis.at(committee).register;
+    let is_newer = !is_recovered && size(&certified) > size(&genesis.register);
+    let register = if is_newer { certified } else { genesis.register.clone() };
     names::set_register(&register);
 
     let (checkpoint, signers, attestation) = match &attester {
