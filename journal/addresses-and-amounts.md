@@ -34,7 +34,8 @@ numeric, because those are what proofs contain. The commands keep the register i
 
 ## What it costs
 
-MEASURED
+The `execute` benchmark applies 4.1 million transfers a second on one core, with 333,334 accounts and signatures already verified. That is one short run of a
+test build (`opt-level = 1`) on an overloaded machine, so it is a lower bound. It was not compared with the old format, and the main job was not timed for this change alone.
 
 A captured ledger can drain a home's locked value up to its cap, after which honest transfers to the home may be refused and refunded. Before, it could mint the same
 amount. Errors and log lines that replicas produce, node names such as `ledger/1/0`, and metric labels still have numbers and minor units.

@@ -76,7 +76,9 @@ def transactions_count_after_their_deadline(history):
 @caught_by(books.messages_arrive_as_sent_and_refusals_are_refunded)
 def another_message_arrives(history):
     _, outcome = an_order(history)
-    history.sent[outcome.id] = flip(history.sent[outcome.id], 64)
+    data = history.sent[outcome.id]
+    recipient = 59 if read("transaction", data).deadline_ms is None else 67  # the first byte of its address
+    history.sent[outcome.id] = flip(data, recipient)
 
 
 @caught_by(books.messages_arrive_as_sent_and_refusals_are_refunded)
