@@ -17,7 +17,6 @@ CHECKS = [
     accountability.committees_change_by_handover,
     books.transactions_count_once_and_only_if_signed,
     books.messages_arrive_as_sent_and_refusals_are_refunded,
-    books.a_source_learns_only_true_outcomes,
     books.accounts_and_contracts_hold_what_they_were_sent,
     books.value_is_conserved,
     liveness.nothing_is_left_behind,
@@ -47,6 +46,7 @@ CHECKS = [
     accountability.exported_evidence_needs_only_genesis,
     accountability.a_void_proposal_gets_no_vote,
     lanes.an_adoption_reopens_exactly_what_was_forged,
+    books.a_source_learns_only_true_outcomes,
 ]
 
 
