@@ -29,5 +29,6 @@ cargo test --workspace --all-features --locked "$@"
 
 if [ $# = 0 ]; then
   sdk/python/test.sh
+  crates/ledgers/sqlite-example/test.sh
   testing/checker/run "${TIDEWATER_BIN:-${CARGO_TARGET_DIR:-target}/debug/tidewater}"
 fi

@@ -174,6 +174,7 @@ Each begins with a summary.
 | [Why fewer rules did not give fewer lines](size-after-fewer-rules.md) | current |
 | [Two binaries](two-binaries.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](postgres.md) | current |
+| [A SQLite ledger, written from the guide alone](sqlite-example.md) | current |
 | [The agent: one transaction for each block](agent.md) | current |
 | [The register: a committee carries the entries added since genesis](register.md) | current |
 | [Addresses, amounts and what a home has locked](addresses-and-amounts.md) | current |

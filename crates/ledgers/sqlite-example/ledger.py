@@ -1,0 +1,199 @@
+"""A SQLite ledger with its Tidewater connector. docs/connectors.md is the guide.
+
+`ledger.py serve` runs the connector on TIDEWATER_SOCKET. The other commands, in COMMANDS, are the
+ledger's application. Both keep everything in one database, in the folder TIDEWATER_DATA.
+"""
+
+import os
+import sqlite3
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from functools import partial
+
+import grpc
+
+import connector_pb2 as pb
+import connector_pb2_grpc
+
+# Amounts are decimal text, because SQLite's integers end at 2^63. So no balance can overflow.
+SCHEMA = """
+PRAGMA journal_mode = WAL;
+CREATE TABLE IF NOT EXISTS accounts (name BLOB PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS balances (account BLOB, asset TEXT, amount TEXT, PRIMARY KEY (account, asset));
+CREATE TABLE IF NOT EXISTS notices (recipient BLOB, source TEXT, sender BLOB, text BLOB);
+CREATE TABLE IF NOT EXISTS sends (
+    id INTEGER PRIMARY KEY AUTOINCREMENT, destination TEXT, sender BLOB, recipient BLOB,
+    asset TEXT, amount TEXT, data BLOB, state TEXT DEFAULT 'waiting', sequence INTEGER);
+CREATE INDEX IF NOT EXISTS sends_by_state ON sends (state, destination, sequence);
+CREATE TABLE IF NOT EXISTS records (log INTEGER, position INTEGER, data BLOB, PRIMARY KEY (log, position));
+CREATE TABLE IF NOT EXISTS agent (id INTEGER PRIMARY KEY, lease INTEGER, last_result BLOB);
+INSERT OR IGNORE INTO agent VALUES (1, 0, x'');
+"""
+
+
+def connect():
+    path = os.path.join(os.environ["TIDEWATER_DATA"], "ledger.db")
+    return closing(sqlite3.connect(path, timeout=60, isolation_level=None))
+
+
+@contextmanager
+def transaction(write=True):
+    """Commits durably on success, and rolls back on an exception. Writers exclude each other."""
+    with connect() as db, db:
+        db.execute("PRAGMA synchronous = FULL")
+        db.execute("BEGIN IMMEDIATE" if write else "BEGIN")
+        yield db
+
+
+def has_account(db, account):
+    return db.execute("SELECT 1 FROM accounts WHERE name = ?", [account]).fetchone() is not None
+
+
+def get_balance(db, account, asset):
+    row = db.execute("SELECT amount FROM balances WHERE account = ? AND asset = ?", [account, asset]).fetchone()
+    return int(row[0]) if row else 0
+
+
+def add_to_balance(db, account, asset, amount):
+    total = get_balance(db, account, asset) + amount
+    db.execute("REPLACE INTO balances VALUES (?, ?, ?)", [account, asset, str(total)])
+
+
+def open_account(account):
+    with transaction() as db:
+        db.execute("INSERT OR IGNORE INTO accounts VALUES (?)", [account.encode()])
+    return account
+
+
+def balance(account, asset):
+    with transaction(write=False) as db:
+        return get_balance(db, account.encode(), asset)
+
+
+def send(sender, destination, recipient, asset, amount, data=""):
+    """Debits the sender and stores a waiting send in one transaction. A notice has no asset or amount."""
+    fields = [sender, destination, recipient, asset, amount]
+    if len(data.encode()) > 2**20 or any(len(field.encode()) > 255 for field in fields):
+        sys.exit("The send is too large.")
+    if (asset or amount) and not (asset and amount.isascii() and amount.isdigit()):
+        sys.exit("A transfer needs an asset, and an amount in minor units.")
+    sender = sender.encode()
+    with transaction() as db:
+        if not has_account(db, sender) or get_balance(db, sender, asset) < int(amount or 0):
+            sys.exit("The sender has no account, or too small a balance.")
+        if asset:
+            add_to_balance(db, sender, asset, -int(amount))
+        insert = "INSERT INTO sends (destination, sender, recipient, asset, amount, data) VALUES (?, ?, ?, ?, ?, ?)"
+        return db.execute(insert, [destination, sender, recipient.encode(), asset, amount, data.encode()]).lastrowid
+
+
+def show_send(column, send_id):
+    """Returns a send's `state` or `sequence`. Its message id is THIS_LEDGER/DESTINATION/SEQUENCE."""
+    with transaction(write=False) as db:
+        row = db.execute(f"SELECT {column} FROM sends WHERE id = ?", [send_id]).fetchone()
+    return row[0] if row else sys.exit("There is no such send.")
+
+
+def up_to_bytes(rows, max_bytes):
+    """Yields rows, and stops after the one that brings the total of their last column to `max_bytes`."""
+    for row in rows:
+        yield row
+        max_bytes -= len(row[-1])
+        if max_bytes <= 0:
+            return
+
+
+def last_result(db):
+    return pb.StepResult.FromString(db.execute("SELECT last_result FROM agent").fetchone()[0])
+
+
+def check_lease(db, lease, context):
+    if db.execute("SELECT lease FROM agent").fetchone()[0] != lease:
+        context.abort(grpc.StatusCode.ABORTED, "another agent has the lease")
+
+
+class Connector(connector_pb2_grpc.ConnectorServicer):
+    """The four calls. Any exception rolls back and fails the call, after which the agent calls Open."""
+
+    def Open(self, request, context):
+        if request.version != 1:
+            context.abort(grpc.StatusCode.FAILED_PRECONDITION, "this connector supports only version 1")
+        with transaction() as db:
+            db.execute("UPDATE agent SET lease = ?", [request.lease])
+            return last_result(db)
+
+    def Commit(self, request, context):
+        with transaction() as db:  # The `return` below commits before gRPC sends the reply.
+            check_lease(db, request.lease, context)
+            if request.step != last_result(db).step + 1:
+                context.abort(grpc.StatusCode.ABORTED, "this is not the next step")
+            result = pb.StepResult(step=request.step)
+            # This ledger ignores `ledgers`, `assets` and `releases`, so it keeps every proof.
+            for record in request.records:
+                db.execute("REPLACE INTO records VALUES (?, ?, ?)", [record.log, record.position, record.data])
+            for prefix in request.deletions:
+                db.execute("DELETE FROM records WHERE log = ? AND position < ?", [prefix.log, prefix.before])
+            for item in request.numbered:
+                db.execute("UPDATE sends SET state = 'numbered', sequence = ? WHERE id = ?", [item.sequence, item.send])
+            for item in request.returned:
+                update = "UPDATE sends SET state = 'returned' WHERE id = ? RETURNING sender, asset, amount"
+                for sender, asset, amount in db.execute(update, [item.send]).fetchall():
+                    if asset:
+                        add_to_balance(db, sender, asset, int(amount))
+            for index, effect in enumerate(request.effects):
+                if not has_account(db, effect.recipient):
+                    result.refusals.add(index=index, reason=pb.REFUSAL_REASON_UNKNOWN_RECIPIENT)
+                elif effect.kind == pb.EFFECT_KIND_NOTICE:
+                    notice = [effect.recipient, effect.source, effect.sender, effect.data]
+                    db.execute("INSERT INTO notices VALUES (?, ?, ?, ?)", notice)
+                else:  # A transfer, a refund and a pay-out are all credits.
+                    add_to_balance(db, effect.recipient, effect.asset, int(effect.amount))
+            # Outcomes move no value: a refused transfer's amount comes back in a refund effect.
+            sql = "UPDATE sends SET state = ? WHERE state = 'numbered' AND destination = ? AND sequence BETWEEN ? AND ?"
+            for item in request.refused:
+                db.execute(sql, ["refused", item.destination, item.sequence, item.sequence])
+            for item in request.settled:
+                db.execute(sql, ["delivered", item.destination, item.start, item.before - 1])
+            for take in request.takes:
+                columns = ["id", "destination", "sender", "recipient", "asset", "amount", "data"]
+                query = f"SELECT {','.join(columns)} FROM sends WHERE state = 'waiting' AND destination = ?"
+                rows = db.execute(query + " ORDER BY id LIMIT ?", [take.destination, take.max_sends])
+                for row in list(up_to_bytes(rows, take.max_bytes)):
+                    db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
+                    result.sends.add(**dict(zip(columns, row, strict=True)))
+            db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
+            return result
+
+    def Poll(self, request, context):
+        with transaction(write=False) as db:
+            check_lease(db, request.lease, context)
+            rows = db.execute("SELECT DISTINCT destination FROM sends WHERE state = 'waiting' LIMIT 1024")
+            return pb.PollReply(destinations=[name for (name,) in rows])
+
+    def Load(self, request, context):
+        with transaction(write=False) as db:
+            query = "SELECT position, data FROM records WHERE log = ? AND position >= ? ORDER BY position LIMIT ?"
+            rows = up_to_bytes(db.execute(query, [request.log, request.start, request.max_records]), request.max_bytes)
+            return pb.LoadReply(records=[pb.Record(log=request.log, position=at, data=data) for at, data in rows])
+
+
+def serve():
+    os.umask(0o077)  # Whoever can connect to the socket can credit any account.
+    limits = [(f"grpc.max_{way}_message_length", 256 << 20) for way in ("receive", "send")]
+    server = grpc.server(ThreadPoolExecutor(8), options=limits)
+    connector_pb2_grpc.add_ConnectorServicer_to_server(Connector(), server)
+    with connect() as db:  # While one connection stays open, SQLite keeps its write-ahead log between calls.
+        db.executescript(SCHEMA)
+        server.add_insecure_port("unix:" + os.environ["TIDEWATER_SOCKET"])  # gRPC replaces an old socket file.
+        server.start()
+        server.wait_for_termination()
+
+
+COMMANDS = {"serve": serve, "open": open_account, "balance": balance, "send": send}
+COMMANDS |= {"status": partial(show_send, "state"), "sequence": partial(show_send, "sequence")}
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2 or sys.argv[1] not in COMMANDS:
+        sys.exit(f"Usage: ledger.py {'|'.join(COMMANDS)} [ARGUMENT...]")
+    print(COMMANDS[sys.argv[1]](*sys.argv[2:]))
