@@ -15,6 +15,7 @@
 //!
 //! The rules are in `docs/protocol.md` (sections 6 to 8), `docs/limits.md` and `docs/ledger.md`.
 
+mod account_id;
 mod body;
 pub mod budget;
 mod config;
@@ -22,7 +23,6 @@ mod error;
 mod event;
 mod execution;
 mod host;
-mod ids;
 mod ledger;
 pub mod limits;
 mod relay_state;
@@ -40,7 +40,7 @@ pub use event::{
 };
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::Host;
-pub use ids::AccountId;
+pub use account_id::AccountId;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use relay_state::{
     EpochChange, EraStart, History, RelayState, ScheduledRecovery, settlement_position,

@@ -34,7 +34,7 @@ mod genesis;
 mod handover;
 mod header;
 mod ids;
-mod inclusion;
+mod inclusion_prover;
 mod light_client;
 mod limit_order;
 mod message;
@@ -79,7 +79,7 @@ pub use header::{Header, SignedHeader, VerifiedHeader};
 pub use ids::{
     AssetId, Epoch, Era, Height, Lane, LedgerId, MessageId, NetworkId, Sequence, ValidatorIndex,
 };
-pub use inclusion::InclusionProver;
+pub use inclusion_prover::InclusionProver;
 pub use light_client::{CertifiedPrefix, LightClient, RECENT_CERTIFICATES, RangeStatus};
 pub use limit_order::{
     Announcement, Budget, LimitChange, LimitOrder, MAX_AMOUNT, MAX_CAP, MAX_SHARES, Pause, Share,
