@@ -173,6 +173,7 @@ Each begins with a summary.
 | --- | --- |
 | [Why fewer rules did not give fewer lines](size-after-fewer-rules.md) | current |
 | [Two binaries](two-binaries.md) | current |
+| [A readability test](readability.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](sqlite-example.md) | current |
 | [The agent: one transaction for each block](agent.md) | current |

@@ -32,6 +32,7 @@ mod source_receipt;
 mod trail;
 mod verifier;
 
+pub use account_id::AccountId;
 pub use body::{Body, Content, MAX_DATA, MAX_FUEL};
 pub use config::HostConfig;
 pub use error::{InvalidSend, MessageError, SendError};
@@ -40,7 +41,6 @@ pub use event::{
 };
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::Host;
-pub use account_id::AccountId;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use relay_state::{
     EpochChange, EraStart, History, RelayState, ScheduledRecovery, settlement_position,

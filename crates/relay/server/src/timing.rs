@@ -6,9 +6,10 @@ use std::time::Duration;
 pub const FINALITY_WAIT: Duration = Duration::from_secs(2);
 /// The least time between two batches of routine `Inbound` updates. Relayers' timeouts allow for it.
 pub const INBOUND_BATCH_INTERVAL: Duration = Duration::from_millis(30);
-/// How long a claimed chunk is reserved for its first claimant.
+/// How long a chunk of messages is reserved for the first relayer that claims it for upload.
 pub const FIRST_CLAIM: Duration = Duration::from_millis(400);
-/// How long it is then reserved for a second claimant, so that not every relayer uploads it at once.
+/// How long a chunk is reserved for a second relayer once [`FIRST_CLAIM`] has passed, so that not
+/// every relayer uploads it at once.
 pub const SECOND_CLAIM: Duration = Duration::from_millis(100);
 /// How long a relayer waits for its reply after an invalid submission.
 pub const INVALID_SUBMISSION_PENALTY: Duration = Duration::from_millis(100);

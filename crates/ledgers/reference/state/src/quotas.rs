@@ -12,8 +12,8 @@ use tidewater_protocol::{DecodeError, Encode, Reader};
 
 use crate::{AccountId, ExecutionError, LedgerConfig};
 
-/// The size of an account or a contract's account, including its first [`FREE_GAPS`] gaps. Account
-/// numbers are never reused.
+/// The bytes that an account or a contract's account takes from its sponsor's quota. They include
+/// the first [`FREE_GAPS`] gaps in its nonces.
 pub(crate) const ACCOUNT_BYTES: u64 = 512;
 /// The size of each further gap in an account's nonces.
 pub(crate) const GAP_BYTES: u64 = 64;

@@ -45,7 +45,8 @@ impl OfflineEvidence {
         let mut evidence = Evidence { first, second, conflict, committee: None };
         // Section 8, offline evidence: the admission gives the keys of a source that joined.
         evidence.check_conflict(&self.chain.admission.verify(genesis, evidence.source())?)?;
-        // Section 8, offline evidence: two signed headers have no recovery and no handover.
+        // Section 8, offline evidence: evidence of a fork accuses replicas and no committee, so its
+        // chain must be empty.
         if evidence.is_fork() {
             let needless = DecodeError::Invalid("handovers in evidence against replicas");
             let is_empty = self.chain.recovery.is_none() && self.chain.handovers.is_empty();

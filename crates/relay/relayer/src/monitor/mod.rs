@@ -137,8 +137,9 @@ impl Monitor {
         (self.history, self.endings) = (history, endings);
     }
 
-    /// Records that the caller has verified the recovery that began `era`. The committee history
-    /// can take long to show it, because a guilty quorum chooses how many handovers come first.
+    /// Records that the caller has verified the recovery that began `era`. The monitor does not
+    /// wait for the committee history to reach that era, because a Byzantine quorum can put any
+    /// number of handovers before it.
     pub fn on_recovery(&mut self, era: Era) {
         self.era = self.era.max(era);
     }
@@ -203,8 +204,8 @@ impl Monitor {
         }
     }
 
-    /// Whether a certificate of `checkpoint` that `destination` relies on should be verified and
-    /// passed to [`on_trusted`](Self::on_trusted). This uses no cryptography.
+    /// A cheap filter for a certificate that `destination` has accepted. If it returns true, verify
+    /// the certificate and pass it to [`on_trusted`](Self::on_trusted).
     pub fn wants(&self, destination: Option<LedgerId>, checkpoint: &Checkpoint) -> bool {
         let digest = checkpoint.digest();
         let is_handled = |queue: &Queue| {
@@ -273,7 +274,8 @@ impl Monitor {
             for suspect in queue.suspects.values_mut() {
                 if suspect.due.take_if(|due| *due <= now).is_some() {
                     let Checkpoint { era, epoch, .. } = *suspect.certified.checkpoint();
-                    // A suspect that is already disputed needs no second signed header.
+                    // The header that ended the suspect's epoch need not be fetched if the history
+                    // has it, or if another signed header already disputes the suspect.
                     let knows_ending =
                         suspect.is_disputed || (era == self.history.era() && epoch < first_open);
                     let (suspect, tip) = (suspect.certified.clone(), tip.clone());

@@ -129,7 +129,7 @@ async fn fetch(
     let height = request.suspect.checkpoint().height;
     let (finality, read) = tokio::join!(source.header_at(height), join_all(reads));
     let is_definitive = |read: &Result<_, _>| matches!(read, Ok(_) | Err(LedgerError::Pruned));
-    // No header has height 0.
+    // A forged certificate may claim height 0, which no header has, so that counts as pruned.
     let is_pruned = finality == Err(LedgerError::Pruned) || height.0 == 0;
     let needs_ending = is_pruned && request.needs_ending;
     let ending = match needs_ending {

@@ -170,8 +170,8 @@ impl Agreement {
         now_ms: u64,
         key: &VoteKey,
     ) -> Option<CommitteeChange> {
-        // Section 6: a prepare certificate outlasts the approvals, because a member that is locked
-        // on it can vote for nothing else.
+        // Section 6: a proposal with a prepare certificate stays a candidate after its approvals
+        // expire, because a member that is locked on it can vote for nothing else.
         let is_candidate = |&index: &usize| {
             now_ms < self.state.proposals[index].expires_ms || self.prepared_in(index).is_some()
         };
