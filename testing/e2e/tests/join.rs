@@ -12,8 +12,8 @@ use serde_json::Value;
 
 const NETWORK: &str = "--ledgers 2 --validators 4 --relayers 1 --accounts 200";
 /// An asset of genesis, and one that the newcomer brings. Neither has decimals.
-const YEN: u32 = 3;
-const MILES: u32 = 4;
+const YEN: &str = "JPY";
+const MILES: &str = "MILES";
 
 fn vote_key(number: u16) -> String {
     format!(".tidewater/hosts/local/keys/validator-{number}.vote.key")
@@ -51,12 +51,12 @@ fn open_lanes(workspace: &Workspace, one: u16, other: u16) {
 
 /// Pays between the accounts 99 of two ledgers, and returns the message's id. The source does not
 /// send until it has heard of the cap, and a transfer that fails there has no effect.
-fn pay(workspace: &Workspace, from: u16, to: u16, asset: u32, amount: u64) -> String {
+fn pay(workspace: &Workspace, from: u16, to: u16, asset: &str, amount: u64) -> String {
     let line = format!("send transfer --from {from}/99 --to {to}/99 --asset {asset} --amount {amount}");
     let mut sent = Value::Null;
     eventually(|| {
         sent = workspace.attempt(&format!("{line} --wait {LONG_TIMEOUT}")).1;
-        sent["message"].is_string()
+        !sent["error"].as_str().is_some_and(|why| why.contains("cap"))
     });
     assert_eq!(sent["stage"], "applied", "{sent:#}");
     sent["message"].as_str().unwrap().into()
@@ -82,7 +82,7 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
     assert_eq!(added["assets"][0]["home"], 2);
     workspace.wait_for("committee show", "/ledgers/2/epoch", 1);
     workspace.wait_for("committee show", "/settled", true);
-    let (is_sent, _) = workspace.attempt("send transfer --from 0/99 --to 2/99 --asset 3 --amount 1");
+    let (is_sent, _) = workspace.attempt("send transfer --from 0/99 --to 2/99 --asset JPY --amount 1");
     assert!(!is_sent, "a transfer was accepted before the governors set a cap");
 
     open_lanes(workspace, 0, 2);
@@ -90,7 +90,7 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
     let outward = pay(workspace, 2, 0, YEN, 200);
     pay(workspace, 2, 0, MILES, 70);
     pay(workspace, 0, 2, MILES, 30);
-    assert_eq!([balance(workspace, 2, "JPY"), balance(workspace, 0, "MILES")], ["300", "40"]);
+    assert_eq!([balance(workspace, 2, YEN), balance(workspace, 0, MILES)], ["300", "40"]);
 
     workspace.run(&format!("proof {inward} --out inward.proof"));
     workspace.run(&format!("proof {outward} --out outward.proof"));
@@ -133,7 +133,7 @@ fn a_ledger_that_slept_through_a_join_catches_up_and_every_node_finds_the_newcom
     open_lanes(workspace, 1, 2);
     pay(workspace, 2, 1, YEN, 200);
     pay(workspace, 1, 2, YEN, 50);
-    assert_eq!(balance(workspace, 2, "JPY"), "350");
+    assert_eq!(balance(workspace, 2, YEN), "350");
 }
 
 #[test]

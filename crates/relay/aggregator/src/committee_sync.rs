@@ -72,9 +72,15 @@ impl From<Arc<Genesis>> for SharedChain {
 
 impl SharedChain {
     /// A chain that begins with the genesis committee, or with the trust anchor beside the network
-    /// file.
+    /// file. It has the changes that this process has verified already, since a ledger that joined
+    /// does not serve those before its time.
     pub fn of(network: &Network) -> Self {
-        Self { network: Some(network.clone()), ..network.genesis().clone().into() }
+        let (genesis, mut changes) = (network.genesis(), network.changes());
+        if changes.first().is_some_and(|first| first.proposal.epoch > Epoch(0)) {
+            changes.clear();
+        }
+        let chain = CommitteeChain::restore(genesis.clone(), TrustAnchor::of(genesis), changes);
+        Self { chain: watch::Sender::new(chain), network: Some(network.clone()), anchor_written: Arc::default() }
     }
 
     /// A snapshot of the chain.

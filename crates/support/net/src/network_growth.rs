@@ -55,6 +55,11 @@ impl Network {
         ledger.index() >= self.genesis.founding_ledgers()
     }
 
+    /// The verified committee changes that led to the latest register.
+    pub fn changes(&self) -> Vec<CommitteeChange> {
+        self.latest.borrow().changes.clone()
+    }
+
     /// The proof that `ledger` is in the network, if this process has learned of that ledger.
     pub fn admission(&self, ledger: LedgerId) -> Option<Admission> {
         Admission::of(&self.genesis, ledger, &self.latest.borrow().changes)

@@ -24,6 +24,8 @@ pub struct Network {
     /// The `Genesis`, in hex. A client that wants to check this gateway must get its own copy
     /// elsewhere.
     genesis: String,
+    /// The list of `CommitteeChange`s that leads from genesis to the newest ledger or asset, in hex.
+    changes: String,
     /// The ledgers, indexed by id.
     ledgers: Vec<Ledger>,
     /// The assets, indexed by id.
@@ -72,6 +74,7 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     Json(Network {
         id: network.id().to_string(),
         genesis: hex::encode(network.genesis().to_bytes()),
+ changes: hex::encode(network.changes().to_bytes()),
         ledgers: network.ledgers().filter_map(|id| network.ledger(id)).map(ledger).collect(),
         assets: network.register().assets().iter().cloned().map(asset).collect(),
         faucet,
