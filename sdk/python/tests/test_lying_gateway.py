@@ -165,7 +165,9 @@ def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_inv
 ) -> None:
     payer = client.faucet(0, Key.generate())
     mallory.says({"next_nonce": 0})
-    rent, fee = (victim.sign(payer, Send((Order(1, b"2", None, Transfer(0, n)),))) for n in (500, 7))
+    rent, fee = (
+        victim.sign(payer, Send((Order(1, b"2", None, Transfer(0, n)),))) for n in (500, 7)
+    )
     for payment in rent, fee:
         mallory.says({"type": "/problems/invalid"}, 422)
         with pytest.raises(Invalid):

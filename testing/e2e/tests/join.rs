@@ -52,7 +52,8 @@ fn open_lanes(workspace: &Workspace, one: u16, other: u16) {
 /// Pays between the accounts 99 of two ledgers, and returns the message's id. The source does not
 /// send until it has heard of the cap, and a transfer that fails there has no effect.
 fn pay(workspace: &Workspace, from: u16, to: u16, asset: &str, amount: u64) -> String {
-    let line = format!("send transfer --from {from}/99 --to {to}/99 --asset {asset} --amount {amount}");
+    let line =
+        format!("send transfer --from {from}/99 --to {to}/99 --asset {asset} --amount {amount}");
     let mut sent = Value::Null;
     eventually(|| {
         sent = workspace.attempt(&format!("{line} --wait {LONG_TIMEOUT}")).1;
@@ -70,7 +71,8 @@ fn balance(workspace: &Workspace, ledger: u16, asset: &str) -> Value {
 fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_original_file() {
     let workspace = &Workspace::new();
     let up = workspace.up(&format!("{NETWORK} --load 100"));
-    std::fs::copy(workspace.path(".tidewater/network.toml"), workspace.path("original.toml")).unwrap();
+    std::fs::copy(workspace.path(".tidewater/network.toml"), workspace.path("original.toml"))
+        .unwrap();
     let founders = workspace.host().pids().unwrap();
     let early = workspace.send("notice --from 0/99 --to 1/99 --text early")["message"].clone();
     workspace.run(&format!("proof {} --out early.proof", early.as_str().unwrap()));
@@ -82,7 +84,8 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
     assert_eq!(added["assets"][0]["home"], 2);
     workspace.wait_for("committee show", "/ledgers/2/epoch", 1);
     workspace.wait_for("committee show", "/settled", true);
-    let (is_sent, _) = workspace.attempt("send transfer --from 0/99 --to 2/99 --asset JPY --amount 1");
+    let (is_sent, _) =
+        workspace.attempt("send transfer --from 0/99 --to 2/99 --asset JPY --amount 1");
     assert!(!is_sent, "a transfer was accepted before the governors set a cap");
 
     open_lanes(workspace, 0, 2);
@@ -108,7 +111,8 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
 }
 
 #[test]
-fn a_ledger_that_slept_through_a_join_catches_up_and_every_node_finds_the_newcomer_after_a_restart() {
+fn a_ledger_that_slept_through_a_join_catches_up_and_every_node_finds_the_newcomer_after_a_restart()
+{
     let workspace = &Workspace::new();
     let up = workspace.up(NETWORK);
     workspace.run("nodes stop ledger/1/0..3");
@@ -137,7 +141,8 @@ fn a_ledger_that_slept_through_a_join_catches_up_and_every_node_finds_the_newcom
 }
 
 #[test]
-fn a_newcomer_that_never_starts_holds_up_no_lane_no_later_change_and_no_erasure_past_the_deadline() {
+fn a_newcomer_that_never_starts_holds_up_no_lane_no_later_change_and_no_erasure_past_the_deadline()
+{
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{NETWORK} --handover-deadline 15"));
     workspace.run("ledger candidate madrid");
@@ -157,7 +162,7 @@ fn a_newcomer_that_never_starts_holds_up_no_lane_no_later_change_and_no_erasure_
 }
 
 #[test]
-fn a_newcomer_is_recovered_by_its_governors_like_any_other_ledger() {
+fn a_recovery_that_replaces_the_committee_keeps_the_newcomer_and_its_proofs() {
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{NETWORK} --recovery-delay 1"));
     workspace.run("ledger candidate madrid --accounts 100");
@@ -165,10 +170,15 @@ fn a_newcomer_is_recovered_by_its_governors_like_any_other_ledger() {
     open_lanes(workspace, 0, 2);
     pay(workspace, 2, 0, MILES, 70);
 
-    workspace.run("recovery propose plan.toml");
+    workspace.run("committee candidate validator/4");
+    workspace.run("recovery propose plan.toml --remove validator/0 --add validator-4.member");
+    workspace
+        .run(&format!("recovery trust plan.toml --key {}", [1, 2, 3, 4].map(vote_key).join(" ")));
     (0..2).for_each(|governor| drop(workspace.govern("order", 2, governor)));
     let adopt = |governor| {
-        format!("recovery adopt plan.toml --from 2 --key .tidewater/faucet/governor-0-{governor}.key")
+        format!(
+            "recovery adopt plan.toml --from 2 --key .tidewater/faucet/governor-0-{governor}.key"
+        )
     };
     eventually(|| [0, 1].map(|it| workspace.attempt(&adopt(it)).1)[1]["in_effect"] == true);
     let later = pay(workspace, 2, 0, MILES, 5);

@@ -153,7 +153,8 @@ impl CommitteeChain {
 
     /// Tells this process's other tasks about the ledgers and assets of the newest epoch.
     pub fn publish_to(&self, network: &Network) {
-        network.extend(self.current(), self.addresses(), self.changes());
+        network.keep_changes(&self.anchor.committee, self.changes());
+        network.extend(self.current(), self.addresses());
     }
 
     /// The network's genesis, with the register of the newest epoch.

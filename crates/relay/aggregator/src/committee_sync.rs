@@ -75,12 +75,13 @@ impl SharedChain {
     /// file. It has the changes that this process has verified already, since a ledger that joined
     /// does not serve those before its time.
     pub fn of(network: &Network) -> Self {
-        let (genesis, mut changes) = (network.genesis(), network.changes());
-        if changes.first().is_some_and(|first| first.proposal.epoch > Epoch(0)) {
-            changes.clear();
-        }
+        let (genesis, changes) = (network.genesis(), network.changes());
         let chain = CommitteeChain::restore(genesis.clone(), TrustAnchor::of(genesis), changes);
-        Self { chain: watch::Sender::new(chain), network: Some(network.clone()), anchor_written: Arc::default() }
+        Self {
+            chain: watch::Sender::new(chain),
+            network: Some(network.clone()),
+            anchor_written: Arc::default(),
+        }
     }
 
     /// A snapshot of the chain.

@@ -22,7 +22,8 @@ use crate::{CommitteeChain, SharedChain, rotation_file, timing::TIMERS};
 /// waits only briefly for the rest once half have answered, and never fails.
 pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
     let (chain, sources) = (open_chain(network), sources(network, dialer));
-    let mut reads = FuturesUnordered::from_iter(sources.iter().map(|it| catch_up(&chain, &**it)));
+    let mut reads =
+        FuturesUnordered::from_iter(sources.iter().map(|it| read_changes(network, &chain, &**it)));
     let (mut deadline, mut answers) = (Instant::now() + TIMERS.rotation_request_timeout, 0);
     while let Ok(Some(read)) = timeout_at(deadline, reads.next()).await {
         answers += usize::from(read.is_ok());
@@ -42,7 +43,7 @@ pub async fn follow_register(network: &Network, dialer: &Dialer) -> Infallible {
             loop {
                 // A gateway's operator may adopt an anchor at any time.
                 chain.load_anchor().ok();
-                if let Err(error) = catch_up(chain, &*source).await {
+                if let Err(error) = read_changes(network, chain, &*source).await {
                     tracing::debug!(source = %source.ledger(), %error, "cannot read the changes");
                 }
                 sleep(TIMERS.change_poll).await;
@@ -80,11 +81,10 @@ pub async fn await_admission(
     tracing::info!(%ledger, "waiting for the committee to admit this ledger");
     let admitted = async {
         loop {
-            let latest = network.latest();
-            match latest.admission(ledger) {
+            match network.admission(ledger) {
                 Some(admission) => return admission,
-                None => latest.await_growth().await,
-            };
+                None => sleep(TIMERS.hinted_handover_poll).await,
+            }
         }
     };
     let admission = tokio::select! {
@@ -105,6 +105,22 @@ fn open_chain(network: &Network) -> SharedChain {
 
 fn sources(network: &Network, dialer: &Dialer) -> Vec<Arc<dyn Source>> {
     connect_all(&network.latest(), dialer, 0).0
+}
+
+/// Reads the changes of `source`. A trust anchor does not show how the ledgers before it joined, so
+/// those changes are read from genesis too. They add nothing to the register.
+async fn read_changes(
+    network: &Network,
+    chain: &SharedChain,
+    source: &dyn Source,
+) -> Result<(), LedgerError> {
+    catch_up(chain, source).await?;
+    if network.latest().ledgers().any(|ledger| network.admission(ledger).is_none()) {
+        let from_genesis = SharedChain::from(network.genesis().clone());
+        catch_up(&from_genesis, source).await?;
+        network.keep_changes(&network.genesis().committee, from_genesis.get().changes());
+    }
+    Ok(())
 }
 
 /// Extends `chain` by the changes that `source` has carried out. It reads a further page only after

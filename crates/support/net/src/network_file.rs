@@ -287,8 +287,9 @@ pub enum NetworkError {
 pub(crate) struct Latest {
     pub network_file: Arc<NetworkFile>,
     pub genesis: Arc<Genesis>,
-    /// The committee changes that led to it.
-    pub changes: Vec<CommitteeChange>,
+    /// The committee changes that lead to it, by the number of ledgers before the first. The list
+    /// that begins at genesis has the key 0. Any other begins at a trust anchor.
+    pub changes: BTreeMap<usize, Vec<CommitteeChange>>,
 }
 
 /// A validated network file, with its genesis. Cloning is cheap.
@@ -353,7 +354,7 @@ impl Network {
         let latest = watch::Sender::new(Latest {
             network_file: network_file.clone(),
             genesis: genesis.clone(),
-            changes: Vec::new(),
+            changes: BTreeMap::new(),
         });
         Ok(Self { network_file, genesis, path: None, latest })
     }

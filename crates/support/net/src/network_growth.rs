@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, AssetInfo, Committee, CommitteeChange, Genesis, LedgerId,
+    Addresses, Admission, AssetInfo, Committee, CommitteeChange, Epoch, Genesis, LedgerId,
     RegisterEntries, VerifyError, VerifyingKey, WithAdmission,
 };
 
@@ -34,19 +34,26 @@ impl Network {
     }
 
     /// Appends the ledgers and assets of `committee` that are new to this process. `committee` and
-    /// `addresses` must be the newest of the process's own verified chain, which has `changes`.
-    pub fn extend(
-        &self,
-        committee: &Committee,
-        addresses: &Addresses,
-        changes: &[CommitteeChange],
-    ) {
+    /// `addresses` must be the newest of the process's own verified chain.
+    pub fn extend(&self, committee: &Committee, addresses: &Addresses) {
         self.latest.send_if_modified(|latest| {
             let grown = self.grown(&latest.network_file, &latest.genesis, committee, addresses);
             let Some((file, genesis)) = grown else { return false };
-            let (network_file, genesis) = (Arc::new(file), Arc::new(genesis));
-            *latest = Latest { network_file, genesis, changes: changes.into() };
+            (latest.network_file, latest.genesis) = (Arc::new(file), Arc::new(genesis));
             true
+        });
+    }
+
+    /// Keeps the verified `changes` that follow the committee `first`, to prove admissions with.
+    pub fn keep_changes(&self, first: &Committee, changes: &[CommitteeChange]) {
+        let is_genesis = changes.first().is_none_or(|it| it.proposal.epoch == Epoch(0));
+        let key = if is_genesis { 0 } else { self.genesis.lane_count(first) };
+        self.latest.send_if_modified(|latest| {
+            let kept = latest.changes.entry(key).or_default();
+            if changes.len() > kept.len() {
+                *kept = changes.into();
+            }
+            false
         });
     }
 
@@ -55,14 +62,24 @@ impl Network {
         ledger.index() >= self.genesis.founding_ledgers()
     }
 
-    /// The verified committee changes that led to the latest register.
+    /// The committee changes from genesis on that this process has verified.
     pub fn changes(&self) -> Vec<CommitteeChange> {
-        self.latest.borrow().changes.clone()
+        self.latest.borrow().changes.get(&0).cloned().unwrap_or_default()
     }
 
-    /// The proof that `ledger` is in the network, if this process has learned of that ledger.
+    /// The changes that admitted `ledger`, if this process knows them. They begin at genesis unless
+    /// the ledger joined after a trust anchor.
     pub fn admission(&self, ledger: LedgerId) -> Option<Admission> {
-        Admission::of(&self.genesis, ledger, &self.latest.borrow().changes)
+        if !self.has_joined(ledger) {
+            return Some(Admission::NONE);
+        }
+        let Latest { genesis, changes, .. } = &*self.latest.borrow();
+        // A committee that a recovery replaced may have admitted another ledger under this id.
+        let is_ours = |it: &Admission| {
+            genesis.at(it.start(genesis).1).ledger(ledger) == genesis.ledger(ledger)
+        };
+        let lists = changes.range(..=ledger.index()).rev();
+        lists.filter_map(|(_, list)| Admission::of(genesis, ledger, list)).find(is_ours)
     }
 
     /// Makes a proof file of `proof`, in which no ledger is newer than `ledger`.

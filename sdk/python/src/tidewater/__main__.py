@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .encoding import decode
 from .genesis import Genesis
-from .outcome import OutcomeProof
+from .outcome import read_proof_file
 from .units import Units
 from .verify_error import VerifyError
 
@@ -34,7 +34,7 @@ def main() -> int:
         verify.error(f"--accept takes any of {','.join(ACCEPTS)}")
     try:
         genesis = decode(Genesis, args.genesis.read_bytes())
-        proof = decode(OutcomeProof, args.file.read_bytes())
+        proof, genesis = read_proof_file(args.file.read_bytes(), genesis)
         proven = proof.verify(genesis)
     except (OSError, VerifyError) as error:
         print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)

@@ -22,7 +22,7 @@ from .evidence import OfflineEvidence, VerifiedEvidence
 from .gateway import Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .keys import Key
-from .outcome import BatchWithProof, BoundReceipt, OutcomeProof
+from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
@@ -75,6 +75,16 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self._gateway.close()
+
+    def discover(self) -> None:
+        """Learns of the ledgers and assets that were added since genesis.
+
+        The gateway supplies the committee's decisions. It can withhold one, but cannot invent one.
+        """
+        changes = Reader(hexadecimal(self._gateway.ask("/v1/network"), "changes")).read(Admission)
+        later = follow_changes(changes, self.genesis)
+        if len(later.ledgers) >= len(self.genesis.ledgers):
+            self.genesis, self.units = later, Units(later)
 
     def sign(
         self,
@@ -227,8 +237,8 @@ class Client:
     def proof(self, message: Message | MessageId) -> OutcomeProof:
         """Verified, with the outcome so far. Its `encode` is the file for `tidewater verify`."""
         answer = self._gateway.ask(f"/v1/messages/{_name(message)}/proof")
-        proof = decode(OutcomeProof, hexadecimal(answer, "proof"))
-        proved = proof.verify(self.genesis).message
+        proof, genesis = read_proof_file(hexadecimal(answer, "proof"), self.genesis)
+        proved = proof.verify(genesis).message
         require(message in (proved, proved.id), "WrongMessage", proved.id)
         return proof
 

@@ -83,3 +83,13 @@ def verify_admission(admission: Admission, genesis: Genesis, ledger: int) -> Com
         committee = change.proposal.next
     genesis.at(committee).ledger(ledger)
     return committee
+
+
+def follow_changes(changes: Admission, genesis: Genesis) -> Genesis:
+    """Verifies `changes` from epoch 0 on, and returns genesis with the register that they reach."""
+    committee = genesis.committee
+    for epoch, change in enumerate(changes):
+        require(change.proposal.epoch == epoch, "NotAnAdmission", f"epoch {change.proposal.epoch}")
+        change.verify(genesis, committee)
+        committee = change.proposal.next
+    return genesis.at(committee)

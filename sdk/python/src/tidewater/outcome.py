@@ -212,3 +212,18 @@ class OutcomeProof:
         if isinstance(self.shown, FromSource):
             return self.shown.chain.recovery is not None
         return not isinstance(self.shown, Sent) and self.shown.certified.rests_on_governors
+
+
+def read_proof_file(data: bytes, genesis: Genesis) -> tuple[OutcomeProof, Genesis]:
+    """The unverified proof in a file, and the genesis to verify it against.
+
+    If the proof names a ledger that joined, that ledger's admission follows it and is verified.
+    """
+    reader = Reader(data)
+    proof: OutcomeProof = reader.read(OutcomeProof)
+    if reader.remaining == 0:
+        return proof, genesis
+    admission: Admission = reader.read(Admission)
+    require(bool(admission) and reader.remaining == 0, "Malformed", "bytes after the proof")
+    newest = len(genesis.at(admission[-1].proposal.next).ledgers) - 1
+    return proof, genesis.at(verify_admission(admission, genesis, newest))

@@ -53,7 +53,9 @@ class Order:
                 content = bodies.Notice(text)
             case Call(fuel, data):
                 content = bodies.Call(fuel, HOPS, data)
-        return encode(bodies.Body(bodies.VERSION, b"%d" % sender, self.to, self.expires_ms, content))
+        return encode(
+            bodies.Body(bodies.VERSION, b"%d" % sender, self.to, self.expires_ms, content)
+        )
 
 
 @dataclass(frozen=True)

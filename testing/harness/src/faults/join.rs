@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::{join, join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_connector::{Destination, SubmitResult, connect_all};
 use tidewater_deploy::{Faucet, JoiningLedger, Kind, LedgerPlan, NetworkDir, ReplicaSettings};
 use tidewater_ledger_client::{Client, Wallet};
@@ -23,6 +24,8 @@ use crate::seed::Seed;
 
 const RETRY: Duration = Duration::from_millis(100);
 const TRANSFERS_PER_TRANSACTION: usize = 500;
+/// How many funding transactions are in flight. More would delay the load on the funding ledger.
+const IN_FLIGHT: usize = 8;
 
 /// A ledger that is to join.
 #[derive(Clone)]
@@ -102,15 +105,16 @@ impl Join {
         }
         let (network, key) = (dir.network().id(), faucet.key(ledger, number));
         let mut wallet = Wallet { network, ledger, account: AccountId(number), key, nonce: 0 };
-        let mut last = None;
-        for transfers in self.transfers.chunks(TRANSFERS_PER_TRANSACTION) {
-            let sent = client.send(wallet.sign(Action::Send(transfers.into()))?).await;
-            last = sent.context("cannot fund the ledger that joined")?.messages.pop();
-        }
-        let Some(last) = last else { return Ok(()) };
-        let is_applied = |it: &tidewater_connector::InboundLane| {
-            it.source == ledger && it.cursor > last.id.sequence
-        };
+        let chunks = self.transfers.chunks(TRANSFERS_PER_TRANSACTION);
+        let signed =
+            chunks.map(|it| wallet.sign(Action::Send(it.into()))).collect::<Result<Vec<_>, _>>()?;
+        let sent = stream::iter(signed).map(|it| client.send(it)).buffer_unordered(IN_FLIGHT);
+        let sent: Vec<_> =
+            sent.try_collect().await.context("cannot fund the ledger that joined")?;
+        let sequences = sent.iter().flat_map(|it| &it.messages).map(|it| it.id.sequence);
+        let Some(last) = sequences.max() else { return Ok(()) };
+        let is_applied =
+            |it: &tidewater_connector::InboundLane| it.source == ledger && it.cursor > last;
         while !client.inbound(self.ledger).await.is_ok_and(|lanes| lanes.iter().any(is_applied)) {
             sleep(RETRY).await;
         }

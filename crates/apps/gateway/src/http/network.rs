@@ -74,7 +74,7 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     Json(Network {
         id: network.id().to_string(),
         genesis: hex::encode(network.genesis().to_bytes()),
- changes: hex::encode(network.changes().to_bytes()),
+        changes: hex::encode(network.changes().to_bytes()),
         ledgers: network.ledgers().filter_map(|id| network.ledger(id)).map(ledger).collect(),
         assets: network.register().assets().iter().cloned().map(asset).collect(),
         faucet,

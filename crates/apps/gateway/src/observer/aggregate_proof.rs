@@ -5,7 +5,7 @@ use tidewater_aggregator::request_aggregate;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Delivery, Header, MessageId, MessageProof};
+use tidewater_protocol::{Chain, Delivery, Header, MessageId, MessageProof};
 
 use crate::{Observer, observer::sent};
 
@@ -30,7 +30,8 @@ impl Observer {
         let head = certified.checkpoint().lane(to).ok_or_else(|| unusable("no such lane"))?;
         let batch = self.client.sent(id, *head).await?;
         let delivery = Delivery { certificate: certified.certificate().clone(), batch };
-        let proof = MessageProof::new(delivery, &committee_history.chain());
+        let admission = self.network.admission(id.lane.source).unwrap_or_default();
+        let proof = MessageProof::new(delivery, &Chain { admission, ..committee_history.chain() });
         let proof = proof.filter(|it| it.verify(genesis).is_ok());
         proof
             .map(OutcomeProof::Certified)
