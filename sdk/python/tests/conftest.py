@@ -28,9 +28,7 @@ class Network:
         return json.loads(said)
 
 
-@pytest.fixture(scope="session")
-def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    folder = tmp_path_factory.mktemp("network")
+def start_network(folder: Path) -> Iterator[Network]:
     command = [BINARY, "up", *SIZE.split(), "--http", "127.0.0.1:0", "--json", "--dir", str(folder)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as up:
         try:
@@ -38,6 +36,11 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
             yield Network(folder, json.loads(up.stdout.readline())["http"])
         finally:
             up.terminate()
+
+
+@pytest.fixture(scope="session")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    yield from start_network(tmp_path_factory.mktemp("network"))
 
 
 @pytest.fixture(scope="session")

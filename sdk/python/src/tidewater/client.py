@@ -15,8 +15,9 @@ from decimal import Decimal
 from typing import Any, Self
 
 from .body import Body
+from .committee_change import Admission, follow_changes
 from .delivery import Message, MessageId
-from .encoding import decode, encode
+from .encoding import Reader, decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
 from .evidence import OfflineEvidence, VerifiedEvidence
 from .gateway import Gateway, Problem, TooOld, hexadecimal
@@ -235,7 +236,10 @@ class Client:
                     yield outcome
 
     def proof(self, message: Message | MessageId) -> OutcomeProof:
-        """Verified, with the outcome so far. Its `encode` is the file for `tidewater verify`."""
+        """Verified, with the outcome so far.
+
+        Between ledgers of genesis, its `encode` is the file for `tidewater verify`.
+        """
         answer = self._gateway.ask(f"/v1/messages/{_name(message)}/proof")
         proof, genesis = read_proof_file(hexadecimal(answer, "proof"), self.genesis)
         proved = proof.verify(genesis).message

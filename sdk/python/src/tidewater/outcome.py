@@ -9,8 +9,9 @@ from typing import Literal
 
 from .body import Announcement, Body, Refund, Refusal, Transfer
 from .checkpoint import Certificate
+from .committee_change import Admission, verify_admission
 from .delivery import Message, MessageBatch, MessageId, MessageProof
-from .encoding import U8, U64, decode, encode
+from .encoding import U8, U64, Reader, decode, encode
 from .genesis import Genesis
 from .handover import Chain, EpochState
 from .header import SignedHeader
