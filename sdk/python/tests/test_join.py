@@ -33,7 +33,12 @@ def test_a_client_discovers_a_newcomer_and_verifies_its_receipts(own_network: Ne
     alice = Account(0, 1, Key.load(own_network.folder / "alice.key"))
 
     with Client(own_network.url, genesis) as client:
-        wait_until(lambda: client.discover() or len(client.genesis.ledgers) == 3)
+
+        def knows_madrid() -> bool:
+            client.discover()
+            return len(client.genesis.ledgers) == 3
+
+        wait_until(knows_madrid)
         message = client.send(alice, "madrid", 2, Notice(b"welcome"))
         assert client.wait(message).refused is None
     with Client(own_network.url, genesis) as client:

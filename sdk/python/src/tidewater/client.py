@@ -178,7 +178,7 @@ class Client:
         reference: str = "",
         replaces: Transaction | None = None,
     ) -> Message:
-        """Sends a transfer to `LEDGER/ADDRESS`. Raises `ValueError` before signing, or as `send`."""
+        """Sends a transfer to `LEDGER/ADDRESS`. Raises `ValueError` unsigned, or as `send`."""
         destination, _, recipient = to.partition("/")
         transfer = self.units.transfer(amount, asset, reference)
         return self.send(account, destination, recipient, transfer, replaces=replaces)
