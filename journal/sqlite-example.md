@@ -19,7 +19,11 @@ The four calls needed no change. In a network, payments and refunds in both dire
 | used the message id `london/frankfurt/0` without saying where it came from | It reads the sequence number from the send. |
 | put `12.50` beside `250` without comment, and was silent on the 2.4 s for which a credited send stayed numbered | It explains both. |
 
+**Under load**, in a run by hand that is not part of `test.sh`, four writers made 6,536 sends in 25 s, of which 1,341 were to an unknown recipient. Meanwhile 313 payments came in, and the connector was killed 12 times.
+Every send had the right outcome, and the sender's and the recipient's balances were exact. `tidewater positions` exited with 3 ("No answer from london") for under a second after the last kill, and then agreed.
+An earlier run had stopped at that exit code, and its output was not kept.
+
 **One message misled.** While the connector was down, `tidewater health` said "Ledger london has too few replicas", and did not mention the connector.
 
 **Choices.** Amounts are decimal text and not SQLite integers, which removes both `OVERFLOW` and the case of a return that overflows. The price is that SQL cannot sum them exactly.
-Each call opens its own connection, which needs no lock in Python. The example's throughput was not measured.
+Each call opens its own connection, which needs no lock in Python. The example's greatest throughput was not measured.

@@ -41,7 +41,7 @@ pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
         .with_context(|| format!("cannot write {file}"))?;
     let start = match host.is_running() {
         true => "`tidewater up` starts it in a moment.".to_owned(),
-        false => format!("Start it now: tidewater validator --config {}", config.display()),
+        false => format!("Start it now with `tidewater validator --config {}`.", config.display()),
     };
     let text = format!(
         "Created {}. Its secret keys are in {}. Keep them on this host.\n{start} It stays idle until it is a member of the committee.\n\
