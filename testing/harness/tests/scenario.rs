@@ -73,6 +73,38 @@ fn a_mistake_names_its_line() {
 }
 
 #[test]
+fn what_means_nothing_on_a_database_is_a_mistake() {
+    let network = "network.kinds = ['postgres']\n";
+    let fault = |keys: &str, who: &str| {
+        format!("{network}{PHASE}[[fault]]\nat = 1\n{keys}\nwho = ['{who}']")
+    };
+    let cases = [
+        (after_a_phase("[network]\nkinds = ['postgres', 'evm']"), "EVM"),
+        (after_a_phase("[network]\nkinds = ['connector']"), "third party"),
+        (
+            after_a_phase("[network]\nledgers = 2\nkinds = ['postgres', 'postgres', 'postgres']"),
+            "only 2",
+        ),
+        (format!("{network}{PHASE}from = [0]\nmix = {{ call = 1 }}"), "calls need"),
+        (fault("do = 'kill'", "ledger/0/1"), "has no ledger/0/1"),
+        (fault("do = 'kill'", "database/1"), "has no database/1"),
+        (fault("do = 'kill'\ndisk = 'empty'", "ledger/0..1"), "repair"),
+        (fault("do = 'byzantine'\nbehaviour = ['lie']", "ledger/0"), "Byzantine"),
+        (fault("do = 'capture'\nbehaviour = ['mint']", "ledger/0"), "Byzantine"),
+        (fault("do = 'abuse'\nbehaviour = ['junk']\nrate = 1", "ledger/0"), "hostile"),
+        (fault("do = 'throttle'\nsync_ms = 5", "ledger/0"), "sync_ms"),
+        (fault("do = 'partition'", "database/0"), "through its agent"),
+    ];
+    for (text, words) in cases {
+        let mistake = text.parse::<Scenario>().unwrap_err();
+        assert_eq!(mistake.line, text.lines().count(), "{text}\n{mistake}");
+        assert!(mistake.to_string().contains(words), "{text}\n{mistake}");
+    }
+    let picked: Scenario = fault("do = 'kill'\npick = 1", "ledger/0").parse().unwrap();
+    assert_eq!(picked.episodes(Seed(1))[0].who.len(), 2, "the agent and its database");
+}
+
+#[test]
 fn a_fault_may_name_the_validators_that_a_rotation_brings_in() {
     let text = |last| {
         after_a_phase(&format!(

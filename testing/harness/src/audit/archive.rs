@@ -5,9 +5,10 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
-use anyhow::Result;
-use futures::{TryStreamExt, future::join_all};
+use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use parking_lot::Mutex;
+use tidewater_deploy::NetworkDir;
 use tidewater_net::{Dialer, Network, NodeName};
 use tidewater_protocol::{Committee, Header, Lane, LedgerId};
 use tokio::{
@@ -26,12 +27,15 @@ const STEP_TIMEOUT: Duration = Duration::from_secs(2);
 /// What has been read of a network so far.
 pub struct Archive {
     pub(super) network: Network,
+    /// Where the databases are found.
+    pub(super) dir: NetworkDir,
     pub(super) dialer: Dialer,
     pub(super) examiner: Arc<BlockVerifier>,
     /// By id. A captured ledger's stays empty.
     pub(super) ledgers: Vec<tokio::sync::Mutex<Ledger>>,
     pub(super) captured: BTreeSet<LedgerId>,
-    pub(super) has_hostile_users: bool,
+    /// The accounts of which no load keeps a record.
+    pub(super) unrecorded: Range<u64>,
     /// The proofs that failed.
     pub(super) flaws: Mutex<Findings>,
 }
@@ -40,22 +44,24 @@ impl Archive {
     /// An empty archive, which will read every ledger but the `captured`, as the caller that `dialer` is.
     /// No load keeps a record of the `hostile` accounts, so what they asked for is read from the blocks.
     pub fn new(
-        network: &Network,
+        dir: &NetworkDir,
         dialer: Dialer,
         captured: BTreeSet<LedgerId>,
         hostile: Range<u64>,
     ) -> Arc<Self> {
+        let network = dir.network();
         let admissions = network.ledgers().filter_map(|ledger| network.admission(ledger)?.0.pop());
         let admitting = admissions.map(|change| change.proposal.next);
         let empty = |id| Ledger::new(id, network.ledgers().len()).into();
         Arc::new(Self {
-            has_hostile_users: !hostile.is_empty(),
+            unrecorded: hostile.clone(),
             examiner: Arc::new(
                 BlockVerifier::new(network.genesis().clone(), admitting.collect())
                     .with_hostile_accounts(hostile),
             ),
             ledgers: network.ledgers().map(empty).collect(),
             network: network.clone(),
+            dir: dir.clone(),
             flaws: Mutex::default(),
             dialer,
             captured,
@@ -94,6 +100,30 @@ impl Archive {
         Ok(())
     }
 
+    /// Verifies and appends the headers up to `tip` that an agent has kept and `ledger` lacks.
+    async fn read_headers(&self, agent: &Replica, tip: &Header, ledger: &mut Ledger) -> Result<()> {
+        let heights = ledger.headers.last().map_or(1, |it| it.height.0 + 1)..=tip.height.0;
+        let mut headers = stream::iter(heights).map(|it| agent.header(it)).buffered(IN_PARALLEL);
+        while let Some(kept) = headers.try_next().await? {
+            let Some(signed) = kept else { continue };
+            let header = &signed.header;
+            let follows = |last: &Header| match last.height.0 + 1 == header.height.0 {
+                true => last.digest() == header.parent,
+                false => last.height < header.height,
+            };
+            let is_signed =
+                signed.verify(self.network.genesis()).is_ok() && header.ledger == ledger.id;
+            if !is_signed || !ledger.headers.last().is_none_or(follows) {
+                let how =
+                    || format!("{} has a false header at height {}", agent.name, header.height);
+                self.flaws.lock().add(Promise::Finality, how);
+                bail!(how());
+            }
+            ledger.headers.push(signed.header);
+        }
+        Ok(())
+    }
+
     /// Examines and appends the blocks up to `tip` that `ledger` lacks.
     pub(super) async fn read_chain(
         &self,
@@ -101,6 +131,9 @@ impl Archive {
         tip: &Header,
         ledger: &mut Ledger,
     ) -> Result<()> {
+        if replica.is_agent {
+            return self.read_headers(replica, tip, ledger).await;
+        }
         let id = ledger.id;
         let examine = |block| {
             self.examiner.learn_committees(&block);

@@ -260,7 +260,7 @@ impl Ledger {
                 continue;
             };
             inbox.messages.extend(messages);
-            inbox.entries.push((height, entry, checkpoint));
+            inbox.entries.push((height, entry, Some(checkpoint)));
         }
         for source in frozen {
             self.inboxes.get_mut(source.index()).context("an unknown source")?.frozen = true;

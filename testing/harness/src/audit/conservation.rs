@@ -13,7 +13,8 @@ use super::{AuditInputs, Findings, Inbox, Kind, Ledger, MessageSummary, Promise,
 fn at_rest(ledger: &Ledger) -> impl Iterator<Item = (&ReplicaReport, &Vec<u128>)> {
     let orders = |source: usize| ledger.inboxes.get(source).map_or(0, |it| it.orders.len() as u64);
     let is_current = move |it: &&ReplicaReport| {
-        it.limits.iter().all(|lane| lane.next_order <= orders(lane.source.index()))
+        ledger.tables.is_some()
+            || it.limits.iter().all(|lane| lane.next_order <= orders(lane.source.index()))
     };
     ledger.witnesses.iter().filter(is_current).filter_map(|it| Some((it, it.balances.as_ref()?)))
 }

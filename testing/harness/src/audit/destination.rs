@@ -31,7 +31,9 @@ pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings)
             check_outcome(case, sending.name(message), message, findings);
         }
     }
-    check_agreement(case, ledger, findings);
+    if ledger.tables.is_none() {
+        check_agreement(case, ledger, findings);
+    }
 }
 
 fn is_excused(case: AuditInputs, lane: Lane) -> bool {
@@ -84,8 +86,8 @@ fn check_settled(case: AuditInputs, lane: Lane, findings: &mut Findings) {
 fn check_origin(case: AuditInputs, lane: Lane, findings: &mut Findings) {
     let (source, lost) = (&case.contents.ledgers[lane.source.index()], case.committee_is_lost());
     for (_, entry, checkpoint) in &case.contents.inbox(lane).entries {
-        let is_own =
-            source.header(checkpoint.height).map(Header::checkpoint).as_ref() == Some(checkpoint);
+        let Some(checkpoint) = checkpoint else { continue };
+        let is_own = source.has_checkpoint(checkpoint);
         let has_sat = || source.headers.iter().any(|it| it.committee == checkpoint.committee);
         if !(is_own || lost && has_sat()) {
             let (first, height) = (entry.sequences.start, checkpoint.height);
@@ -107,10 +109,7 @@ fn check_outcome(
     findings: &mut Findings,
 ) {
     let inbox = case.contents.inbox(name.lane);
-    let place = inbox.entries.partition_point(|(_, entry, _)| entry.sequences.end <= name.sequence);
-    let entry = inbox.entries.get(place).filter(|it| it.1.sequences.contains(&name.sequence));
-    let held =
-        entry.map(|(height, entry, _)| (*height, entry.failure(name.sequence).map(|it| it.reason)));
+    let held = inbox.outcome(name.sequence);
     let told = (message.receipt_height != 0)
         .then_some((Height(message.receipt_height.into()), message.told));
     // What the destination holds under a displaced message's number is no receipt of that message.
@@ -118,7 +117,11 @@ fn check_outcome(
         inbox.messages.get(name.sequence.0 as usize).is_some_and(|it| it.body != message.body);
     let held = held.filter(|_| !is_displaced);
     // The load does not wait for a frozen lane, so it may have missed that lane's last receipts.
-    if told != held && !(told.is_none() && is_excused(case, name.lane)) {
+    // Those of a database come back on the reverse lane.
+    let has_database = case.contents.ledgers[name.lane.source.index()].tables.is_some();
+    let is_excused =
+        is_excused(case, name.lane) || has_database && is_excused(case, name.lane.reverse());
+    if told != held && !(told.is_none() && is_excused) {
         findings
             .add(Promise::Receipts, || format!("{name} has {held:?}, and the receipt {told:?}"));
     }

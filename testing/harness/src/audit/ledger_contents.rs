@@ -11,9 +11,10 @@ use tidewater_ledger_state::{
 use tidewater_net::NodeName;
 use tidewater_protocol::{
     Checkpoint, Digest, Evidence, Header, Height, Lane, LedgerId, LimitChange, MessageId, Sequence,
+    TreeHead,
 };
 
-use super::Findings;
+use super::{Findings, Tables};
 use crate::record::{Fingerprint, TransactionOutcome};
 
 /// The contents of all ledgers.
@@ -34,7 +35,7 @@ pub struct LedgerContents {
 pub struct Ledger {
     /// The ledger's id.
     pub id: LedgerId,
-    /// Its chain, from height 1.
+    /// Its chain, from height 1. An agent does not keep the headers of steps in which nothing happened.
     pub headers: Vec<Header>,
     /// Every transaction that left an entry.
     pub rulings: Vec<ExecutedTransaction>,
@@ -50,6 +51,10 @@ pub struct Ledger {
     pub witnesses: Vec<ReplicaReport>,
     /// The total size of the deliveries in the ledger's blocks.
     pub carried: DeliveryBytes,
+    /// Its tables, if it is a database.
+    pub tables: Option<Tables>,
+    /// The checkpoints that a database's light clients rely on.
+    pub trusted: Vec<Checkpoint>,
 }
 
 /// A transaction's entry.
@@ -67,7 +72,8 @@ pub struct ExecutedTransaction {
 #[derive(Clone, Debug, Default)]
 pub struct Inbox {
     /// Its entries, in order, each with its height and the certified checkpoint that it came under.
-    pub entries: Vec<(Height, Applied, Checkpoint)>,
+    /// A database does not keep that checkpoint.
+    pub entries: Vec<(Height, Applied, Option<Checkpoint>)>,
     /// Those entries' messages, as the deliveries in the blocks had them.
     pub messages: Vec<MessageSummary>,
     /// What the governors' orders changed, in order, each with its height.
@@ -121,6 +127,8 @@ pub struct MessageSummary {
     pub is_answer: bool,
     /// The reason that it gives, if it is a refusal.
     pub reason: Option<MessageError>,
+    /// The number of the message that it refuses.
+    pub refused: u32,
 }
 
 /// The kinds of message, as far as they differ to an auditor.
@@ -163,9 +171,9 @@ impl MessageSummary {
             _ => [0; 2],
         };
         let is_answer = body.is_some_and(|body| body.content.is_answer());
-        let reason = match body.map(|body| body.content) {
-            Some(Content::Refusal { reason, .. }) => Some(reason),
-            _ => None,
+        let (reason, refused) = match body.map(|body| body.content) {
+            Some(Content::Refusal { reason, of, .. }) => (Some(reason), short(of.0)),
+            _ => (None, 0),
         };
         Self {
             body: Fingerprint::of(bytes),
@@ -176,12 +184,21 @@ impl MessageSummary {
             amount,
             cost,
             is_answer,
+            refused,
             reason,
         }
     }
 }
 
 impl Inbox {
+    /// The height at which message `sequence` was applied, and why it was refused, if it was.
+    pub fn outcome(&self, sequence: Sequence) -> Option<(Height, Option<MessageError>)> {
+        let place = self.entries.partition_point(|(_, entry, _)| entry.sequences.end <= sequence);
+        let (height, entry, _) =
+            self.entries.get(place).filter(|it| it.1.sequences.contains(&sequence))?;
+        Some((*height, entry.failure(sequence).map(|it| it.reason)))
+    }
+
     /// Each transfer and refund that was credited, with that height.
     pub fn credits(&self) -> impl Iterator<Item = (Height, &MessageSummary)> {
         let outcomes = self.entries.iter().flat_map(|(height, entry, _)| {
@@ -230,7 +247,43 @@ impl Ledger {
 
     /// The final header at `height`.
     pub fn header(&self, height: Height) -> Option<&Header> {
-        self.headers.get(height.0.checked_sub(1)? as usize)
+        self.headers.get(self.headers.binary_search_by_key(&height, |it| it.height).ok()?)
+    }
+
+    /// Whether `checkpoint` is the ledger's own. If its header was not kept, nothing happened in
+    /// that step, so it must have the lanes of the header before.
+    pub fn has_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let above = self.headers.partition_point(|it| it.height <= checkpoint.height);
+        match self.headers[..above].last() {
+            Some(header) if header.height == checkpoint.height => {
+                header.checkpoint() == *checkpoint
+            }
+            _ if self.tables.is_none() || above == self.headers.len() => false,
+            Some(before) => before.lanes().all(|(to, head)| checkpoint.lane(to) == Some(&head)),
+            None => self.headers[above]
+                .lanes()
+                .all(|(to, _)| checkpoint.lane(to).is_none_or(|it| it.size == 0)),
+        }
+    }
+
+    /// The height at which message `sequence` to `destination` became final.
+    pub fn sent_at(&self, destination: LedgerId, sequence: Sequence) -> Option<Height> {
+        self.first_beyond(sequence, |header| header.outbound.get(destination.index()))
+    }
+
+    /// The height at which message `sequence` from `source` was applied.
+    pub fn applied_at(&self, source: LedgerId, sequence: Sequence) -> Option<Height> {
+        self.first_beyond(sequence, |header| header.applied.get(source.index()))
+    }
+
+    fn first_beyond(
+        &self,
+        sequence: Sequence,
+        head: impl Fn(&Header) -> Option<&TreeHead>,
+    ) -> Option<Height> {
+        let below =
+            self.headers.partition_point(|it| head(it).is_none_or(|it| it.size <= sequence.0));
+        Some(self.headers.get(below)?.height)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The audit: compares what clients sent and were told with what the ledgers hold.
 //!
 //! [`survey`] reads the replicas through their public API and verifies every proof again, without
-//! the code that executed the blocks. [`judge`] then compares, and does no I/O.
+//! the code that executed the blocks. Of a PostgreSQL ledger it reads the agent and the tables. [`judge`] then compares, and does no I/O.
 //!
 //! It assumes that the load has stopped, and that each ledger's whole history is in the [`Archive`]
 //! or within the retention of some replica. Otherwise the audit fails and says that it could not be
@@ -11,6 +11,7 @@
 mod archive;
 mod block_verifier;
 mod conservation;
+mod database;
 mod destination;
 mod evidence;
 mod findings;
@@ -20,6 +21,7 @@ mod outbox;
 mod replica;
 mod source;
 mod survey;
+mod tables;
 
 use std::collections::BTreeSet;
 
@@ -37,6 +39,7 @@ pub use ledger_contents::{
 };
 pub use replica::replica_names;
 pub use survey::{clocks, standings, survey};
+pub use tables::{ReceivedRow, SendRow, Tables};
 
 use crate::record::Record;
 
@@ -120,7 +123,7 @@ impl AuditInputs<'_> {
     }
 }
 
-/// Checks every promise.
+/// Checks every promise. The records must have been [resolved](Record::resolve).
 pub fn judge(
     network: &Network,
     records: &[Record],
@@ -136,13 +139,13 @@ pub fn judge(
     }
     let honest = contents.ledgers.par_iter().filter(|ledger| !case.is_captured(ledger.id));
     let by_ledger = honest.flat_map(|ledger| {
-        [source::check, destination::check, conservation::check_balances].into_par_iter().map(
-            move |check| {
+        [source::check, destination::check, database::check, conservation::check_balances]
+            .into_par_iter()
+            .map(move |check| {
                 let mut findings = Findings::default();
                 check(case, ledger, &mut findings);
                 findings
-            },
-        )
+            })
     });
     by_ledger.collect::<Vec<_>>().into_iter().for_each(|found| findings.absorb(found));
     for surprise in records.iter().flat_map(|record| &record.surprises) {

@@ -13,7 +13,9 @@ use tidewater_net::{
     Dialer, MAX_FRAME, Network, NodeName,
     tonic::{Code, Response, Status, Streaming},
 };
-use tidewater_protocol::{BatchWithProof, Decode, Evidence, Header, LedgerId, SignedHeader};
+use tidewater_protocol::{
+    BatchWithProof, Certificate, Decode, Evidence, Header, LedgerId, LedgerKind, SignedHeader,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::{load::unix_us, stats::ClockReading};
@@ -34,6 +36,8 @@ pub fn replica_names(network: &Network) -> Vec<NodeName> {
 pub(super) struct Replica {
     pub(super) name: NodeName,
     pub(super) ledger: LedgerId,
+    /// Whether it is an agent, which has headers but no blocks or accounts.
+    pub(super) is_agent: bool,
     client: Stub,
 }
 
@@ -45,7 +49,8 @@ impl Replica {
             let contacts = network.replica_contacts(ledger);
             let channel = dialer.channel(contacts.get(usize::from(index))?);
             let client = Stub::new(channel).max_decoding_message_size(MAX_FRAME);
-            Some(Self { name, ledger, client })
+            let is_agent = network.ledger(ledger)?.kind != LedgerKind::Reference;
+            Some(Self { name, ledger, is_agent, client })
         };
         names.iter().filter_map(dial).collect()
     }
@@ -96,6 +101,31 @@ impl Replica {
             guess = pruned.midpoint(held);
         }
         Ok(held)
+    }
+
+    /// Its signed header at `height`, unless it has not kept that one.
+    pub(super) async fn header(&self, height: u64) -> Result<Option<SignedHeader>> {
+        let request = pb::HeaderAtRequest { height };
+        match self.ask(|client| async move { client.relay().header_at(request).await }).await {
+            Err(status) if status.code() == Code::NotFound => Ok(None),
+            reply => Ok(Some(SignedHeader::from_bytes(reply?.finality)?)),
+        }
+    }
+
+    /// The newest certificates that its light client of `source` relies on.
+    pub(super) async fn trusted_certificates(&self, source: LedgerId) -> Result<Vec<Certificate>> {
+        let request = pb::TrustedCertificatesRequest {
+            source: source.0.into(),
+            page: Some(pb::Span::default()),
+        };
+        let reply =
+            self.ask(|client| async move { client.relay().trusted_certificates(request).await });
+        Ok(reply
+            .await?
+            .certificates
+            .into_iter()
+            .map(Certificate::from_bytes)
+            .collect::<Result<_, _>>()?)
     }
 
     /// Its final blocks at `heights`.

@@ -50,6 +50,7 @@ pub(super) fn check(case: AuditInputs, ledger: &Ledger, findings: &mut Findings)
         }
     }
     outboxes.claim_owed();
+    outboxes.claim_announced();
     for (source, inbox) in ledger.inboxes.iter().enumerate().filter(|it| it.0 != ledger.id.index())
     {
         for announcement in inbox.orders.iter().filter_map(|(_, change)| change.announcement()) {
@@ -135,7 +136,8 @@ impl Outboxes<'_> {
                 let head = header.and_then(|it| it.outbound.get(message.destination.index()));
                 head.map_or(0, |head| head.size)
             });
-            if !(before..after).contains(&name.sequence.0) {
+            // A database may number one transaction's messages in several steps.
+            if !(before..after).contains(&name.sequence.0) && self.ledger.tables.is_none() {
                 self.findings
                     .add(Promise::Receipts, || format!("{name} is not of height {height}"));
             }
@@ -181,6 +183,24 @@ impl Outboxes<'_> {
                     self.findings.add(Promise::Refunded, how);
                 }
             }
+        }
+    }
+
+    /// A database does not keep its governors' orders, but each may have caused an announcement.
+    fn claim_announced(&mut self) {
+        let ledger = self.ledger;
+        let limits =
+            ledger.witnesses.iter().filter(|_| ledger.tables.is_some()).flat_map(|it| &it.limits);
+        for lane in limits {
+            let index = lane.source.index();
+            let Some(outbox) = ledger.outboxes.get(index) else { continue };
+            let announcements = outbox
+                .iter()
+                .zip(&mut self.unclaimed[index])
+                .filter(|(it, _)| it.is_answer && it.reason.is_none());
+            announcements
+                .take(lane.next_order as usize)
+                .for_each(|(_, is_unclaimed)| *is_unclaimed = false);
         }
     }
 

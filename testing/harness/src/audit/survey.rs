@@ -13,10 +13,13 @@ use futures::{
 use parking_lot::Mutex;
 use tidewater_deploy::NetworkDir;
 use tidewater_net::NodeName;
-use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, TreeHead};
+use tidewater_protocol::{Digest, Evidence, Header, Lane, LedgerId, MessageId, TreeHead};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{Archive, Ledger, LedgerContents, Promise, ReplicaReport, outbox, replica::Replica};
+use super::{
+    Archive, Ledger, LedgerContents, Promise, ReplicaReport, Tables, database, outbox,
+    replica::Replica,
+};
 use crate::stats::ClockReading;
 
 /// How many blocks or message batches of one stream are being checked at once.
@@ -58,7 +61,8 @@ pub async fn survey(
 ) -> Result<LedgerContents> {
     let replicas = Replica::among(&archive.network, &archive.dialer, names);
     let mut standings = ask_standings(&replicas).await;
-    let (needed, mut looks) = (if archive.has_hostile_users { LOOKS_AFTER_ABUSE } else { 1 }, 0);
+    let (needed, mut looks) =
+        (if !archive.unrecorded.is_empty() { LOOKS_AFTER_ABUSE } else { 1 }, 0);
     for _ in 0..SETTLING.0 {
         sleep(SETTLING.1).await;
         let before = std::mem::replace(&mut standings, ask_standings(&replicas).await);
@@ -88,7 +92,12 @@ pub async fn survey(
     let ledgers = archive.network.ledgers().map(|id| tokio::spawn(survey.clone().ledger(id)));
     let ledgers = try_join_all(ledgers).await?;
     let (evidence, flaws) = (take(&mut *survey.evidence.lock()), take(&mut *archive.flaws.lock()));
-    Ok(LedgerContents { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) })
+    let mut contents =
+        LedgerContents { ledgers, evidence, flaws, unread: take(&mut *survey.unread.lock()) };
+    if contents.unread.is_empty() {
+        database::rebuild(&mut contents);
+    }
+    Ok(contents)
 }
 
 fn newest(standings: &ReplicaTips, ledger: LedgerId) -> Option<&Header> {
@@ -137,7 +146,11 @@ impl Survey {
         replicas.sort_by_key(|replica| std::cmp::Reverse(self.tip(replica).height));
         let tip = replicas.first().map(|it| self.tip(it)).context("no replica answers");
         let Some(tip) = self.unless_unread(format!("ledger/{id}"), tip) else { return ledger };
-        let witnesses = replicas.iter().map(|it| tokio::spawn(self.clone().witness(it.clone())));
+        let agent = replicas.first().filter(|it| it.is_agent).cloned();
+        let witnesses = replicas
+            .iter()
+            .filter(|it| !it.is_agent)
+            .map(|it| tokio::spawn(self.clone().witness(it.clone())));
         let witnesses = Vec::from_iter(witnesses);
 
         // If a replica fails, the next one continues from there.
@@ -159,7 +172,47 @@ impl Survey {
             );
         }
         ledger.witnesses = join_all(witnesses).await.into_iter().flatten().flatten().collect();
+        if let Some(agent) = agent {
+            self.unless_unread(format!("database/{id}"), self.database(&agent, &mut ledger).await);
+        }
         ledger
+    }
+
+    /// Reads the tables of an agent's database, and what the agent relies on.
+    async fn database(&self, agent: &Replica, ledger: &mut Ledger) -> Result<()> {
+        let (archive, id) = (&self.archive, ledger.id);
+        let url = crate::database::url(&archive.dir, id)?;
+        let mut tables = Tables::read(&archive.network, id, &url).await?;
+        let after = agent.standing().await.context("the agent does not answer")?;
+        anyhow::ensure!(
+            lanes(&after.0) == lanes(self.tip(agent)),
+            "its lanes moved while it was read"
+        );
+        for source in archive.network.ledgers().filter(|&source| source != id) {
+            ledger.inboxes[source.index()].frozen = after.1.contains(&source);
+            let certificates = agent.trusted_certificates(source).await?;
+            ledger.trusted.extend(certificates.into_iter().map(|it| it.checkpoint));
+        }
+        let unrecorded = tables
+            .sends
+            .iter()
+            .filter(|row| archive.unrecorded.contains(&u64::from(row.message.from)));
+        ledger.unrecorded.extend(unrecorded.filter_map(|row| {
+            let lane = Lane { source: id, destination: row.destination };
+            Some((MessageId { lane, sequence: row.sequence? }, row.message.body))
+        }));
+        let evidence = agent.evidence().await?;
+        self.evidence.lock().extend(evidence.into_iter().map(|it| (it.id(), it)));
+        let (balances, limits) = (Some(take(&mut tables.balances)), agent.limits().await?);
+        ledger.witnesses = vec![ReplicaReport {
+            name: agent.name,
+            first: 1,
+            headers: Vec::new(),
+            balances,
+            limits,
+        }];
+        ledger.tables = Some(tables);
+        Ok(())
     }
 
     async fn witness(self: Arc<Self>, replica: Replica) -> Option<ReplicaReport> {

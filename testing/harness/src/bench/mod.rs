@@ -80,7 +80,7 @@ pub async fn play(
     injector.play(start);
     let honest = Vec::from_iter(host.nodes().into_iter().filter(|&name| injector.is_honest(name)));
     let archive = Archive::new(
-        network,
+        &dir,
         Dialer::new(&auditor),
         injector.captured(),
         scenario.unrecorded_accounts(),
@@ -95,7 +95,7 @@ pub async fn play(
     drop(watched.disk);
     following.shutdown().await;
     let (progress, lateness, answers) = (load.progress(), load.lateness(), load.answer_times());
-    let record = load.finish().context("the load kept no record")?;
+    let mut record = load.finish().context("the load kept no record")?;
     let uploaded_bytes = watch::uploaded_bytes(&host, &honest).await;
 
     say("auditing");
@@ -114,6 +114,7 @@ pub async fn play(
         shared: false,
         partitioned,
     };
+    block_in_place(|| record.resolve(&contents));
     let records = std::slice::from_ref(&record);
     let audit = block_in_place(|| audit::judge(network, records, &contents, &run_context));
     let audit_s = audit_began.elapsed().as_secs_f64();

@@ -57,13 +57,14 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         ensure!(record.network == network.id(), "{} is of another network", path.display());
         Ok(record)
     };
-    let records = args.records.iter().map(read).collect::<Result<Vec<_>>>()?;
+    let mut records = args.records.iter().map(read).collect::<Result<Vec<_>>>()?;
     let on_its_clock = |record| timings(network, &args.timings, record);
     let timed = records.iter().map(on_its_clock).collect::<Result<Vec<_>>>()?;
     let mut replicas = replica_names(network);
     replicas.retain(|name| !args.down.contains(name) && !args.byzantine.contains(name));
-    let archive = Archive::new(network, dir.dialer().clone(), Default::default(), 0..0);
+    let archive = Archive::new(&dir, dir.dialer().clone(), Default::default(), 0..0);
     let contents = tokio::runtime::Runtime::new()?.block_on(survey(archive, &replicas, false))?;
+    records.iter_mut().for_each(|record| record.resolve(&contents));
     let byzantine = args.byzantine.into_iter().collect();
     let run_context = RunContext { byzantine, shared: !args.whole, ..Default::default() };
     let audit = judge(network, &records, &contents, &run_context);

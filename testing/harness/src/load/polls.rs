@@ -13,14 +13,14 @@ use std::{
 
 use tidewater_ledger_rpc::pb::{self, ledger_client::LedgerClient, lookup_request::Subject};
 use tidewater_net::{Channel, Dialer, Network};
-use tidewater_protocol::MessageId;
+use tidewater_protocol::{LedgerId, LedgerKind, MessageId};
 use tokio::{sync::Semaphore, time::timeout};
 
 const IN_FLIGHT: usize = 4096;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Polls {
-    /// By ledger.
+    /// By ledger. A database has none.
     replicas: Vec<Vec<LedgerClient<Channel>>>,
     slots: Arc<Semaphore>,
     /// Queries that are due, short of a whole one.
@@ -34,7 +34,10 @@ pub(super) struct Polls {
 impl Polls {
     pub(super) fn new(network: &Network, dialer: &Dialer) -> Self {
         let clients = |ledger| {
-            let contacts = network.replica_contacts(ledger);
+            let mut contacts = network.replica_contacts(ledger);
+            contacts.retain(|_| {
+                network.ledger(ledger).is_some_and(|it| it.kind == LedgerKind::Reference)
+            });
             contacts.iter().map(|contact| LedgerClient::new(dialer.channel(contact))).collect()
         };
         Self {
@@ -55,12 +58,18 @@ impl Polls {
             self.asked += 1;
             self.turn += 1;
             let Ok(slot) = self.slots.clone().try_acquire_owned() else { continue };
-            let replicas = &self.replicas[message.lane.destination.index()];
+            // A database has no such query, so the source is asked instead.
+            let (lane, sequence) = (message.lane, message.sequence.0);
+            let place = |ledger: LedgerId| pb::LanePlace { ledger: ledger.0.into(), sequence };
+            let (replicas, subject) = match &self.replicas[lane.destination.index()][..] {
+                [] => (
+                    &self.replicas[lane.source.index()][..],
+                    Subject::Outbound(place(lane.destination)),
+                ),
+                replicas => (replicas, Subject::Inbound(place(lane.source))),
+            };
             let mut replica = replicas[self.turn % replicas.len()].clone();
-            let ledger = message.lane.source.0.into();
-            let place = pb::LanePlace { ledger, sequence: message.sequence.0 };
-            let request =
-                pb::LookupRequest { subject: Some(Subject::Inbound(place)), ..Default::default() };
+            let request = pb::LookupRequest { subject: Some(subject), ..Default::default() };
             let answered = self.answered.clone();
             tokio::spawn(async move {
                 if let Ok(Ok(_)) = timeout(PATIENCE, replica.lookup(request)).await {
