@@ -39,7 +39,8 @@ impl HostRunner {
             fs::remove_dir_all(&run).at(&run)?;
         }
         fs::create_dir(&run).at(&run)?;
-        let (supervisor, binary) = (Supervisor::new()?, binary.to_owned());
+        let (supervisor, binary) =
+            (Supervisor::of_host(!host.databases().is_empty())?, binary.to_owned());
         let (restart_at, published) = Default::default();
         let mut runner = Self { host, binary, supervisor, restart_at, published, _lock };
         runner.reconcile()?;

@@ -2,9 +2,8 @@
 //!
 //! No child outlives the supervisor, even if the supervisor is killed while the child is paused.
 //! The children share a process group with a watchdog shell, which kills the group when its pipe
-//! from this process closes. A database's backends leave that group and exit when their parent
-//! does, so the watchdog first resumes those that are paused. The supervisor never restarts a child by itself: the caller decides
-//! what to do about an exit.
+//! from this process closes, and also the processes that have left the group for a session of their
+//! own. The supervisor never restarts a child by itself: the caller decides what to do about an exit.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -22,9 +21,9 @@ use crate::error::{At, Error, Result};
 use crate::process_tree;
 
 /// The watchdog ignores SIGHUP, which the kernel sends to an orphaned process group that has a
-/// stopped member. Each line of its input lists all the backends that are paused.
-const WATCHDOG_SCRIPT: &str = "trap '' HUP INT TERM; while read -r line; do paused=$line; done; \
-                               kill -s CONT $paused; kill -s KILL 0";
+/// stopped member. Each line of its input lists all the processes outside its group.
+const WATCHDOG_SCRIPT: &str =
+    "trap '' HUP INT TERM; while read -r line; do pids=$line; done; kill -s KILL $pids 0";
 
 /// How much of a process's log is reported when it exits.
 const TAIL_BYTES: u64 = 2048;
@@ -61,6 +60,8 @@ impl std::fmt::Display for Exit {
 /// The processes of one host. Dropping it kills them all.
 pub struct Supervisor {
     watchdog: Child,
+    /// Whether each child starts a session of its own.
+    has_sessions: bool,
     table: Mutex<Table>,
 }
 
@@ -86,7 +87,17 @@ impl Supervisor {
             .process_group(0)
             .spawn()
             .at("/bin/sh")?;
-        Ok(Self { watchdog, table: Mutex::default() })
+        Ok(Self { watchdog, has_sessions: false, table: Mutex::default() })
+    }
+
+    /// Starts the watchdog of a host's nodes. If it has databases, each node gets its own session.
+    ///
+    /// Every PostgreSQL backend has one, and Linux shares the processor equally among sessions
+    /// (`autogroup` in sched(7)). Otherwise all the nodes together would weigh as much as one backend.
+    pub fn of_host(has_databases: bool) -> Result<Self> {
+        let mut supervisor = Self::new()?;
+        supervisor.has_sessions = has_databases;
+        Ok(supervisor)
     }
 
     /// Starts a node's process, after killing any that it already has.
@@ -98,6 +109,7 @@ impl Supervisor {
         let log = File::options().create(true).append(true).open(&launch.log).at(&launch.log)?;
         let child = Command::new(&launch.program)
             .args(&launch.args)
+            .envs(self.has_sessions.then_some(("TIDEWATER_NEW_SESSION", "1")))
             .stdin(Stdio::null())
             .stdout(log.try_clone().at(&launch.log)?)
             .stderr(log)
@@ -109,6 +121,7 @@ impl Supervisor {
         if let Some(mut previous) = table.running.insert(name, child) {
             kill_and_wait(name, &mut previous);
         }
+        self.update_watchdog(&mut table);
         Ok(())
     }
 
@@ -122,8 +135,8 @@ impl Supervisor {
     pub fn kill(&self, name: NodeName) {
         let child = self.reaped().running.remove(&name);
         if let Some(mut child) = child {
-            self.set_paused(&mut self.table.lock(), name, Vec::new());
             kill_and_wait(name, &mut child);
+            self.update_watchdog(&mut self.table.lock());
         }
     }
 
@@ -166,9 +179,9 @@ impl Supervisor {
                 NodeName::Database(_) => process_tree::shut_down(child),
                 _ => drop(child.kill()),
             }
-            self.set_paused(&mut self.table.lock(), name, Vec::new());
         }
         running.iter_mut().for_each(|(&name, child)| kill_and_wait(name, child));
+        self.update_watchdog(&mut self.table.lock());
     }
 
     fn signal(&self, name: NodeName, signal: Signal) {
@@ -178,32 +191,40 @@ impl Supervisor {
         let is_pause = signal == Signal::STOP;
         if matches!(name, NodeName::Database(_)) && is_pause != table.paused.contains_key(&name) {
             let backends = process_tree::signal_children(child, signal);
-            self.set_paused(&mut table, name, if is_pause { backends } else { Vec::new() });
+            if table.paused.remove(&name).is_none() {
+                table.paused.insert(name, backends);
+            }
+            self.update_watchdog(&mut table);
         }
         // This fails only if the process has just exited, which is reported when it is reaped.
         let _ = kill_process(pid, signal);
     }
 
-    /// Records which of a database's backends are paused, and tells the watchdog of a change.
-    fn set_paused(&self, table: &mut Table, name: NodeName, backends: Vec<u32>) {
-        if !backends.is_empty() {
-            table.paused.insert(name, backends);
-        } else if table.paused.remove(&name).is_none() {
-            return;
+    /// Tells the watchdog which processes are outside its group and would outlive it. A database's
+    /// backends exit with their parent, unless they are paused.
+    fn update_watchdog(&self, table: &mut Table) {
+        let Table { running, paused, .. } = table;
+        paused.retain(|name, _| running.contains_key(name));
+        if self.has_sessions {
+            let pids = running.values().map(Child::id).chain(paused.values().flatten().copied());
+            let line: String = pids.map(|pid| format!("{pid} ")).chain(["\n".into()]).collect();
+            let _ = self.watchdog.stdin.as_ref().map(|mut pipe| pipe.write_all(line.as_bytes()));
         }
-        let line: String = table.paused.values().flatten().map(|id| format!("{id} ")).collect();
-        let _ = self.watchdog.stdin.as_ref().map(|mut pipe| writeln!(pipe, "{line}"));
     }
 
     fn reaped(&self) -> parking_lot::MutexGuard<'_, Table> {
         let mut table = self.table.lock();
         let Table { launches, running, exits, .. } = &mut *table;
+        let before = running.len();
         running.retain(|&name, child| {
             let Ok(Some(status)) = child.try_wait() else { return true };
             let log_tail = launches.get(&name).and_then(|launch| tail(&launch.log).ok());
             exits.push(Exit { name, status, log_tail: log_tail.unwrap_or_default() });
             false
         });
+        if running.len() < before {
+            self.update_watchdog(&mut table);
+        }
         table
     }
 }

@@ -12,13 +12,16 @@ create table ledger_private.accounts (
     closed boolean not null default false
 );
 
+-- A domain's constraint is parsed once in a session, and a table's in every statement.
+create domain ledger_private.amount as numeric check (value > 0 and value < 'infinity');
+
 create table ledger_private.entries (
     at timestamptz not null default statement_timestamp(),
     send bigint,  -- the send that this entry pays for or undoes
     debit text collate "C" not null,
     credit text collate "C" not null,
     asset text collate "C" not null,
-    amount numeric not null check (amount > 0 and amount < 'infinity')
+    amount ledger_private.amount not null
 );
 create index on ledger_private.entries (credit, asset);
 
@@ -78,7 +81,8 @@ end $$;
 -- Debits the sender and sends the payment, both or neither, and returns the send's id.
 create function ledger.pay(key text, sender text, destination text, recipient text, asset text, amount numeric,
                            reference text default '', expires_at timestamptz default null) returns bigint
-language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
+language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off
+set plan_cache_mode = force_generic_plan as $$
 declare
     sent record := tidewater.send(key, sender, destination, recipient, asset, amount, reference, expires_at);
 begin

@@ -25,6 +25,10 @@ const FALLBACK_OPEN_FILES: u64 = 10_240;
 pub fn run_command(out: Output, command: impl FnOnce() -> Result<ExitCode>) -> ExitCode {
     log_to_stderr(out.json);
     raise_open_file_limit();
+    // A supervisor asks for this, so that the node gets its own share of the processor.
+    if std::env::var_os("TIDEWATER_NEW_SESSION").is_some() {
+        let _ = rustix::process::setsid();
+    }
     command().unwrap_or_else(|error| {
         out.failure(&error);
         ExitCode::FAILURE

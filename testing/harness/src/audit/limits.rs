@@ -146,6 +146,14 @@ fn check_asset(
 ) -> i128 {
     let is_new = case.network.has_joined(lane.source.max(lane.destination));
     let mut cap = if is_new { 0 } else { i128::from(case.network.file().parameters.limits.cap) };
+    // A database does not keep its governors' orders, so its present cap counts throughout.
+    let ledger = &case.contents.ledgers[lane.destination.index()];
+    let limits =
+        ledger.witnesses.iter().filter(|_| ledger.tables.is_some()).flat_map(|it| &it.limits);
+    let mut ordered = limits.filter(|it| it.source == lane.source && it.next_order > 0);
+    if let Some(present) = ordered.next().and_then(|it| it.assets.get(asset.index())) {
+        cap = cap.max(present.cap as i128);
+    }
     let mut orders = case.contents.inbox(lane).orders.iter().peekable();
     let (mut position, mut highest) = (0, 0);
     for (&height, flow) in flows {

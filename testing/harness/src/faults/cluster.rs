@@ -66,7 +66,7 @@ impl Cluster {
             load_done: false,
         });
         Ok(Self {
-            supervisor: Arc::new(Supervisor::new()?),
+            supervisor: Arc::new(Supervisor::of_host(!host.databases().is_empty())?),
             attackers: Attackers::new(host.clone(), &binaries.harness, &episodes)?,
             binary: binaries.tidewater.as_path().into(),
             changed: Condvar::new(),

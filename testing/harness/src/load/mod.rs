@@ -262,7 +262,8 @@ fn check_fit(network: &Network, scenario: &Scenario, share: Share) -> anyhow::Re
         );
     }
     // The register does not say how many accounts a database that joins has.
-    let is_known = |id: &LedgerId| !network.has_joined(*id) || !scenario.network.kinds.is_database(*id);
+    let is_known =
+        |id: &LedgerId| !network.has_joined(*id) || !scenario.network.kinds.is_database(*id);
     let known = network.ledgers().filter(is_known);
     let funded = known.map(|id| ledgers[id.index()].accounts).min().unwrap_or(0);
     ensure!(funded >= accounts, "the scenario needs {accounts} accounts a ledger, not {funded}");

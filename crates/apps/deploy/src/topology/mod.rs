@@ -6,6 +6,7 @@ mod names;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,10 @@ use crate::ports;
 
 /// The name of a local network's one host.
 pub const LOCAL: &str = "local";
+
+/// The checkpoint interval of a local network that has no reference ledger. An agent's checkpoint
+/// needs no consensus, and its senders wait for two of them.
+const AGENTS_CHECKPOINT_MS: NonZeroU64 = NonZeroU64::new(20).unwrap();
 
 /// The size of a network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -163,12 +168,16 @@ impl Topology {
         };
         let nodes =
             names.iter().copied().zip(Placement::free(ip, names.len())?).map(place).collect();
+        let mut parameters = Parameters::default();
+        if kinds.len() == usize::from(shape.ledgers) && !kinds.contains(&Kind::Reference) {
+            parameters.checkpoint_ms = AGENTS_CHECKPOINT_MS;
+        }
         let topology = Self {
             hosts: vec![HostPlan { name: LOCAL.into(), nodes, public_keys: None }],
             ledgers: (0..).zip(kinds).map(plan).collect(),
             assets: Vec::new(),
             accounts: shape.accounts,
-            parameters: Parameters::default(),
+            parameters,
             retention_s: None,
             proof_retention_s: None,
             listed: Vec::new(),

@@ -12,7 +12,7 @@ use std::{ops::Range, time::Duration};
 
 use tidewater_connector::{InboundLane, LARGE_DELIVERY, SubmitResult};
 use tidewater_protocol::{
-    BatchWithProof, Delivery, Lane, Sequence, Submission, TreeHead, VerifiedCertificate,
+    BatchWithProof, Delivery, Lane, LedgerKind, Sequence, Submission, TreeHead, VerifiedCertificate,
 };
 
 use super::{
@@ -40,13 +40,16 @@ pub(super) struct LaneState {
     /// claims.
     draining: bool,
     acknowledge_at: Option<Duration>,
+    /// The last count that was acknowledged without waiting, if the destination is behind a
+    /// connector. Its applications learn outcomes in no other way.
+    acknowledged_at_once: Option<u64>,
     message_cache: MessageCache,
     backlog: Backlog,
     retransmit: RetransmitTimer,
 }
 
 impl LaneState {
-    pub fn new(lane: Lane) -> Self {
+    pub fn new(lane: Lane, destination: LedgerKind) -> Self {
         Self {
             lane,
             certified: None,
@@ -55,6 +58,7 @@ impl LaneState {
             held: Sequence(0),
             draining: false,
             acknowledge_at: None,
+            acknowledged_at_once: (destination == LedgerKind::Connector).then_some(0),
             message_cache: MessageCache::default(),
             backlog: Backlog::default(),
             retransmit: RetransmitTimer::default(),
@@ -209,7 +213,7 @@ impl LaneState {
     }
 
     /// Submits the certificate by itself, if it acknowledges new messages of the reverse lane and
-    /// no delivery has carried it in time.
+    /// no delivery has carried it in time. A connector gets it as soon as no delivery is left to carry it.
     fn acknowledgement(
         &mut self,
         now: Duration,
@@ -224,7 +228,9 @@ impl LaneState {
             self.acknowledge_at = None;
             return None;
         }
-        if *self.acknowledge_at.get_or_insert(now + TIMERS.acknowledgement_delay) > now {
+        if is_delivered && self.acknowledged_at_once.is_some_and(|count| count < applied) {
+            self.acknowledged_at_once = Some(applied);
+        } else if *self.acknowledge_at.get_or_insert(now + TIMERS.acknowledgement_delay) > now {
             return None;
         }
         self.acknowledge_at = Some(now + TIMERS.acknowledgement_delay);

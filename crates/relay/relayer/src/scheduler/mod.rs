@@ -50,7 +50,10 @@ impl DeliveryScheduler {
     /// Creates a scheduler that knows no cursor and no certificate.
     pub fn new(genesis: &Genesis) -> Self {
         let source_state = |source| {
-            let lane_state = |destination| LaneState::new(Lane { source, destination });
+            let lane_state = |destination| {
+                let kind = genesis.register.ledger(destination).map(|it| it.kind);
+                LaneState::new(Lane { source, destination }, kind.unwrap_or_default())
+            };
             let destinations = genesis.ledger_ids().filter(|destination| *destination != source);
             let lanes =
                 destinations.map(|id| (id, (lane_state(id), HandoverSender::default()))).collect();

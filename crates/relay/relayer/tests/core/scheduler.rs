@@ -237,6 +237,19 @@ fn an_acknowledgement_travels_alone_once_when_the_lane_is_idle() {
 }
 
 #[test]
+fn a_connector_gets_each_acknowledgement_at_once_and_only_once() {
+    let mut sim = SimulatedLane::to_kind(1, tidewater_protocol::LedgerKind::Connector);
+    for (uploads, count) in (1..).zip([9, 12]) {
+        sim.source.applied[LANE.destination.index()].size = count;
+        sim.publish(0);
+        sim.run(SECOND / 5);
+        assert_eq!((sim.client.acknowledged(), sim.uploads.len()), (count, uploads));
+    }
+    sim.run(5 * SECOND);
+    assert_eq!(sim.uploads.len(), 2);
+}
+
+#[test]
 fn a_destination_that_was_away_follows_every_handover_in_order() {
     let mut sim = SimulatedLane::new(1);
     sim.behaviour = DestinationBehaviour::Down;

@@ -57,7 +57,14 @@ pub struct SimulatedLane {
 
 impl SimulatedLane {
     pub fn new(schedulers: usize) -> Self {
-        let net = Testnet::new(4, 2);
+        Self::to_kind(schedulers, tidewater_protocol::LedgerKind::Reference)
+    }
+
+    pub fn to_kind(schedulers: usize, kind: tidewater_protocol::LedgerKind) -> Self {
+        let mut net = Testnet::new(4, 2);
+        tidewater_protocol::testing::edit_register(&mut net.genesis, |it| {
+            it.ledgers[LANE.destination.index()].kind = kind
+        });
         let mut sim = Self {
             source: net.source(LANE.source),
             client: LightClient::new(&net.genesis, LANE),
