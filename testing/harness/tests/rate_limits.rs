@@ -43,7 +43,7 @@ fn play(
         let for_messages = LONGEST_PHASE.1 / phase.rate.max(phase.ramp_to).max(1.0);
         phase.length = phase.length.min(LONGEST_PHASE.0).min(Duration::from_secs_f64(for_messages));
     }
-    let (network, options) = (network(scenario.network.ledgers), Options::new(Seed(1)));
+    let (network, options) = (network(scenario.ledgers()), Options::new(Seed(1)));
     let composer = Composer::new(&network, Arc::new(|_, _| [1; 32]), &scenario, &options);
     let limiter = |ledger| {
         let mut charter =

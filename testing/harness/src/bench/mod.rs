@@ -11,6 +11,7 @@ mod table;
 mod watch;
 
 use std::{
+    collections::BTreeSet,
     fs,
     net::Ipv4Addr,
     path::Path,
@@ -104,6 +105,10 @@ pub async fn play(
     let audit_began = Instant::now();
     let alive = Vec::from_iter(honest.iter().copied().filter(|&name| injector.is_up(name)));
     let contents = audit::survey(archive, &alive, partitioned).await?;
+    let mut violations = watched.violations;
+    if !contents.unread.is_empty() {
+        violations.extend(host.databases().into_iter().flat_map(|id| log_tails(&host, id)));
+    }
     let (faults, later_members) = (injector.report(), injector.later_members());
     block_in_place(|| drop(injector));
     let run_context = RunContext {
@@ -147,7 +152,7 @@ pub async fn play(
         audit_s,
         audit,
         faults,
-        violations: watched.violations,
+        violations,
         ..Report::default()
     };
     Ok(report.judged(&scenario.expect, watched.network.total(), disk_bytes))
@@ -198,6 +203,17 @@ async fn set_shares(dir: &NetworkDir, shares: &[Share]) -> Result<()> {
     });
     let executed = timeout(ORDER_TIMEOUT, try_join_all(orders)).await;
     executed.context("a ledger did not execute its governors' order")?.map(drop)
+}
+
+/// The last distinct lines in the logs of a database and its agent, which go when the folder does.
+fn log_tails(host: &Host, ledger: LedgerId) -> [String; 2] {
+    [NodeName::Database(ledger), NodeName::Replica(ledger, 0)].map(|name| {
+        let log = fs::read_to_string(host.log(name)).unwrap_or_default();
+        let mut seen = BTreeSet::new();
+        let is_new = |line: &&str| seen.insert(line.replace(|it: char| it.is_ascii_digit(), ""));
+        let lines = Vec::from_iter(log.lines().rev().filter(is_new).take(4));
+        format!("{name} logged, newest first: {}", lines.join(" | "))
+    })
 }
 
 /// By ledger, what its honest replicas noted.
