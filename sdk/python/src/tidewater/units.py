@@ -12,7 +12,8 @@ from decimal import Decimal
 from . import body
 from .delivery import Message, MessageId
 from .encoding import decode
-from .genesis import AssetInfo, Genesis, LedgerInfo
+from .genesis import Genesis
+from .register import AssetInfo, LedgerInfo
 from .transaction import Transfer
 from .verify_error import VerifyError
 
