@@ -183,3 +183,4 @@ Each begins with a summary.
 | [The server and the connector: how any ledger is served and reached](server-and-connector.md) | current |
 | [The reference node's parts get only what they use](node-wiring.md) | current |
 | [A source learns every outcome](outcomes.md) | current |
+| [How running processes learn of a ledger that joins](joining-a-running-network.md) | current |
