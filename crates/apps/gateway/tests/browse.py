@@ -1,7 +1,7 @@
 """Uses the explorer in headless Chromium, as a person would.
 
 usage: browse.py TIDEWATER URL [FOLDER FOR SCREENSHOTS]
-The network in $TIDEWATER_DIR must be a local one with 4 validators.
+The network in $TIDEWATER_DIR must be a local one with 4 validators, whose third ledger is PostgreSQL.
 """
 
 import json
@@ -113,6 +113,23 @@ def a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out(page):
     tidewater("limits", "set", "1/0", "--cap", "10000000000.00", *keys)
 
 
+def a_database_has_messages_and_proofs_but_no_account_pages(page):
+    send(page, to="new-york/7", amount="3.25")
+    sees(page, "took effect on ledger new-york", "database")
+    expect(page.get_by_role("link", name="new-york/7")).to_have_count(0)
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download the proof").click()
+    tidewater("verify", download.value.path())
+    send(page, to="new-york/nobody", amount="4.75")
+    sees(page, "its value is back on ledger london")
+    page.get_by_role("link", name="new-york/london/").click()
+    sees(page, "took effect on ledger london")
+    page.get_by_role("link", name="new-york → london").click()
+    sees(page, "4.75 EUR")
+    search(page, "new-york/7")
+    sees(page, "connected through an agent")
+
+
 def evidence_names_its_validator_and_verifies(page):
     tidewater("nodes", "stop", "validator/3")
     Path("nobody.toml").write_text("validators = []")
@@ -152,6 +169,7 @@ with sync_playwright() as playwright:
         a_stuck_message_says_why_and_moves_on_by_itself,
         a_transaction_that_no_block_holds_says_why,
         a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out,
+        a_database_has_messages_and_proofs_but_no_account_pages,
         evidence_names_its_validator_and_verifies,
     ]
     for claim in claims:

@@ -6,6 +6,7 @@ mod client;
 #[path = "../driver/mod.rs"]
 mod driver;
 mod limits;
+mod mixed_kinds;
 mod no_wrong_answers;
 mod partition;
 mod routes;
