@@ -179,6 +179,7 @@ Each begins with a summary.
 | [The agent: one transaction for each block](agent.md) | current |
 | [The register: a committee carries the entries added since genesis](register.md) | current |
 | [Addresses, amounts and what a home has locked](addresses-and-amounts.md) | current |
+| [Checking a connector, and serving clients of any kind of ledger](connector-check.md) | current |
 | [The host: what a ledger embeds](host.md) | current |
 | [The server and the connector: how any ledger is served and reached](server-and-connector.md) | current |
 | [The reference node's parts get only what they use](node-wiring.md) | current |

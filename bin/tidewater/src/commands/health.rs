@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Result, ensure};
 use tidewater_cli::Output;
 use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
+use tidewater_protocol::LedgerId;
 
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
 use crate::names;
@@ -80,6 +81,11 @@ fn recoveries(health: &Health) -> impl Iterator<Item = String> {
 fn replica_margin(
     LedgerHealth { ledger, name, not_ready, margin, .. }: &LedgerHealth,
 ) -> Option<String> {
+    if !names::register().is_reference(LedgerId(*ledger)) {
+        return (!not_ready.is_empty()).then(|| format!(
+        "The agent of ledger {name} is down, or is not signing. See the log of ledger/{ledger}/0."
+    ));
+    }
     let margin_text = match margin {
         1.. => format!("can lose {margin} more"),
         0 => "has no spare replica".to_owned(),

@@ -58,7 +58,9 @@ fn explain_not_yet(words: String) -> impl FnOnce(Error) -> anyhow::Error {
 }
 
 fn for_message(
-    Status { message, stage, timeline, waiting, body, receipt, source_outcome, .. }: &Status,
+    Status {
+        message, stage, timeline, waiting, body, receipt, source_outcome, acknowledged, ..
+    }: &Status,
 ) -> String {
     let mut lines = vec![headline(&format!("message {}", names::message(*message)), *stage)];
     lines.extend(match stage {
@@ -79,6 +81,7 @@ fn for_message(
                 it.reason.as_ref().map_or("delivered".into(), |why| format!("refused: {why}"));
             format!("Its source has learnt that it was {outcome}.")
         }
+        None if acknowledged.is_none() => "Its source does not answer.".into(),
         None => "Its source cannot tell its outcome yet.".into(),
     });
     with_timeline(lines, *stage, waiting.as_ref(), timeline)

@@ -215,3 +215,32 @@ fn a_forged_acknowledgement_that_came_alone_while_no_relayer_watched_is_found() 
     workspace.run("nodes start relayer/0");
     FROZEN.iter().for_each(|lane| workspace.wait_for("lanes", lane, true));
 }
+
+#[test]
+fn a_forgery_that_a_database_applied_is_shown_examined_and_repaired() {
+    let workspace = &Workspace::new();
+    let _up =
+        workspace.up(&format!("{THREE_LEDGERS} --kinds reference,postgres --recovery-delay 0"));
+    fork(workspace, &ColludingValidators::of(workspace));
+    workspace.wait_for("lanes", FROZEN[0], true);
+    await_offence(workspace, "guilty-committee");
+    workspace.wait_for("status 0/1/1", "/stage", "displaced");
+    workspace.wait_for("status 0/1/2", "/waiting/cause", "frozen");
+    assert_eq!(workspace.run("proof 0/1/1 --out it.proof")["outcome"], "sent, outcome not shown");
+    let examined = workspace.run("recovery examine 1 --from 0");
+    let worth = json!({ "EUR": { "forged": "10000.00", "displaced": "0.10" } });
+    assert_eq!(examined["lanes"][0]["worth"], worth);
+
+    recover(workspace);
+    // The first receipt is from the old era, and the second replaces the forgery's.
+    for (sequence, amount) in ["0.01", "0.10", "1.00"].into_iter().enumerate() {
+        workspace.wait_for(&format!("status 0/1/{sequence}"), "/stage", "applied");
+        workspace.wait_for(&format!("status 0/1/{sequence}"), "/receipt/destination", 1);
+        workspace.wait_for(&format!("status 0/1/{sequence}"), "/body/amount", amount);
+        workspace.wait_for(
+            &format!("proof 0/1/{sequence} --out it.proof"),
+            "/outcome",
+            "delivered",
+        );
+    }
+}

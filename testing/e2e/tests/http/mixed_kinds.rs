@@ -92,7 +92,7 @@ fn every_direction_has_a_status_a_receipt_and_a_proof_also_after_a_restart() {
     }
     eventually(|| workspace.attempt("health").0);
     workspace.wait_for("committee show", "/settled", true);
-    for line in ["lanes", "limits", "evidence list"] {
+    for line in ["lanes", "limits", "positions", "evidence list"] {
         workspace.run(line);
     }
     for route in ["health", "limits", "evidence", "lanes/london/new-york/messages"] {
@@ -202,4 +202,37 @@ async fn a_session_reports_each_receipt_once_while_the_destinations_agent_is_kil
     }
     let applied = "select count(*) from tidewater.received where refusal is null";
     assert_eq!(psql(&up, "london", applied), (COUNT * 9 / 10).to_string());
+}
+
+/// After a snapshot and a restart, the agent has only the headers of blocks that did something.
+#[test]
+fn old_payments_keep_their_blocks_receipts_and_proofs_after_the_agent_has_dropped_idle_headers() {
+    let workspace = Workspace::new();
+    let up = workspace.up(FLAGS);
+    let (received, _) = send(&workspace, "7");
+    let block_of = |message: &str| {
+        let mut step = Value::Null;
+        eventually(|| {
+            step = workspace.attempt(&format!("status {message}")).1["timeline"][0].take();
+            step["clock"] == "block"
+        });
+        step
+    };
+    let sent = ["first", "second", "third"].map(|key| {
+        std::thread::sleep(Duration::from_millis(2500));
+        let message = pay(&up, key, "frankfurt", "7");
+        (block_of(&message), message)
+    });
+    drop(up);
+
+    let _up = workspace.up("--load 200");
+    eventually(|| workspace.metric("ledger/0/0", "ledger_height") > Some(600));
+    workspace.run("nodes stop ledger/0/0");
+    workspace.run("nodes start ledger/0/0");
+    workspace.wait_for(&format!("status {received}"), "/receipt/start", 0);
+    assert_proves(&workspace, &received, "delivered");
+    for (block, message) in sent {
+        assert_eq!(block_of(&message), block);
+        assert_proves(&workspace, &message, "delivered");
+    }
 }

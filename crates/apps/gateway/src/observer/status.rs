@@ -255,11 +255,9 @@ impl Observer {
         let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
         if status.acknowledged == Some(true) {
             let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
-            status.reach(step.unwrap_or(Step::by(
-                Stage::Acknowledged,
-                message.lane.source,
-                now_ms(),
-            )));
+            // A source learns an outcome no earlier than the acknowledgement.
+            let by_ms = status.source_outcome.as_ref().map_or(now_ms(), |it| it.time_ms);
+            status.reach(step.unwrap_or(Step::by(Stage::Acknowledged, message.lane.source, by_ms)));
         }
         let Some(refund) = refund else { return };
         match self.resolution(refund).await {
