@@ -33,3 +33,6 @@ The agent serves them through `History` in `relay.proto`. It has no index, and f
 So the client chooses the call by the ledger's kind, in `lookup.rs` and `blocks.rs`. Everything else that the commands need of any ledger goes through `Relay`.
 
 **Dropped headers.** An agent does not store blocks that did nothing. The gateway took a missing header for a pruned one, so a search for an old payment's block could stop at the wrong place. It now asks for the next header that is kept.
+
+**After the source has pruned.** In a run by hand, a reference ledger with a retention of one second paid a database, and then sent it 54 MB until it had pruned that payment. `proof` still gave "delivered", from the database's copy.
+No test repeats this: an attempt, on a saturated disk, timed out before the source had pruned. A proof still needs the source to answer, for its newest header and its committees.
