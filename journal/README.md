@@ -176,6 +176,7 @@ Each begins with a summary.
 | [A readability test](readability.md) | current |
 | [PostgreSQL: a queue with a cursor of transaction ids](postgres.md) | current |
 | [A SQLite ledger, written from the guide alone](sqlite-example.md) | current |
+| [Running, loading and auditing databases](ledger-kinds.md) | current |
 | [The agent: one transaction for each block](agent.md) | current |
 | [The register: a committee carries the entries added since genesis](register.md) | current |
 | [Addresses, amounts and what a home has locked](addresses-and-amounts.md) | current |

@@ -166,7 +166,8 @@ impl Application {
         let open = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
         match open {
             Some(connection) => Ok(connection),
-            None => Connection::open(&self.url).await,
+            // Boxed, because otherwise every waiting transaction holds kilobytes for a login.
+            None => Box::pin(Connection::open(&self.url)).await,
         }
     }
 
