@@ -166,6 +166,7 @@ Each begins with a summary.
 | [Review: everything that the fault model allows, together](review-liars.md) | current |
 | [Review: one faulty replica that leads](review-badleader.md) | current |
 | [Review: a crowd of customers](review-customers.md) | current |
+| [Review: an application on a PostgreSQL ledger](review-application.md) | current |
 
 ## The code itself
 

@@ -30,8 +30,9 @@ enum Subcommand {
         #[arg(long)]
         example_ledger: bool,
 
-        /// Forbid DDL statements to the applications' roles, and advisory locks to all but the
-        /// owner, since either can block the whole database. This needs a superuser
+        /// Forbid DDL to the applications' roles, and let the agent end their sessions that block
+        /// the server. PUBLIC loses advisory locks, large objects and temporary tables. This needs
+        /// a superuser
         #[arg(long)]
         confine_apps: bool,
 

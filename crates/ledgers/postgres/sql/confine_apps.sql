@@ -1,30 +1,75 @@
--- Takes from applications two ways to block the whole database, which every login has by default.
---
--- Statements such as CREATE RULE queue for an exclusive lock before PostgreSQL checks privileges, so they
--- can block a system catalog. An event trigger therefore refuses all DDL from a login that has an
--- application's role and not the owner's. Advisory locks can fill the lock table, so PUBLIC loses them.
+-- Takes from applications what every login has by default, and can use against the whole database.
+-- What PostgreSQL cannot refuse, the agent ends afterwards with `end_blocking_sessions`.
 
--- The trigger runs for superusers too, so its function is in a schema that the owner cannot change.
+-- These functions run as a superuser or for one, so they are in a schema that the owner cannot change.
 create schema if not exists tidewater_superuser;
 do $do$
 declare
     prefix text := current_setting('tidewater.role_prefix');
     owner text := (select pg_get_userbyid(nspowner) from pg_namespace where nspname = 'tidewater_private');
-    advisory text := (select string_agg(oid::regprocedure::text, ', ') from pg_proc where proname ~ '^pg_(try_)?advisory.*_lock');
+    -- Advisory locks can fill the lock table. Large objects and logical messages can fill the disk.
+    functions text := (select string_agg(oid::regprocedure::text, ', ') from pg_proc
+                       where pronamespace = 'pg_catalog'::regnamespace and proname ~
+                           '^(pg_(try_)?advisory.*_lock|lo_creat|lo_from_bytea|pg_logical_emit_message)');
+    is_app text := format($$(pg_has_role(login, %L, 'member') or pg_has_role(login, %L, 'member'))
+                            and not pg_has_role(login, %L, 'member')$$, prefix || '_app', prefix || '_sender', owner);
 begin
-    execute format('revoke all on function %1$s from public; grant execute on function %1$s to %2$I', advisory, owner);
+    execute format('revoke all on function %1$s from public; grant execute on function %1$s to %2$I', functions, owner);
+    -- EXPLAIN ANALYZE CREATE TABLE fires no event trigger, so there must be nowhere to create one.
+    execute format('revoke temporary on database %I from public', current_database());
+    if to_regnamespace('public') is not null then
+        execute format('revoke create on schema public from public; grant create on schema public to %I', owner);
+    end if;
+
+    -- Statements such as CREATE RULE queue for an exclusive lock before PostgreSQL checks privileges, so
+    -- they can block a system catalog. An event trigger therefore refuses all DDL from an application.
     execute format($create$
         create or replace function tidewater_superuser.forbid_app_ddl() returns event_trigger
         language plpgsql set search_path = pg_catalog, pg_temp as $$
+        declare
+            login name := session_user;
         begin
-            if (pg_has_role(session_user, %L, 'member') or pg_has_role(session_user, %L, 'member'))
-               and not pg_has_role(session_user, %L, 'member') then
+            if %s then
                 raise insufficient_privilege using message = 'permission denied: an application may not run ' || tg_tag;
             end if;
-        end $$ $create$,
-        prefix || '_app', prefix || '_sender', owner);
+        end $$ $create$, is_app);
+
+    -- Ends each application's session that waits for an exclusive lock on a database, which blocks every
+    -- new connection, or that has more than its share of a lock table that is half full.
+    execute format($create$
+        create or replace function tidewater_superuser.end_blocking_sessions() returns table (login name, cause text)
+        language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off as $$
+        declare
+            share bigint := current_setting('max_locks_per_transaction');
+            backend integer;
+        begin
+            -- Reading the roles takes locks too, so the caller's session reserves some between its calls.
+            perform pg_advisory_unlock_all();
+            for backend, login, cause in
+                select pid, usename, case when blocks then 'it waited for an exclusive lock on a database'
+                                          else format('it held %%s locks', held) end
+                from (select pid, count(*) as held, sum(count(*)) over () as total,
+                             bool_or(not granted and mode = 'AccessExclusiveLock'
+                                     and classid = 'pg_database'::regclass and objid <> 0) as blocks
+                      from pg_locks where not fastpath and mode <> 'SIReadLock' group by pid) locks
+                join pg_stat_activity using (pid)
+                where datname = current_database()
+                  and (blocks or (held > share and 2 * total > share * current_setting('max_connections')::bigint))
+            loop
+                if %s then
+                    perform pg_terminate_backend(backend, 1000);
+                    return next;
+                end if;
+            end loop;
+            begin
+                perform pg_advisory_lock_shared(pg_backend_pid(), n) from generate_series(1, 32) n;
+            exception when out_of_memory then
+            end;
+        end $$ $create$, is_app);
+    execute format('revoke all on all functions in schema tidewater_superuser from public;
+                    grant usage on schema tidewater_superuser to %1$I;
+                    grant execute on function tidewater_superuser.end_blocking_sessions to %1$I', prefix || '_agent');
 end $do$;
-revoke all on function tidewater_superuser.forbid_app_ddl from public;
 
 drop event trigger if exists tidewater_forbid_app_ddl;
 create event trigger tidewater_forbid_app_ddl on ddl_command_start execute function tidewater_superuser.forbid_app_ddl();

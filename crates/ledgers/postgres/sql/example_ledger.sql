@@ -9,8 +9,21 @@ create schema ledger_private;
 
 create table ledger_private.accounts (
     address text collate "C" primary key check (address !~ '^(clearing|equity):'),
-    closed boolean not null default false
+    closed boolean not null default false,
+    login text collate "C" not null,  -- the only login that may send from this account
+    bytes_per_s integer check (bytes_per_s > 0)  -- its rate limit, or null for none
 );
+-- A new account belongs to the applications' role itself, and to none of its members.
+do $$ begin
+    execute format('alter table ledger_private.accounts alter login set default %L',
+                   current_setting('tidewater.role_prefix') || '_app');
+end $$;
+
+-- The time at which each limited account will have made up for its sends. No step reads this table.
+create table ledger_private.usage (
+    account text collate "C" primary key,
+    busy_until timestamptz not null
+) with (fillfactor = 80);
 
 -- A domain's constraint is parsed once in a session, and a table's in every statement.
 create domain ledger_private.amount as numeric check (value > 0 and value < 'infinity');
@@ -50,11 +63,37 @@ language sql set search_path = pg_catalog, pg_temp as $$
     insert into ledger_private.entries (debit, credit, asset, amount) select 'equity:deposits', unnest(addresses), asset, amount;
 $$;
 
-create function ledger_private.require_open(account text) returns void
+-- Gives accounts to one application's login, each with a rate limit. Only the owner may call it.
+create function ledger.assign(addresses text[], login text, bytes_per_s integer default 100000) returns void
+language sql set search_path = pg_catalog, pg_temp as $$
+    update ledger_private.accounts set login = assign.login, bytes_per_s = assign.bytes_per_s where address = any (addresses);
+$$;
+
+-- Returns an account, or null if there is none. It fails if the account is another login's.
+create function ledger_private.own_account(payer text) returns ledger_private.accounts
+language plpgsql as $$
+declare
+    account ledger_private.accounts;
+begin
+    select * into account from ledger_private.accounts where address = payer;
+    if account.login <> session_user::text then
+        raise insufficient_privilege using
+            message = format('permission denied: the account %L is not assigned to %s', payer, session_user);
+    end if;
+    return account;
+end $$;
+
+-- Charges a send to an account's rate limit, with the generic cell rate algorithm. Its clock is the
+-- transaction's start, so an open transaction cannot save up sends.
+create function ledger_private.limit_rate(payer text, cost interval) returns void
 language plpgsql as $$
 begin
-    if not exists (select from ledger_private.accounts where address = account and not closed) then
-        raise invalid_parameter_value using message = format('there is no open account %L', account);
+    insert into ledger_private.usage as u values (payer, now() + cost)
+    on conflict (account) do update set busy_until = greatest(u.busy_until, now()) + cost
+    where u.busy_until < now() + interval '10 s';
+    if not found then
+        raise configuration_limit_exceeded using
+            message = format('%L is over its rate limit: try again later, in a new transaction', payer);
     end if;
 end $$;
 
@@ -84,10 +123,17 @@ create function ledger.pay(key text, sender text, destination text, recipient te
 language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off
 set plan_cache_mode = force_generic_plan as $$
 declare
+    -- This comes first, so that no caller can hold another's idempotency key even for a moment.
+    account ledger_private.accounts := ledger_private.own_account(sender);
     sent record := tidewater.send(key, sender, destination, recipient, asset, amount, reference, expires_at);
 begin
     if sent.is_new then
-        perform ledger_private.require_open(sender);
+        if account.closed is not false then
+            raise invalid_parameter_value using message = format('there is no open account %L', sender);
+        elsif account.bytes_per_s is not null then
+            -- A message takes 384 bytes of its lane's budget, besides its data.
+            perform ledger_private.limit_rate(sender, (384 + octet_length(reference)) * interval '1 s' / account.bytes_per_s);
+        end if;
         if asset is not null then
             -- Trailing zeros are dropped, so that a caller cannot give every later total a thousand of them.
             perform ledger_private.debit(sender, asset, trim_scale(amount));

@@ -29,7 +29,7 @@ pub struct InstallOptions<'a> {
     pub role_prefix: &'a str,
     /// Whether to create the example double-entry ledger too.
     pub example_ledger: bool,
-    /// Whether to forbid DDL statements and advisory locks to applications. It needs a superuser.
+    /// Whether to keep applications from blocking or filling the database. It needs a superuser.
     pub confine_apps: bool,
 }
 

@@ -1,6 +1,6 @@
 //! The connector's three connections to one server, which are opened and closed together.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tokio::{sync::watch, task::AbortHandle};
 use tokio_postgres::{Client, Statement};
@@ -13,6 +13,9 @@ const SETTINGS: &str = "
     set search_path = pg_catalog, pg_temp; set default_transaction_isolation = 'read committed';
     set client_min_messages = warning; set lock_timeout = '1s'; set statement_timeout = 0;
     set idle_session_timeout = 0";
+
+/// The time between two searches for applications' sessions that block the whole server.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Aborts its tasks when it is dropped.
 #[derive(Default)]
@@ -56,7 +59,9 @@ impl Session {
         check_version(&writer).await?;
         let commit = "select * from tidewater_private.commit($1, $2, $3::text::jsonb, $4, $5, $6)";
         let (announced, steps) = watch::channel(0);
-        tasks.0.push(tokio::spawn(notify(notifier, steps)).abort_handle());
+        let background =
+            async move { tokio::join!(notify(&notifier, steps), end_blocking_sessions(&notifier)) };
+        tasks.0.push(tokio::spawn(background).abort_handle());
         Ok(Self {
             commit: writer.prepare(commit).await?,
             poll: writer.prepare("select tidewater_private.poll($1)").await?,
@@ -73,7 +78,7 @@ impl Session {
 ///
 /// This is not part of the step, because `NOTIFY` takes a server-wide lock at commit, and fails once
 /// a listener that never reads has let the queue fill.
-async fn notify(client: Client, mut steps: watch::Receiver<u64>) {
+async fn notify(client: &Client, mut steps: watch::Receiver<u64>) {
     let mut was_failing = false;
     while steps.changed().await.is_ok() {
         let step = *steps.borrow_and_update();
@@ -83,5 +88,28 @@ async fn notify(client: Client, mut steps: watch::Receiver<u64>) {
             tracing::warn!("cannot notify applications: {}", Error::from(error));
         }
         was_failing = is_failing;
+    }
+}
+
+/// Ends the applications' sessions that block the whole server, if `install --confine-apps` has run.
+///
+/// Such a session also blocks new connections. This connection is older, since the connector keeps a
+/// failed session until it has opened the next.
+async fn end_blocking_sessions(client: &Client) {
+    let is_confined = "select to_regnamespace('tidewater_superuser') is not null";
+    let end = "select login::text, cause from tidewater_superuser.end_blocking_sessions()";
+    while !client.is_closed() {
+        if client.query_typed(is_confined, &[]).await.is_ok_and(|rows| rows[0].get(0)) {
+            match client.query_typed(end, &[]).await {
+                Ok(rows) => rows.iter().for_each(|row| {
+                    let (login, cause): (&str, &str) = (row.get(0), row.get(1));
+                    tracing::warn!("ended a session of {login}, because {cause}");
+                }),
+                Err(error) => {
+                    tracing::warn!("cannot look for blocking sessions: {}", Error::from(error))
+                }
+            }
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
     }
 }

@@ -6,6 +6,7 @@ mod commands;
 #[path = "../driver/mod.rs"]
 mod driver;
 mod faults;
+mod hostile_application;
 mod readme;
 mod restore;
 #[path = "../../../../crates/ledgers/postgres/tests/postgres/standby.rs"]

@@ -4,7 +4,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 use tidewater_connector::api::{CommitRequest, LogPrefix, Record};
-use tidewater_postgres::{Login, ServerPrograms, tokio_postgres::Client};
+use tidewater_postgres::{Database, Login, ServerPrograms, tokio_postgres::Client};
 
 use crate::fixture::{
     Ledger, applying, assert_fails, pay, references, run, taking, transfer, try_run, wait_until,
@@ -17,6 +17,7 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
     for attack in [
         "select tidewater.send('k', 'alice', 'paris', 'carol', 'EUR', 5)",
         "select ledger.deposit('{alice}', 'EUR', 5)",
+        "select ledger.assign('{alice}', 'tidewater_app', null)",
         "insert into ledger.entries (debit, credit, asset, amount) values ('x', 'alice', 'EUR', 5)",
         "update ledger.accounts set closed = true",
         "insert into tidewater.outcomes (send, step, status) values (1, 1, 'refused')",
@@ -49,7 +50,7 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         ("public", ""),
         ("tidewater_app", "notify pay"),
         ("tidewater_sender", "send"),
-        ("tidewater_agent", "commit load open poll schema_version"),
+        ("tidewater_agent", "commit end_blocking_sessions load open poll schema_version"),
     ] {
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
         assert_eq!(run(&ledger.owner, &may_call).await, expected, "{role}");
@@ -173,4 +174,75 @@ async fn a_long_reader_adds_no_work_to_the_deletion_of_records() {
     run(&agent, &format!("select {}", step(3))).await;
     let pages = pages_read(&agent, &step(4)).await;
     assert!(pages < 100, "{pages} pages");
+}
+
+#[tokio::test]
+async fn a_confined_application_can_store_nothing_but_sends() {
+    let ledger = Ledger::start().await;
+    let mut allowed = Vec::new();
+    for attack in [
+        // `EXPLAIN` fires no event trigger.
+        "explain analyze create temp table junk as select generate_series(1, 1000)",
+        "explain analyze create table public.junk as select generate_series(1, 1000)",
+        "select lo_from_bytea(0, 'junk')",
+        "select lo_create(0)",
+        "select lo_creat(-1)",
+        "select pg_logical_emit_message(false, 'junk', repeat('x', 1000))",
+        "select pg_logical_emit_message(false, 'junk', 'x'::bytea)",
+    ] {
+        let result = try_run(&ledger.app, attack).await;
+        allowed
+            .extend((!result.is_err_and(|it| it.contains("permission denied"))).then_some(attack));
+    }
+    assert_eq!(allowed, [""; 0]);
+}
+
+/// Connects as `mallory`, a second application, to which the owner has assigned the account `bob`.
+async fn second_application(ledger: &Ledger) -> Client {
+    let create = "create role mallory login password 'secret' in role tidewater_app;
+                  select ledger.assign('{bob}', 'mallory')";
+    run(&ledger.owner, create).await;
+    let url = ledger.server.url(Login::App);
+    let url = format!("postgresql://mallory:secret@{}", url.split_once('@').unwrap().1);
+    Database::new(&url).unwrap().connect().await.unwrap()
+}
+
+#[tokio::test]
+async fn an_application_can_neither_spend_nor_lock_the_account_of_another() {
+    let mut ledger = Ledger::start().await;
+    let mallory = second_application(&ledger).await;
+    run(&mallory, "set role tidewater_app").await;
+    let notice = "select ledger.notify('k', 'alice', 'paris', 'carol', 'in her name')";
+    for attack in [&pay("k", "alice", "1000"), notice] {
+        assert_fails(&mallory, attack, "not assigned to mallory").await;
+    }
+    assert_fails(&ledger.app, &pay("k", "bob", "1"), "not assigned to tidewater_app").await;
+
+    // A failed attempt in an open transaction holds neither her key nor her row of totals.
+    run(&mallory, &format!("begin; {}; savepoint s", pay("own", "bob", "1"))).await;
+    assert_fails(&mallory, &pay("k", "alice", "1"), "permission denied").await;
+    run(&ledger.app, &pay("k", "alice", "1")).await;
+    run(&mallory, "rollback to s; commit").await;
+    assert_eq!(references(&ledger.agent.take(9).await), ["own", "k"]);
+}
+
+#[tokio::test]
+async fn an_application_cannot_fill_a_lane_with_free_notices() {
+    let ledger = Ledger::start().await;
+    let mallory = second_application(&ledger).await;
+    let flood = |prefix: &str, count: u32| {
+        format!(
+            "select count(ledger.notify('{prefix}' || g, 'bob', 'paris', 'carol', repeat('x', 616)))
+             from generate_series(1, {count}) g"
+        )
+    };
+    // Each notice costs 1,000 bytes, and a transaction may have 10 s of the account's rate.
+    assert_fails(&mallory, &flood("a", 1001), "over its rate limit").await;
+    run(&ledger.owner, "select ledger.assign('{bob}', 'mallory', 1)").await;
+    run(&mallory, &flood("b", 1)).await;
+    assert_fails(&mallory, &flood("c", 1), "over its rate limit").await;
+    // A repeat sends nothing, so it still returns its id.
+    run(&mallory, &flood("b", 1)).await;
+    run(&ledger.app, &pay("k", "alice", "1")).await;
+    assert_eq!(run(&ledger.app, "select count(*) from tidewater.sends").await, "2");
 }
