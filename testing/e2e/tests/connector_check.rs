@@ -65,12 +65,17 @@ defects! {
     stops_at_a_refusal => "refusals", "the refused transfers";
     drops_unreadable_bytes => "refusals", "the refused transfers";
     rounds_amounts => "refusals", "the balance after huge amounts";
+    fails_on_a_stray_notice => "refusals", "a valid Commit failed";
+    fails_on_a_stray_refund => "refusals", "a valid Commit failed";
+    fails_on_zero => "refusals", "a valid Commit failed";
+    ignores_the_asset => "refusals", "the balance after another asset";
     takes_twice => "takes", "the sends that were taken";
     drops_sends => "takes", "a step took 0 sends";
     ignores_take_limits => "takes", "a step took 6 sends";
     keeps_returned_value => "returns", "the balance after a return";
     settles_a_gap => "outcomes", "the outcomes";
     changes_an_outcome => "outcomes", "the outcomes";
+    numbers_last => "outcomes", "the outcomes of sends that the same step numbered";
     checks_outside_the_transaction => "races", "Commit";
     loses_a_concurrent_send => "writers", "sends";
     replies_before_it_stores => "kills", "after a kill that followed a reply";

@@ -1,5 +1,5 @@
 //! The ledger under test, as an agent and an application see it. It is `london`, in a network with
-//! `paris` and `tokyo`, whose one asset is EUR.
+//! `paris` and `tokyo`, whose assets are EUR and JPY.
 
 use std::fmt::Debug;
 use std::time::Instant;
@@ -55,7 +55,9 @@ impl Ledger {
         let (effects, takes) = (vec![self.credit(OPENING)], vec![take("paris"), take("tokyo")]);
         let other = |name: &str| LedgerInfo { name: name.into(), max_data: 4096 };
         let ledgers = vec![other("paris"), other("tokyo")];
-        let assets = vec![AssetInfo { name: "EUR".into(), decimals: 2, home: "paris".into() }];
+        let asset =
+            |name: &str, decimals| AssetInfo { name: name.into(), decimals, home: "paris".into() };
+        let assets = vec![asset("EUR", 2), asset("JPY", 0)];
         self.step(CommitRequest { ledgers, assets, effects, takes, ..Default::default() }).await?;
         expect("the balance after a first transfer", self.balance().await?, OPENING)
     }

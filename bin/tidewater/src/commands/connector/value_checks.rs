@@ -43,6 +43,20 @@ pub async fn refusals(ledger: &mut Ledger) -> Result<()> {
     let refused = apply(ledger, effects).await?;
     expect("the refused transfers to unknown recipients", refused, vec![0, 2, 4, 6, 8])?;
     expect("the balance after the refusals", ledger.balance().await?, OPENING + 5)?;
+    let stray = Effect { recipient: "nobody".into(), ..ledger.credit(100) };
+    let of_kind = |kind: EffectKind| Effect { kind: kind.into(), ..stray.clone() };
+    let notice = Effect { asset: "".into(), amount: "".into(), ..of_kind(EffectKind::Notice) };
+    let effects = vec![notice, of_kind(EffectKind::Refund), of_kind(EffectKind::PayOut)];
+    let refused = apply(ledger, effects).await?;
+    expect(
+        "the other kinds of effect that were refused for an unknown recipient",
+        refused,
+        vec![0, 1, 2],
+    )?;
+    // The ledger may take or refuse an amount of zero, and the network's other asset.
+    let effects = vec![ledger.credit(0), Effect { asset: "JPY".into(), ..ledger.credit(100) }];
+    apply(ledger, effects).await?;
+    expect("the balance after another asset", ledger.balance().await?, OPENING + 5)?;
     // The ledger may take or refuse a huge amount, but must not fail, round or wrap around.
     let amounts = [(1 << 53) + 1, (MAX - 99).into(), (MAX - 99).into(), (1 << 127) + 7, 1];
     let refused = apply(ledger, amounts.map(|it| ledger.credit(it)).into()).await?;
@@ -150,5 +164,14 @@ pub async fn outcomes(ledger: &mut Ledger) -> Result<()> {
         ledger.step(CommitRequest { refused, settled, ..Default::default() }).await?;
         expect("the outcomes", &*statuses(ledger, &ids).await?, expected)?;
     }
-    expect("the balance after a refusal with no refund yet", ledger.balance().await?, OPENING - 7)
+    expect("the balance after a refusal with no refund yet", ledger.balance().await?, OPENING - 7)?;
+    // A fast destination answers before the step that reports the sends' numbers.
+    let ids = taken(ledger, [("tokyo", 1); 2]).await?;
+    let numbered = ids.into_iter().zip(["tokyo"; 2]).zip([3, 4]).map(number).collect();
+    let (destination, reason) = (String::from("tokyo"), "declined".into());
+    let settled = vec![Settled { destination: destination.clone(), start: 2, before: 5 }];
+    let refused = vec![Refused { destination, sequence: 4, reason, detail: "A test.".into() }];
+    ledger.step(CommitRequest { numbered, refused, settled, ..Default::default() }).await?;
+    let found = statuses(ledger, &ids).await?;
+    expect("the outcomes of sends that the same step numbered", &*found, "delivered refused")
 }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use prost::Message;
 use tidewater_connector::api::{
-    CommitRequest, Connector, ConnectorError, Effect, EffectRefusal, LoadReply, LoadRequest,
-    OpenRequest, Outgoing, PollReply, PollRequest, Record, StepResult, VERSION, async_trait,
+    CommitRequest, Connector, ConnectorError, Effect, EffectKind, EffectRefusal, LoadReply,
+    LoadRequest, OpenRequest, Outgoing, PollReply, PollRequest, Record, StepResult, VERSION,
+    async_trait,
 };
 
 /// How long a defect that depends on timing leaves itself exposed.
@@ -146,6 +147,9 @@ impl FileLedger {
         if self.has("filters-repeats") && is_repeat && effect.amount == "100" {
             return Some(());
         }
+        if !["", "EUR"].contains(&&*effect.asset) && !self.has("ignores-the-asset") {
+            return None;
+        }
         let mut recipient = String::from_utf8_lossy(&effect.recipient).into_owned();
         if self.has("drops-unreadable-bytes") {
             recipient.retain(|it| it.is_ascii());
@@ -161,9 +165,14 @@ impl FileLedger {
     }
 
     fn move_value(&self, store: &mut Store, request: &CommitRequest) -> Vec<EffectRefusal> {
-        for it in &request.numbered {
-            let send = &mut store.sends[it.send as usize];
-            (send.state, send.sequence) = ("numbered".into(), it.sequence);
+        let number = |store: &mut Store| {
+            for it in &request.numbered {
+                let send = &mut store.sends[it.send as usize];
+                (send.state, send.sequence) = ("numbered".into(), it.sequence);
+            }
+        };
+        if !self.has("numbers-last") {
+            number(store);
         }
         for it in request.returned.iter().filter(|_| !self.has("keeps-returned-value")) {
             let Send { outgoing, state, .. } = &mut store.sends[it.send as usize];
@@ -195,6 +204,9 @@ impl FileLedger {
             }) {
                 *state = "delivered".into();
             }
+        }
+        if self.has("numbers-last") {
+            number(store);
         }
         refusals
     }
@@ -231,6 +243,14 @@ impl FileLedger {
             self.check_turn(&store, request)?;
         }
         let refusals = self.move_value(&mut store, request);
+        let is_refused =
+            |kind| refusals.iter().any(|it| request.effects[it.index as usize].kind() == kind);
+        if self.has("fails-on-a-stray-notice") && is_refused(EffectKind::Notice)
+            || self.has("fails-on-a-stray-refund") && is_refused(EffectKind::Refund)
+            || self.has("fails-on-zero") && request.effects.iter().any(|it| it.amount == "0")
+        {
+            return Err(ConnectorError::Unavailable("a constraint was violated".into()));
+        }
         if self.has("not-atomic") {
             self.write(&store);
             std::thread::sleep(WINDOW);
