@@ -167,6 +167,7 @@ Each begins with a summary.
 | [Review: one faulty replica that leads](review-badleader.md) | current |
 | [Review: a crowd of customers](review-customers.md) | current |
 | [Review: an application on a PostgreSQL ledger](review-application.md) | current |
+| [Review: a hostile connector](review-connector.md) | current |
 
 ## The code itself
 

@@ -24,6 +24,7 @@ These were decided by reasoning. The alternatives were not built or measured.
 So the agent fixes each lane's pause at the start of a block (`defer_pauses`), and a limit order has a step to itself. An assertion checks that the second pass reaches every effect.
 
 **One local file.** Validators see only checkpoints, so the restore check cannot notice a store that lost only later headers, or a connector that changes its last result. The optional, unsynced file `last_signed` notices both, unless it is lost too.
+A header goes into it before any record that builds on it goes to the connector: see [the review](review-connector.md).
 
 **Memory.** With a backlog of 400 MB in messages of 4,000 bytes, the agent's peak was 167 MB while a step could take 4 MiB from one lane, because a step holds several copies of what it takes.
 With 1 MiB for each lane it stays under the test's bound of 130 MB. This was a debug build, and a backlog of millions of messages was not run.

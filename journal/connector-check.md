@@ -15,7 +15,7 @@ Accounts are funded by an effect, so the command needs no deposit.
 **When to kill.** A step takes a few milliseconds, and a restart up to seconds, so kills at random times would seldom fall inside one. The first kill follows a reply, which also measures the step.
 Each later one comes earlier if the last step was committed, and later if it was not, by a shrinking stride. Twelve kills therefore gather around the commit, which is where two transactions in place of one would show.
 
-**What it catches.** `--test connector_check` gives a small ledger one of 25 defects, and requires the right check to fail with the right words. The PostgreSQL connector passes with its server killed along with it.
+**What it catches.** `--test connector_check` gives a small ledger one of 30 defects, five of them from [a review](review-connector.md), and requires the right check to fail with the right words. The PostgreSQL connector passes with its server killed along with it.
 One defect escaped at first: a ledger that rounds amounts through a float passed, because the errors of the chosen amounts cancelled. The amounts were changed.
 The defects that depend on timing are exposed for 400 ms, so those tests show that the check looks in the right place, and not that it finds a short race. A missing `fsync` cannot be seen at all.
 

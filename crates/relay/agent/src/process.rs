@@ -4,7 +4,8 @@
 //! call ends it, with its listener and its threads, so there is one way to recover from everything.
 //!
 //! An agent starts a session only while no agent answers at the ledger's address in the network file.
-//! That rule serves availability. Safety rests on the connector, which commits each step once.
+//! That rule serves availability. Safety rests on the connector, which commits each step once, or
+//! else on the record of the last signed header.
 
 use std::convert::Infallible;
 use std::fs::File;
@@ -127,8 +128,7 @@ impl<'a> Process<'a> {
             limits: LimitsConfig { cap: rules.limits.cap.into(), budget: rules.limits.budget() },
             max_local_cost: Cost::LARGEST,
         });
-        let last_signed =
-            LastSigned::open(config.last_signed.as_deref(), network.genesis(), config.ledger)?;
+        let last_signed = LastSigned::open(config.last_signed.as_deref())?;
         let append = |path| {
             File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
         };
@@ -184,7 +184,8 @@ impl<'a> Process<'a> {
         let (state, headers) = loaded?;
 
         let ledger = AgentLedger::new(agent.clone(), &state, headers);
-        let gate = RestoreGate::new(ledger.clone(), self.last_signed.header.clone());
+        let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;
+        let gate = RestoreGate::new(ledger.clone(), last_signed);
         let serving = self.serve(listener, &ledger, &gate, threads);
         let sequence = async {
             let first = tokio::select! {

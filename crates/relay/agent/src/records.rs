@@ -1,7 +1,8 @@
 //! The agent's records in the connector's store: their logs, their format, and reading them.
 //!
 //! A record is a version byte, a canonical encoding and an HMAC-SHA-256 tag. The tag covers the
-//! record's key and the ledger's genesis, so a connector can lose records, but cannot alter or move one.
+//! record's key and the ledger's genesis, so a connector cannot alter or move one. It can lose one,
+//! or present one from a step that failed, which the restore check catches if a signature depends on it.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;

@@ -13,7 +13,7 @@ use tidewater_connector::api::{AssetInfo, CommitRequest, LedgerInfo, PollRequest
 use tidewater_host::Verifier;
 use tidewater_protocol::{
     Certificate, Committee, Delivery, Digest, InclusionProver, LedgerId, ProvenDelivery, Register,
-    Sequence, Submission, VerifiedCertificate, VerifyError,
+    Sequence, Submission, VerifiedCertificate, VerifiedHeader, VerifyError,
 };
 use tidewater_server::{LiveState, Runtime};
 use tokio::time::Instant;
@@ -58,6 +58,12 @@ impl Sequencer<'_> {
         mut self,
         first: Vec<Submission>,
     ) -> Result<std::convert::Infallible, AgentError> {
+        // The connector gets records only of headers that are signed. Otherwise it could lose each
+        // reply, collect the records of a whole branch, and present them after another was signed.
+        // A recovery is the exception, since its store may differ from what this era has signed.
+        if first.is_empty() && self.state.step() > 0 {
+            self.sign()?;
+        }
         let mut register = self.state.host.register().clone();
         let input = StepInput { is_first: true, ..self.input(first, true, Vec::new()) };
         self.step(input, Some(&register)).await?;
@@ -182,6 +188,15 @@ impl Sequencer<'_> {
         }
     }
 
+    /// Signs the header of the last step, and records that it did.
+    fn sign(&mut self) -> Result<VerifiedHeader, AgentError> {
+        let header =
+            self.ledger.sign(self.state.host.header().clone()).verify(self.ledger.genesis());
+        let header = header.map_err(|_| AgentError::ForeignKey(self.ledger.id()))?;
+        self.last_signed.set(&header)?;
+        Ok(header)
+    }
+
     /// Commits a step, then executes it, and only then signs its header.
     async fn step(
         &mut self,
@@ -202,9 +217,8 @@ impl Sequencer<'_> {
         let (commit_time, committed) = (started.elapsed(), self.ledger.runtime().now().as_micros());
 
         let events = state.execute(&input, &planned, result, &agent.records, &mut verifier)?;
-        let header = self.ledger.sign(state.host.header().clone()).verify(self.ledger.genesis());
-        let header = header.map_err(|_| AgentError::ForeignKey(self.ledger.id()))?;
-        self.last_signed.set(&header)?;
+        let header = self.sign()?;
+        let (agent, state) = (&self.ledger.agent, &self.state);
         agent.metrics.on_events(&events);
         self.ledger.publish(state, header, input.submissions, events);
         agent.metrics.on_step(&state.host, &state.queues, commit_time);

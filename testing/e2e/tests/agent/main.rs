@@ -7,6 +7,7 @@ mod crashes;
 #[path = "../driver/mod.rs"]
 mod driver;
 mod evidence;
+mod hostile_connector;
 mod limits;
 mod memory_connector;
 mod messages;
