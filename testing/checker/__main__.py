@@ -13,11 +13,11 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from . import doctored
+from . import falsified
 from .checks import CHECKS, tally
 from .history import History
 from .plays import FULL, PLAYS, SMALL
-from .stage import perform
+from .runner import perform
 
 
 def options():
@@ -32,11 +32,11 @@ def options():
     return parser.parse_args()
 
 
-def judge(folder, doctor):
+def judge(folder, falsify):
     gc.disable()  # a history is millions of tuples, and none is garbage
     history = History(folder)
     tallies = [tally(check, history) for check in CHECKS]
-    missed = list(doctored.unnoticed(history, folder.name)) if doctor and "done" in history.scenes else []
+    missed = list(falsified.unnoticed(history, folder.name)) if falsify and "done" in history.scenes else []
     load = max(average for *_, average in history.notes["scene"])
     return tallies, missed, load
 
@@ -66,7 +66,7 @@ def main():
     machine = f"{os.cpu_count()} cores, load average up to {max(loads):.0f}"
     print(f"Commit `{asked.commit}`, {'full' if asked.full else 'small'} size, seed {asked.seed}, {machine}.\n")
     print(f"| check | {' | '.join(asked.plays)} |\n| --- |{' --- |' * len(asked.plays)}")
-    failures = [f"a doctored record passed: {name}" for names in missed for name in names]
+    failures = [f"a falsified record passed: {name}" for names in missed for name in names]
     for number, (check, row) in enumerate(zip(CHECKS, zip(*tallies)), 1):
         print(f"| {number}. {check.__name__.replace('_', ' ')} | {' | '.join(map(cell, row))} |")
         failures += [f"{play}, check {number}: {v}" for play, t in zip(asked.plays, row) for v in t.violations[:3]]
@@ -76,7 +76,9 @@ def main():
     if failures:
         sys.exit(f"The records and logs are in {folder}")
     if not asked.full:
-        print(f"All {sum(play in asked.plays for _, play, _ in doctored.DOCTORS)} doctored records were caught.")
+        print(
+            f"All {sum(play in asked.plays for _, play, _ in falsified.FALSIFICATIONS)} falsified records were caught."
+        )
     if not asked.recheck:
         shutil.rmtree(folder)
 

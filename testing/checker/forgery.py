@@ -21,7 +21,7 @@ from .formats import (
     tagged,
 )
 from .genesis import secret
-from .trust import FIELD, leaves_of, walk
+from .verification import FIELD, leaves_of, walk
 
 
 def stolen_key(folder, seat):

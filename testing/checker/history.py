@@ -16,7 +16,7 @@ from .formats import (
     digest,
     read,
 )  # fmt: skip
-from .trust import committee_digest
+from .verification import committee_digest
 
 Block = namedtuple("Block", "finality leaves entries submissions outline")
 Answer = namedtuple("Answer", "time node ledger request reply")

@@ -128,7 +128,7 @@ class Network:
                 routes.append(f"{private}={public}")
         config.write_text(re.sub('network = ".*"', f'network = "cabled-{config.name}"', settings))
         (self.host / f"cabled-{config.name}").write_text(description)
-        self.actor(f"cable/{name}", "cable", *routes)
+        self.actor(f"cable/{name}", "tcp_proxy", *routes)
 
     def start(self, *names):
         for name in names:

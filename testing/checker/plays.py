@@ -6,10 +6,10 @@ from collections import namedtuple
 from functools import partial
 
 from . import forgery
-from .actors.courier import cursor_at, offer
-from .actors.proposer import offer_void_proposals
+from .actors.byzantine_relayer import cursor_at, offer
+from .actors.invalid_proposals import offer_void_proposals
 from .formats import PAGE, checkpoint_bytes, checkpoint_of, read, same_height_submission
-from .trust import committee_digest, quorum, tolerated
+from .verification import committee_digest, quorum, tolerated
 
 Size = namedtuple("Size", "ledgers validators accounts load errands beat deadline timed")
 FULL = Size(ledgers=6, validators=40, accounts=2_000_000, load=20_000, errands=25, beat=1, deadline=115, timed=True)
@@ -59,8 +59,8 @@ class Liars(Play):
         self.steal(len(self.faulty))
         net.kill(*self.faulty, "ledger/2/3", "relayer/1", "relayer/2")
         net.record("impostors", [*self.faulty, "ledger/2/3"])
-        net.actor("impostor", "impostor", net.folder, *self.faulty, "ledger/2/3")
-        net.actor("courier", "courier", net.folder, len(self.faulty))
+        net.actor("impostor", "byzantine_nodes", net.folder, *self.faulty, "ledger/2/3")
+        net.actor("courier", "byzantine_relayer", net.folder, len(self.faulty))
         others = [f"ledger/{ledger}/1" for ledger in range(3, self.size.ledgers)]
         self.customers.errands.append(asyncio.create_task(self.customers.overspend(0, 1, count=36)))
         await self.beats(8)

@@ -1,6 +1,18 @@
 """Each check is a function of a history and a tally, named for the claim that it tests."""
 
-from . import accountability, books, budgets, durability, gateway, lanes, limits, liveness, probes, statuses, trail
+from . import (
+    accountability,
+    balances,
+    budgets,
+    durability,
+    gateway,
+    lanes,
+    limits,
+    liveness,
+    read_consistency,
+    statuses,
+    trail,
+)
 
 CHECKS = [
     lanes.only_certified_final_messages_are_applied,
@@ -15,10 +27,10 @@ CHECKS = [
     accountability.evidence_is_valid_and_spares_the_honest,
     accountability.only_a_convicted_source_is_frozen,
     accountability.committees_change_by_handover,
-    books.transactions_count_once_and_only_if_signed,
-    books.messages_arrive_as_sent_and_refusals_are_refunded,
-    books.accounts_and_contracts_hold_what_they_were_sent,
-    books.value_is_conserved,
+    balances.transactions_count_once_and_only_if_signed,
+    balances.messages_arrive_as_sent_and_refusals_are_refunded,
+    balances.accounts_and_contracts_hold_what_they_were_sent,
+    balances.value_is_conserved,
     liveness.nothing_is_left_behind,
     liveness.the_full_load_is_carried,
     lanes.a_message_proof_needs_only_genesis,
@@ -32,21 +44,21 @@ CHECKS = [
     gateway.the_gateway_invents_nothing_and_gives_nothing_away,
     lanes.the_verifier_takes_true_proofs_and_no_others,
     liveness.a_freeze_reaches_every_ledger_within_two_seconds,
-    probes.not_yet_never_follows_a_receipt,
-    probes.a_receipt_is_of_the_senders_own_bytes,
+    read_consistency.not_yet_never_follows_a_receipt,
+    read_consistency.a_receipt_is_of_the_senders_own_bytes,
     limits.a_lane_keeps_to_its_cap_and_its_pause,
     budgets.a_source_sends_at_most_the_budget_and_one_burst,
     budgets.a_sponsor_over_its_share_waits_and_keeps_its_nonce,
     budgets.a_receipt_says_what_each_call_burned,
-    probes.without_a_quorum_the_gateway_denies_nothing,
-    probes.an_account_is_never_older_than_a_receipt,
+    read_consistency.without_a_quorum_the_gateway_denies_nothing,
+    read_consistency.an_account_is_never_older_than_a_receipt,
     liveness.the_public_is_served_unless_a_node_is_closed,
     liveness.every_replica_leads_in_its_turn,
     lanes.any_message_can_be_proved_with_one_aggregate,
     accountability.exported_evidence_needs_only_genesis,
     accountability.a_void_proposal_gets_no_vote,
     lanes.an_adoption_reopens_exactly_what_was_forged,
-    books.a_source_learns_only_true_outcomes,
+    balances.a_source_learns_only_true_outcomes,
 ]
 
 
@@ -63,7 +75,7 @@ class Tally:
         return bool(condition)
 
     def verify(self, what, rule, *arguments):
-        """Applies a rule from `trust`, and gives its result if it holds."""
+        """Applies a rule from `verification`, and gives its result if it holds."""
         self.compared += 1
         try:
             return rule(*arguments)

@@ -2,7 +2,7 @@
 
 from functools import partial
 
-from .. import trust
+from .. import verification
 from ..formats import Adoption, Applied, Certificate, Frozen, checkpoint_of, read
 from .gateway import answers
 
@@ -10,8 +10,8 @@ from .gateway import answers
 def conflicting_certificates_name_the_guilty(history, tally):
     """The checker only hands in a delivery. The network has to find the conflict, and make the evidence."""
     seats = len(history.genesis.committee)
-    needed, evidence = 2 * trust.quorum(seats) - seats, history.evidence()
-    guilty = partial(trust.guilty, genesis=history.genesis, terms=history.terms())
+    needed, evidence = 2 * verification.quorum(seats) - seats, history.evidence()
+    guilty = partial(verification.guilty, genesis=history.genesis, terms=history.terms())
     for source in sorted({read("checkpoint", forged).source for forged in history.forged}):
         for ledger in history.ledgers:
             about = [e for held, e in evidence if held == ledger and checkpoint_of(e.first).source == source]
@@ -24,7 +24,9 @@ def conflicting_certificates_name_the_guilty(history, tally):
 def evidence_is_valid_and_spares_the_honest(history, tally):
     named, terms = set(), history.terms()
     for ledger, evidence in history.evidence():
-        guilty = tally.verify(f"evidence on ledger {ledger}", trust.guilty, evidence, history.genesis, terms) or set()
+        guilty = (
+            tally.verify(f"evidence on ledger {ledger}", verification.guilty, evidence, history.genesis, terms) or set()
+        )
         tally.expect(guilty <= history.stolen, "evidence on ledger", ledger, "names an honest key")
         named |= guilty
     # Of each four impostors, one equivocates. A small run may be too slow to hear them all.
@@ -65,9 +67,11 @@ def only_a_convicted_source_is_frozen(history, tally):
 def committees_change_by_handover(history, tally):
     left = {name for _, names in history.notes["rotated"] for name in names}
     for ledger, chain in history.handovers().items():
-        if term := tally.verify(f"the handovers of ledger {ledger}", trust.follow, chain, ledger, history.genesis):
+        if term := tally.verify(
+            f"the handovers of ledger {ledger}", verification.follow, chain, ledger, history.genesis
+        ):
             (era, epoch, committee), tip = term, history.tip(ledger)
-            seated = (tip.era, tip.epoch, tip.committee) == (era, epoch, trust.committee_digest(committee))
+            seated = (tip.era, tip.epoch, tip.committee) == (era, epoch, verification.committee_digest(committee))
             tally.expect(seated, "ledger", ledger, "has a committee that its handovers do not lead to")
             stayed = left & {history.name_of(member) for member in committee}
             tally.expect(epoch == len(history.notes["rotated"]) and not stayed, "ledger", ledger, "is in epoch", epoch)
@@ -79,8 +83,8 @@ def exported_evidence_needs_only_genesis(history, tally):
 
     def verify(data):
         evidence, chain = read("offline_evidence", data)
-        *_, committee = trust.follow(chain, checkpoint_of(evidence.first).source, genesis)
-        return evidence[:2], trust.guilty(evidence._replace(committee=committee), genesis, terms)
+        *_, committee = verification.follow(chain, checkpoint_of(evidence.first).source, genesis)
+        return evidence[:2], verification.guilty(evidence._replace(committee=committee), genesis, terms)
 
     for item in (item for page in answers(history, tally, "evidence") for item in page.told["items"]):
         if verified := tally.verify(f"evidence {item['id']}", verify, bytes.fromhex(item["evidence"])):

@@ -1,6 +1,6 @@
 """What was once told stays true, through every crash."""
 
-from .. import trust
+from .. import verification
 from ..api import HERE, NOT_YET
 from ..formats import Acknowledged, Applied, Outcome, digest, read
 
@@ -10,14 +10,14 @@ def each_ledger_has_one_final_chain(history, tally):
         parent = None
         for height, block in enumerate(chain, 1):
             header, name = block.finality.header, f"block {ledger}@{height}"
-            tally.verify(name, trust.check_finality, block.finality, history.genesis)
+            tally.verify(name, verification.check_finality, block.finality, history.genesis)
             linked = (header.ledger, header.height) == (ledger, height) and parent in (None, header.parent)
             tally.expect(linked, name, "does not follow the one before")
-            root = trust.walk(block.leaves, 0, len(block.leaves), iter(()), iter(()))
+            root = verification.walk(block.leaves, 0, len(block.leaves), iter(()), iter(()))
             tally.expect(header.entries == (len(block.leaves), root), name, "came with other entries than its own")
             parent = header.digest
     for _, node, finality in history.announced:
-        tally.verify(f"what {node} announced", trust.check_finality, finality, history.genesis)
+        tally.verify(f"what {node} announced", verification.check_finality, finality, history.genesis)
         if known := history.header(finality.header.ledger, finality.header.height):
             tally.expect(finality.header == known, node, "announced a second block at", known.height)
 
@@ -30,8 +30,8 @@ def receipts_prove_what_the_ledger_keeps(history, tally):
         name = f"{node}'s receipt for {' '.join(str(request).split())}"
         finality, entry = read("finality", reply.finality), read("entry", reply.entry)
         header, leaf = finality.header, digest(b"\0" + reply.entry)
-        tally.verify(name, trust.check_finality, finality, history.genesis)
-        tally.verify(name, trust.check_range, [leaf], reply.index, header.entries, *read("path", reply.path))
+        tally.verify(name, verification.check_finality, finality, history.genesis)
+        tally.verify(name, verification.check_range, [leaf], reply.index, header.entries, *read("path", reply.path))
         if request.HasField("nonce"):
             about = isinstance(entry, Outcome) and entry[:2] == (request.nonce.account, request.nonce.nonce)
         else:

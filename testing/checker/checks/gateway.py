@@ -3,7 +3,7 @@
 import json
 from collections import namedtuple
 
-from .. import trust
+from .. import verification
 from ..formats import ACCEPTED, OPENED, Outcome, digest, read
 
 OUTCOMES = ("accepted", "deployed", "opened", "failed", "removed")
@@ -39,8 +39,10 @@ def check_receipt(history, tally, name, told, true, entry, header):
     if receipt := tally.verify(f"the receipt of {name}", read, "receipt", bytes.fromhex(told["receipt"])):
         finality, index, data, path = receipt
         tally.expect((finality.header, read("entry", data)) == (header, entry), name, "has another's receipt")
-        tally.verify(f"the receipt of {name}", trust.check_finality, finality, history.genesis)
-        tally.verify(f"the receipt of {name}", trust.check_range, [digest(b"\0" + data)], index, header.entries, *path)
+        tally.verify(f"the receipt of {name}", verification.check_finality, finality, history.genesis)
+        tally.verify(
+            f"the receipt of {name}", verification.check_range, [digest(b"\0" + data)], index, header.entries, *path
+        )
 
 
 def check_transaction_receipt(history, tally, told, outcome, header):

@@ -1,7 +1,7 @@
 """What destinations apply: every message of every lane, the background load's too."""
 
-from .. import trust
-from ..actors.courier import INVALID, VALID
+from .. import verification
+from ..actors.byzantine_relayer import INVALID, VALID
 from ..api import REFUSED, TAKEN
 from ..formats import (
     ACCEPTED,
@@ -35,10 +35,12 @@ def only_certified_final_messages_are_applied(history, tally):
             tally.expect(truthful or history.is_forged(arrival), run, "came under a checkpoint that is not final")
             if checkpoint.committee in committees or history.at_rest("Handovers"):
                 committee = committees.get(checkpoint.committee, ())
-                tally.verify(f"the certificate of {run}", trust.check_signers, delivery.certificate, committee)
+                tally.verify(f"the certificate of {run}", verification.check_signers, delivery.certificate, committee)
             head = checkpoint.outbound[destination]
             tally.expect((excerpt.destination, entry.head) == (destination, head), run, "is another lane's")
-            tally.verify(run, trust.check_range, trust.leaves_of(excerpt), excerpt.first, head, *excerpt[-2:])
+            tally.verify(
+                run, verification.check_range, verification.leaves_of(excerpt), excerpt.first, head, *excerpt[-2:]
+            )
     runs = [(a.entry.end - a.entry.start, history.is_forged(a)) for runs in history.arrivals.values() for a in runs]
     forged = sum(count for count, is_forged in runs if is_forged)
     tally.figures = f"{sum(count for count, _ in runs):,} messages" + f", {forged:,} forged by a quorum" * bool(forged)
@@ -109,12 +111,14 @@ def a_message_proof_needs_only_genesis(history, tally):
         (chain, (certificate, excerpt)), (finality, index, entry, path), *_ = read("outcome_proof", data)
         run, body = history.arrival(*name)
         tally.expect(excerpt[:3] == name and [*bodies(excerpt)] == [body], "the proof of", name, "is another's")
-        tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)
+        tally.verify(f"the proof of {name}", verification.check_message, chain, certificate, excerpt, history.genesis)
         header = finality.header
         is_its_own = (header, read("entry", entry)) == (run.block.finality.header, run.entry)
         tally.expect(is_its_own, "the proof of", name, "has another's receipt")
-        tally.verify(f"the receipt of {name}", trust.check_finality, finality, history.genesis)
-        tally.verify(f"the receipt of {name}", trust.check_range, [digest(b"\0" + entry)], index, header.entries, *path)
+        tally.verify(f"the receipt of {name}", verification.check_finality, finality, history.genesis)
+        tally.verify(
+            f"the receipt of {name}", verification.check_range, [digest(b"\0" + entry)], index, header.entries, *path
+        )
 
 
 def the_verifier_takes_true_proofs_and_no_others(history, tally):
@@ -131,7 +135,9 @@ def any_message_can_be_proved_with_one_aggregate(history, tally):
             is_its_own = excerpt[:3] == name and [*bodies(excerpt)] == [history.arrival(*name)[1]]
             tally.expect(is_its_own, "the aggregate proof of", name, "is another's")
             tally.expect(isinstance(certificate.signature, bytes), "the proof of", name, "is no aggregate")
-            tally.verify(f"the proof of {name}", trust.check_message, chain, certificate, excerpt, history.genesis)
+            tally.verify(
+                f"the proof of {name}", verification.check_message, chain, certificate, excerpt, history.genesis
+            )
 
 
 def an_adoption_reopens_exactly_what_was_forged(history, tally):

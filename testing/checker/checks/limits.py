@@ -27,7 +27,7 @@ from ..formats import (
     refuses,
 )  # fmt: skip
 from ..genesis import decimal
-from .books import BEYOND_ROOM
+from .balances import BEYOND_ROOM
 from .gateway import answers
 
 ANNOUNCEMENT = 5

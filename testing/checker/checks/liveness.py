@@ -9,7 +9,7 @@ from bisect import bisect_right
 from math import inf
 
 from ..formats import Acknowledged, Frozen
-from .cover import running, stops, times, without_relayers
+from .fault_model import running, stops, times, without_relayers
 
 LIMIT_S, FREEZE_LIMIT_S = 10, 2
 SHARE_OF_LOAD = 0.95

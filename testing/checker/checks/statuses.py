@@ -2,10 +2,10 @@
 
 from collections import namedtuple
 
-from .. import trust
+from .. import verification
 from ..formats import Acknowledged, Outcome, read
 from ..genesis import decimal
-from .cover import out_between, times
+from .fault_model import out_between, times
 from .gateway import answers, check_message_receipt, check_transaction_receipt, origins
 
 SLACK_MS = 5  # for rounding, and for reading two clocks one after the other
@@ -38,7 +38,7 @@ def submitted(history, answer, id, header, final):
 def certified(history, answer, header, run, applied):
     certificate = run.delivery.certificate
     committee = history.committees()[certificate.checkpoint.committee]
-    signers = [history.name_of(committee[seat]) for seat in trust.check_signers(certificate, committee)]
+    signers = [history.name_of(committee[seat]) for seat in verification.check_signers(certificate, committee)]
     if certificate.checkpoint.committee != header.committee:
         signers = []  # An earlier committee may have certified it first, and the record does not say by whose votes.
     since = answer.time + (header.time_ms - answer.ms(answer.time)) / 1000

@@ -3,9 +3,9 @@
 import json
 from collections import Counter
 
-from .. import trust
+from .. import verification
 from ..formats import bodies, body_bytes, read
-from .cover import absences, count
+from .fault_model import absences, count
 from .gateway import check_message_receipt, check_transaction_receipt, origins
 
 FOUND, DENIED, DISPLACED, UNAVAILABLE = 200, 404, 409, 503
@@ -43,8 +43,10 @@ def a_receipt_is_of_the_senders_own_bytes(history, tally):
             check_message_receipt(history, tally, told := json.loads(body), run)
             excerpt = read("excerpt", bytes.fromhex(told["excerpt"]))
             tally.expect((excerpt[:3], [*bodies(excerpt)]) == (name, [sent[name]]), name, "has another's excerpt")
-            leaves = trust.leaves_of(excerpt)
-            tally.verify(f"the excerpt of {name}", trust.check_range, leaves, name[2], run.entry.head, *excerpt[-2:])
+            leaves = verification.leaves_of(excerpt)
+            tally.verify(
+                f"the excerpt of {name}", verification.check_range, leaves, name[2], run.entry.head, *excerpt[-2:]
+            )
     tally.figures = f"{displaced} told that they were displaced" if history.forged else ""
 
 
@@ -61,7 +63,7 @@ def an_account_is_never_older_than_a_receipt(history, tally):
 def without_a_quorum_the_gateway_denies_nothing(history, tally):
     """It was asked about what never happens, once a ledger had lost its quorum. A denial must wait for its return."""
     for answered, ledger, path, asked, code, body in history.notes["doubt"]:
-        is_quorum = lambda out: count(out, f"ledger/{ledger}/") <= trust.tolerated(4)
+        is_quorum = lambda out: count(out, f"ledger/{ledger}/") <= verification.tolerated(4)
         returned = any(is_quorum(out) for time, until, out in absences(history) if time < answered and until > asked)
         unknown = code == UNAVAILABLE or code == FOUND and json.loads(body).get("stage") == "unknown"
         tally.expect(unknown or code == DENIED and returned, f"with no quorum on {ledger}, {path} gave", code, body)

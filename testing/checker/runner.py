@@ -3,9 +3,9 @@
 import asyncio
 import os
 
-from .actors.customers import Customers
-from .actors.enquirer import enquire
-from .actors.stranger import call_as_strangers
+from .actors.clients import Clients
+from .actors.gateway_client import enquire
+from .actors.public_client import call_as_strangers
 from .formats import read
 from .network import Network
 
@@ -38,14 +38,14 @@ async def acknowledged(link):
 async def scenes(play, network, seed):
     yield "starting"
     await network.create()
-    customers, size = Customers(network, seed), network.size
+    customers, size = Clients(network, seed), network.size
     play = play(network, customers)
     network.close_to_the_public(*play.closed())
     for name in play.cabled():
         network.lay_cable(name)
     network.start(*network.replicas, *network.validators, *network.relayers)
     for subject in (*customers.ledgers, "votes"):
-        network.actor(f"watcher/{subject}", "watcher", network.folder, subject)
+        network.actor(f"watcher/{subject}", "observer", network.folder, subject)
     await asyncio.gather(*map(customers.header, customers.ledgers))
     await asyncio.gather(*map(customers.move_in, customers.ledgers))
 

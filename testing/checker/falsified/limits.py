@@ -2,8 +2,8 @@
 
 from ..checks.limits import a_lane_keeps_to_its_cap_and_its_pause as check
 from ..formats import OVER_CAP, PAY_OUT, RESUME, SET, SUSPENDED, LimitsChanged
-from .answers import reword
-from .scalpel import caught_by, swap
+from .gateway import reword
+from .registry import caught_by, swap
 
 
 def last(history, kind, condition):

@@ -2,7 +2,7 @@
 
 from ..checks import budgets
 from ..formats import REJECTED, read
-from .scalpel import caught_by, swap
+from .registry import caught_by, swap
 
 
 @caught_by(budgets.a_source_sends_at_most_the_budget_and_one_burst)

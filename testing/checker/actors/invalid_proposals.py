@@ -12,7 +12,7 @@ from blspy import PopSchemeMPL
 from .. import forgery, genesis
 from ..api import Link
 from ..formats import addresses_bytes, blob, committee_bytes, optional, tagged
-from ..trust import committee_digest, quorum
+from ..verification import committee_digest, quorum
 
 
 def approved_proposal(network, keys, shift, expires_ms):

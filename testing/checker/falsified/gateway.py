@@ -2,9 +2,9 @@
 
 import json
 
-from ..checks import accountability, gateway, lanes, probes, statuses
+from ..checks import accountability, gateway, lanes, read_consistency, statuses
 from ..formats import flip
-from .scalpel import caught_by, swap
+from .registry import caught_by, swap
 
 
 def reword(history, kind, change):
@@ -100,20 +100,20 @@ def a_stranger_gets_at_the_faucet(history):
 
 
 def a_probe(history):
-    return next(note for note in history.notes["message probe"] if note[3] == probes.FOUND)
+    return next(note for note in history.notes["message probe"] if note[3] == read_consistency.FOUND)
 
 
-@caught_by(probes.not_yet_never_follows_a_receipt)
+@caught_by(read_consistency.not_yet_never_follows_a_receipt)
 def a_payment_that_was_made_is_not_yet(history):
     history.notes["message probe"].append((*a_probe(history)[:3], 404, b"{}"))
 
 
-@caught_by(probes.a_receipt_is_of_the_senders_own_bytes)
+@caught_by(read_consistency.a_receipt_is_of_the_senders_own_bytes)
 def a_true_message_is_said_to_be_displaced(history):
-    history.notes["message probe"].append((*a_probe(history)[:3], probes.DISPLACED, b"{}"))
+    history.notes["message probe"].append((*a_probe(history)[:3], read_consistency.DISPLACED, b"{}"))
 
 
-@caught_by(probes.a_receipt_is_of_the_senders_own_bytes)
+@caught_by(read_consistency.a_receipt_is_of_the_senders_own_bytes)
 def a_receipt_is_of_other_bytes(history):
     *start, body = a_probe(history)
     told = json.loads(body)
@@ -121,15 +121,15 @@ def a_receipt_is_of_other_bytes(history):
     history.notes["message probe"].append((*start, json.dumps(told)))
 
 
-@caught_by(probes.without_a_quorum_the_gateway_denies_nothing, "outage")
+@caught_by(read_consistency.without_a_quorum_the_gateway_denies_nothing, "outage")
 def two_replicas_of_four_say_not_yet(history):
     _, ledger, path, asked, *_ = history.notes["doubt"][0]
-    history.notes["doubt"].append((asked + 0.1, ledger, path, asked, probes.DENIED, b"{}"))
+    history.notes["doubt"].append((asked + 0.1, ledger, path, asked, read_consistency.DENIED, b"{}"))
 
 
-@caught_by(probes.an_account_is_never_older_than_a_receipt)
+@caught_by(read_consistency.an_account_is_never_older_than_a_receipt)
 def an_account_is_shown_as_before_its_payment(history):
-    *start, nonce, code, _ = next(note for note in history.notes["account probe"] if note[4] == probes.FOUND)
+    *start, nonce, code, _ = next(note for note in history.notes["account probe"] if note[4] == read_consistency.FOUND)
     history.notes["account probe"].append((*start, nonce, code, json.dumps(dict(next_nonce=nonce))))
 
 

@@ -10,7 +10,7 @@ from collections import defaultdict
 from math import inf
 
 from ..formats import PAUSE, RESUME, Adoption, LimitsChanged, read
-from ..trust import tolerated
+from ..verification import tolerated
 
 
 def times(history, ledger, witnesses):

@@ -3,7 +3,7 @@
 from ..api import HERE, TAKEN
 from ..checks import durability, lanes, trail
 from ..formats import Acknowledged, Adoption, Delivery, flip
-from .scalpel import a_run, an_order, caught_by, swap
+from .registry import a_run, an_order, caught_by, swap
 
 
 def recertify(history, **fields):

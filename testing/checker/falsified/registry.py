@@ -1,4 +1,4 @@
-"""How a falsification is listed and tried, and the cuts that several make."""
+"""How a falsification is listed and tried, and the edits that several share."""
 
 import multiprocessing
 import sys
@@ -6,28 +6,28 @@ import sys
 from ..checks import tally
 from ..formats import ACCEPTED, Outcome
 
-DOCTORS = []
+FALSIFICATIONS = []
 
 
 def caught_by(check, play="liars"):
-    return lambda doctor: DOCTORS.append((check, play, doctor)) or doctor
+    return lambda falsify: FALSIFICATIONS.append((check, play, falsify)) or falsify
 
 
 def unnoticed(history, play):
     """The names of the falsifications of this record that add no violation."""
 
-    def attempt(check, doctor):
+    def attempt(check, falsify):
         before = set(tally(check, history).violations)
-        doctor(history)
+        falsify(history)
         history.index()
         sys.exit(not set(tally(check, history).violations) - before)
 
-    for check, _, doctor in (row for row in DOCTORS if row[1] == play):
-        copy = multiprocessing.get_context("fork").Process(target=attempt, args=(check, doctor))
+    for check, _, falsify in (row for row in FALSIFICATIONS if row[1] == play):
+        copy = multiprocessing.get_context("fork").Process(target=attempt, args=(check, falsify))
         copy.start()
         copy.join()
         if copy.exitcode:
-            yield doctor.__name__
+            yield falsify.__name__
 
 
 def a_run(history):

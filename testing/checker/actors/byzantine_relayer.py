@@ -10,7 +10,7 @@ from .. import forgery, genesis
 from ..api import Link
 from ..formats import Certificate, delivery_submission, read
 from ..record import Recorder
-from ..trust import quorum
+from ..verification import quorum
 
 # These may be taken, and then must do no harm. All other tricks must be turned away.
 VALID = ("nibble", "replay", "gap", "quorum")

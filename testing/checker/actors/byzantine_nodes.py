@@ -23,7 +23,7 @@ from ..formats import checkpoint_bytes, checkpoint_of, header_bytes, listed, rea
 from ..record import Recorder
 
 
-class Impostor:
+class ByzantineNode:
     def __init__(self, folder, peer):
         self.folder, self.peer, self.number = folder, peer, int(peer.name.split("/")[-1])
         key_file = folder / f"net/hosts/local/keys/{peer.name.replace('/', '-')}.identity.key"
@@ -64,8 +64,8 @@ class Impostor:
 
 async def main(folder, names):
     network, record = genesis.load(folder / "record/network.toml"), Recorder(folder, "impostor")
-    validators = [Impostor(folder, network.peers[name]) for name in names if name.startswith("validator")]
-    replicas = [Impostor(folder, network.peers[name]) for name in names if name.startswith("ledger")]
+    validators = [ByzantineNode(folder, network.peers[name]) for name in names if name.startswith("validator")]
+    replicas = [ByzantineNode(folder, network.peers[name]) for name in names if name.startswith("ledger")]
     await asyncio.gather(
         *(v.serve("Validator/Votes") for v in validators),
         *(r.serve("Relay/Checkpoints") for r in replicas),

@@ -1,8 +1,8 @@
 """False evidence, votes, committees and accounts."""
 
-from ..checks import accountability, books
+from ..checks import accountability, balances
 from ..formats import ACCEPTED, REJECTED, Applied, Frozen, Outcome, Settled, flip, read
-from .scalpel import a_run, an_order, caught_by, swap
+from .registry import a_run, an_order, caught_by, swap
 
 
 @caught_by(accountability.conflicting_certificates_name_the_guilty, "fork")
@@ -52,19 +52,19 @@ def a_committee_sits_without_a_handover(history):
     del history.at_rest("Handovers")[0].reply.certified[:]
 
 
-@caught_by(books.transactions_count_once_and_only_if_signed)
+@caught_by(balances.transactions_count_once_and_only_if_signed)
 def a_nonce_works_twice(history):
     block, outcome = an_order(history)
     block.entries.append(outcome)
 
 
-@caught_by(books.transactions_count_once_and_only_if_signed)
+@caught_by(balances.transactions_count_once_and_only_if_signed)
 def a_bad_signature_counts(history):
     _, outcome = an_order(history)
     history.sent[outcome.id] = flip(history.sent[outcome.id])
 
 
-@caught_by(books.transactions_count_once_and_only_if_signed)
+@caught_by(balances.transactions_count_once_and_only_if_signed)
 def transactions_count_after_their_deadline(history):
     for block in (block for chain in history.chains.values() for block in chain):
         for entry in block.entries:
@@ -73,7 +73,7 @@ def transactions_count_after_their_deadline(history):
                     swap(block.entries, entry, entry._replace(verdict=ACCEPTED, detail=()))
 
 
-@caught_by(books.messages_arrive_as_sent_and_refusals_are_refunded)
+@caught_by(balances.messages_arrive_as_sent_and_refusals_are_refunded)
 def another_message_arrives(history):
     _, outcome = an_order(history)
     data = history.sent[outcome.id]
@@ -81,30 +81,30 @@ def another_message_arrives(history):
     history.sent[outcome.id] = flip(data, recipient)
 
 
-@caught_by(books.messages_arrive_as_sent_and_refusals_are_refunded)
+@caught_by(balances.messages_arrive_as_sent_and_refusals_are_refunded)
 def refusals_go_unreported(history):
     for block in (block for chain in history.chains.values() for block in chain):
         block.entries[:] = [e._replace(refusals=()) if isinstance(e, Applied) else e for e in block.entries]
 
 
-@caught_by(books.a_source_learns_only_true_outcomes)
+@caught_by(balances.a_source_learns_only_true_outcomes)
 def a_source_takes_a_refusal_for_a_delivery(history):
     for block in (block for chain in history.chains.values() for block in chain):
         block.entries[:] = [e._replace(reason=None) if isinstance(e, Settled) else e for e in block.entries]
 
 
-@caught_by(books.accounts_and_contracts_hold_what_they_were_sent)
+@caught_by(balances.accounts_and_contracts_hold_what_they_were_sent)
 def an_account_gains_a_unit(history):
     reply = history.at_rest("Account")[0].reply
     reply.balances = flip(reply.balances, 15)
 
 
-@caught_by(books.accounts_and_contracts_hold_what_they_were_sent)
+@caught_by(balances.accounts_and_contracts_hold_what_they_were_sent)
 def a_notice_is_lost(history):
     del next(answer.reply.notices for answer in history.at_rest("Notices") if answer.reply.notices)[0]
 
 
-@caught_by(books.value_is_conserved)
+@caught_by(balances.value_is_conserved)
 def a_unit_is_minted(history):
     reply = history.at_rest("Balances")[0].reply
     reply.balances = flip(reply.balances, 15)

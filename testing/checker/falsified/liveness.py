@@ -1,8 +1,8 @@
 """Records in which something comes late, or never."""
 
-from ..checks import cover, liveness
+from ..checks import fault_model, liveness
 from ..formats import Acknowledged, Adoption
-from .scalpel import caught_by
+from .registry import caught_by
 
 
 @caught_by(liveness.messages_arrive_within_ten_seconds)
@@ -35,12 +35,12 @@ def tolerated_faults_stall_the_lanes(history):
 
 @caught_by(liveness.messages_arrive_within_ten_seconds, "fork")
 def a_lane_stalls_once_it_is_recovered(history):
-    stall(history, cover.adopted(history, 0, 1))
+    stall(history, fault_model.adopted(history, 0, 1))
 
 
 @caught_by(liveness.messages_arrive_within_ten_seconds, "fork")
 def a_stall_hides_in_a_stop_that_never_ends(history):
-    stall(history, cover.adopted(history, 0, 1))
+    stall(history, fault_model.adopted(history, 0, 1))
     for block in (block for chain in history.chains.values() for block in chain):
         block.submissions[:] = [item for item in block.submissions if not isinstance(item, Adoption)]
 

@@ -35,7 +35,7 @@ NOBODY = NEVER = 1 << 50
 MOST_FUEL = 1_000_000
 
 
-class Customers:
+class Clients:
     def __init__(self, network, seed):
         self.network, self.record, self.random = network, network.record, random.Random(seed)
         self.ledgers = range(len(network.genesis.ledgers))
@@ -58,7 +58,9 @@ class Customers:
     def sign(self, ledger, account, key, action, nonce, deadline_ms=None):
         deadline = optional(deadline_ms and pack(">Q", deadline_ms))
         unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + deadline + action
-        return unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned, "/2")).signature
+        return (
+            unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned, "/2")).signature
+        )
 
     async def receipt(self, ledger, subject, meanwhile):
         for wait in itertools.chain([0.3, 0.5, 1], itertools.repeat(2)):
@@ -151,7 +153,9 @@ class Customers:
             orders = [Order(ledger, account, None, TRANSFER, asset, 10**9, b"") for asset in range(2)]
             await self.settle(self.sign(patron, *payer, b"\0" + listed(map(order_bytes, orders)), nonce))
 
-        deploy = self.network.command("deploy", ROOT / "crates/ledgers/reference/contracts/netting.wat", "--from", f"{ledger}/{opener[0] - 2}")
+        deploy = self.network.command(
+            "deploy", ROOT / "crates/ledgers/reference/contracts/netting.wat", "--from", f"{ledger}/{opener[0] - 2}"
+        )
         deployed, *_ = await asyncio.gather(deploy, *(open_account(10**15 + n) for n in range(3)))
         self.contracts[ledger] = int(str(json.loads(deployed)["contract"]).split("/")[-1])
         self.record("moved in", ledger, sorted(self.accounts[ledger]), self.contracts[ledger])
@@ -237,7 +241,9 @@ class Customers:
                         return
 
         def balances(reply, asked):
-            return reply.balances and dict(first=asked["first"] + len(reply.balances) // 16 // self.network.genesis.assets)
+            return reply.balances and dict(
+                first=asked["first"] + len(reply.balances) // 16 // self.network.genesis.assets
+            )
 
         await pages("Balances", balances, first=0)
         await pages("Evidence", lambda r, asked: r.evidence and dict(skip=asked["skip"] + len(r.evidence)), skip=0)
@@ -268,6 +274,11 @@ class Customers:
         for part, data in [(None, true), *((part, flip(true, at)) for part, at in places.items())]:
             file.write_bytes(data)
             code, *_ = await self.network.attempt(
-                "verify", file, "--accept", "delivered,refused", "--network", self.network.folder / "record/network.toml"
+                "verify",
+                file,
+                "--accept",
+                "delivered,refused",
+                "--network",
+                self.network.folder / "record/network.toml",
             )
             self.record("verified", part, code)
