@@ -16,6 +16,7 @@ from pathlib import Path
 from . import falsified
 from .checks import CHECKS, tally
 from .history import History
+from .mixed.history import MixedHistory
 from .plays import FULL, PLAYS, SMALL
 from .runner import perform
 
@@ -34,7 +35,7 @@ def options():
 
 def judge(folder, falsify):
     gc.disable()  # a history is millions of tuples, and none is garbage
-    history = History(folder)
+    history = MixedHistory(folder) if folder.name == "mixed" else History(folder)
     tallies = [tally(check, history) for check in CHECKS]
     missed = list(falsified.unnoticed(history, folder.name)) if falsify and "done" in history.scenes else []
     load = max(average for *_, average in history.notes["scene"])

@@ -50,8 +50,8 @@ pb, METHODS = compile_protocol()
 
 
 def full_name(node, method):
-    """The service and method, as METHODS names them. Replicas and validators each serve two services."""
-    services = ("Ledger", "Relay") if node.startswith("ledger") else ("Validator", "Rotation")
+    """The service and method, as METHODS names them."""
+    services = ("Ledger", "Relay", "History") if node.startswith("ledger") else ("Validator", "Rotation")
     return next(name for service in services if (name := f"{service}/{method}") in METHODS)
 
 

@@ -50,6 +50,15 @@ def load(path):
     return Genesis(network, committee, ledgers, len(units), opening, peers, minimum, limits, units)
 
 
+def newcomer(path):
+    """The ledger and the replicas of a file that `tidewater ledger candidate` wrote."""
+    file, unhex = tomllib.loads(path.read_text()), bytes.fromhex
+    entry, name = file["ledger"], f"ledger/{file['number']}"
+    peers = [Peer(f"{name}/{i}", it["address"], unhex(it["identity"])) for i, it in enumerate(entry["replicas"])]
+    keys, governors = [peer.identity for peer in peers], [*map(unhex, entry["governors"])]
+    return Ledger(keys, governors, entry["governor_quorum"], entry["accounts"]), peers
+
+
 def decimal(genesis, asset, minor):
     """An amount as the gateway's JSON must write it."""
     return f"{Decimal(f'{minor}e-{genesis.units[asset][1]}'):f}"

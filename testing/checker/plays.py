@@ -1,4 +1,4 @@
-"""What is done to a network under load: four plays. Times are in beats, which last a second at full size."""
+"""The faults of four plays on reference ledgers. Times are in beats, which last a second at full size."""
 
 import asyncio
 import json
@@ -9,6 +9,7 @@ from . import forgery
 from .actors.byzantine_relayer import cursor_at, offer
 from .actors.invalid_proposals import offer_void_proposals
 from .formats import PAGE, checkpoint_bytes, checkpoint_of, read, same_height_submission
+from .mixed.play import Mixed
 from .verification import committee_digest, quorum, tolerated
 
 Size = namedtuple("Size", "ledgers validators accounts load errands beat deadline timed")
@@ -287,4 +288,4 @@ def replicas(ledger):
     return [f"ledger/{ledger}/{index}" for index in range(4)]
 
 
-PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork, "repairs": Repairs}
+PLAYS = {"liars": Liars, "outage": Outage, "fork": Fork, "repairs": Repairs, "mixed": Mixed}

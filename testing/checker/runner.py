@@ -7,6 +7,7 @@ from .actors.clients import Clients
 from .actors.gateway_client import enquire
 from .actors.public_client import call_as_strangers
 from .formats import read
+from .mixed.play import DEADLINE, Mixed
 from .network import Network
 
 
@@ -14,12 +15,15 @@ async def perform(play, binary, folder, size, seed):
     """Leaves a record in `folder`, which says where the play was stuck if it did not end."""
     network, scene = Network(binary, folder, size), None
     network.record("began", size.timed, size.load)
+    steps, deadline = (
+        (play(network, seed).scenes(), DEADLINE) if play is Mixed else (scenes(play, network, seed), size.deadline)
+    )
     try:
-        async with asyncio.timeout(size.deadline):
-            async for scene in scenes(play, network, seed):
+        async with asyncio.timeout(deadline):
+            async for scene in steps:
                 network.record("scene", scene, os.getloadavg()[0])
     except (TimeoutError, RuntimeError) as error:
-        network.record("stuck", f"while {scene}: {str(error) or f'not done within {size.deadline} s'}")
+        network.record("stuck", f"while {scene}: {str(error) or f'not done within {deadline} s'}")
     finally:
         network.kill(*network.processes)
 

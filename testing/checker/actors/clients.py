@@ -35,6 +35,26 @@ NOBODY = NEVER = 1 << 50
 MOST_FUEL = 1_000_000
 
 
+def signed_transaction(network, start, key, action, deadline_ms=None):
+    """`start` is the bytes of the ledger, the account and the nonce."""
+    unsigned = start + bytes(key.verify_key) + optional(deadline_ms and pack(">Q", deadline_ms)) + action
+    return unsigned + key.sign(b"\0" + tagged("transaction", network + unsigned, "/2")).signature
+
+
+async def http_request(port, path, content=""):
+    """The gateway's status code and body. A request with content is a POST."""
+    request = f"{'POST' if content else 'GET'} /v1/{path} HTTP/1.0\r\nHost: 127.0.0.1\r\n"
+    request += f"Content-Type: application/json\r\nContent-Length: {len(content)}\r\n" if content else ""
+    try:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(f"{request}\r\n{content}".encode())
+        head, _, body = (await reader.read()).partition(b"\r\n\r\n")
+        writer.close()
+    except OSError as error:
+        head, body = b"", repr(error).encode()
+    return int(head.split()[1]) if head else 0, body
+
+
 class Clients:
     def __init__(self, network, seed):
         self.network, self.record, self.random = network, network.record, random.Random(seed)
@@ -56,11 +76,8 @@ class Clients:
         return read("finality", (await self.insist(ledger, "Status")).finality).header
 
     def sign(self, ledger, account, key, action, nonce, deadline_ms=None):
-        deadline = optional(deadline_ms and pack(">Q", deadline_ms))
-        unsigned = pack(">HQQ", ledger, account, nonce) + bytes(key.verify_key) + deadline + action
-        return (
-            unsigned + key.sign(b"\0" + tagged("transaction", self.network.genesis.network + unsigned, "/2")).signature
-        )
+        start = pack(">HQQ", ledger, account, nonce)
+        return signed_transaction(self.network.genesis.network, start, key, action, deadline_ms)
 
     async def receipt(self, ledger, subject, meanwhile):
         for wait in itertools.chain([0.3, 0.5, 1], itertools.repeat(2)):
@@ -100,15 +117,7 @@ class Clients:
         self.probes += map(asyncio.create_task, (*map(ask, paths), *again))
 
     async def get(self, path):
-        """The gateway's status code and body."""
-        try:
-            reader, writer = await asyncio.open_connection("127.0.0.1", self.gateway)
-            writer.write(f"GET /v1/{path} HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n".encode())
-            head, _, body = (await reader.read()).partition(b"\r\n\r\n")
-            writer.close()
-        except OSError as error:
-            head, body = b"", repr(error).encode()
-        return int(head.split()[1]) if head else 0, body
+        return await http_request(self.gateway, path)
 
     async def finalize(self, *rivals, only=None):
         """Sends transactions with one nonce, each to any replica or to `only` one, until one has an outcome."""

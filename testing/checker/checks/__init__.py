@@ -1,5 +1,6 @@
 """Each check is a function of a history and a tally, named for the claim that it tests."""
 
+from ..mixed.history import MixedHistory
 from . import (
     accountability,
     balances,
@@ -9,6 +10,7 @@ from . import (
     lanes,
     limits,
     liveness,
+    mixed,
     read_consistency,
     statuses,
     trail,
@@ -59,6 +61,7 @@ CHECKS = [
     accountability.a_void_proposal_gets_no_vote,
     lanes.an_adoption_reopens_exactly_what_was_forged,
     balances.a_source_learns_only_true_outcomes,
+    *mixed.CHECKS,
 ]
 
 
@@ -85,6 +88,10 @@ class Tally:
 
 def tally(check, history):
     found = Tally()
-    if history.chains or check is liveness.nothing_is_left_behind:
+    if isinstance(history, MixedHistory):
+        applies = check in mixed.CHECKS and ("done" in history.scenes or check is mixed.the_mixed_network_keeps_running)
+    else:
+        applies = check not in mixed.CHECKS and (history.chains or check is liveness.nothing_is_left_behind)
+    if applies:
         check(history, found)
     return found
