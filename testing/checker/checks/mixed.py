@@ -151,6 +151,7 @@ def every_outcome_is_the_destinations_own(history, tally):
 
 
 def a_database_lists_what_arrived_once_and_in_order(history, tally):
+    """The agent itself refuses an expired message, which therefore must have no row."""
     kinds = {TRANSFER: "transfer", NOTICE: "notice"}
     for lane in (lane for lane in LANES if lane[1] in DATABASES):
         address = lambda it: it.decode() if isinstance(it, bytes) else str(it)
@@ -158,7 +159,7 @@ def a_database_lists_what_arrived_once_and_in_order(history, tally):
             (name[2], kinds[b.kind], address(b.sender), address(b.to), b.asset, b.amount or 0, b.data.decode())
             + (REASONS.get(reason, reason),)
             for name, b, reason, _ in history.messages.values()
-            if name[:2] == lane and b.kind in kinds
+            if name[:2] == lane and b.kind in kinds and reason != EXPIRED
         ]
         listed = [
             (r["sequence"], r["kind"], r["sender"], r["recipient"], *value_in(r), r["reference"], r["refusal"])
