@@ -13,6 +13,7 @@
 | A lying replica could alter the bodies in an old block that a relayer fetched as an exhibit, since a block's digest covers them only through their proofs | writing the comparison of applied and sent messages | the client checks each delivery's proof |
 | One member's invalid approval in a proposal's file made the whole quorum's fail, and no error said whose | writing `committee approve` | each approver drops the invalid ones |
 | A replica that had executed a block without its finality proof waited for that proof for ever if its peers had pruned it. It went on executing, and so never looked behind enough to restore | the simulation: 14 of its first 200 seeds, with a retention of a second or none | it does without the proof of a block that is older than the retention, once a later one has its own |
+| A replica that had done without such a proof answered "not yet" for that block until it was pruned, and its stream of blocks broke there | diagnostic runs of a test of damaged disks, on a starved machine | the answer is "too old", and a stream begins after the gap |
 | A replica that restored from a snapshot could leap over the block that carried its greeting. The peers carry a greeting once, so it never voted or answered again while the ledger could do without it | the simulation: 7 of 400 seeds | it greets anew after a restore |
 | With only 13 twins, both branches of a forked source got certificates after a handover. A newcomer had signed nothing that tied it to the branch which the old committee chose, and could be the other's 27th | the simulation: 8 of 150 forks, once newcomers were placed on either side | a newcomer signs only what continues the certified handover |
 | When a whole ledger restarted, no replica could show a decision yet, so an empty or stale journal passed for current and its replica contradicted old votes | the simulation: seeds 522 and 746 | the journal is also held against the newest executed block |

@@ -7,7 +7,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
-use driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually};
+use driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually, play};
 use serde_json::Value;
 use tidewater_net::{NodeName, checksummed_file};
 use tidewater_protocol::SignedHeader;
@@ -154,4 +154,19 @@ fn a_ledger_that_boots_an_hour_fast_keeps_the_right_time_and_its_receipts() {
     workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 111));
     assert!(workspace.host().data(name("ledger/1/0")).join("store/history-1-1").exists());
     assert!(!health(workspace).contains("clock"));
+}
+
+/// A replica that catches up skips the missing finality proofs of blocks beyond the retention.
+#[test]
+fn a_replica_that_was_down_for_longer_than_the_retention_serves_its_blocks_without_a_gap() {
+    play(
+        "network = { ledgers = 2, validators = 4, relayers = 1, retention_s = 2 }
+         traffic.accounts = 200
+         phase = [{ name = 'steady', seconds = 10, rate = 500 }]
+         [[fault]]
+         at = 2
+         seconds = 6
+         do = 'kill'
+         who = ['ledger/0/0', 'ledger/1/1']",
+    );
 }

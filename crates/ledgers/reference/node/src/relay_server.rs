@@ -102,7 +102,10 @@ impl FinalChain for Replica {
     }
 
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {
-        found(self.read_store(|store| store.finality(height))?)
+        found(match self.read_store(|store| store.finality(height))? {
+            Lookup::NotYet => self.store().missing_proof(height),
+            lookup => lookup,
+        })
     }
 
     fn events_at(&self, height: Height) -> Result<Vec<LedgerEvent>, LedgerError> {

@@ -28,6 +28,18 @@ impl Store {
         self.current().history.view().first_unsealed
     }
 
+    /// The oldest height from which the finality proofs have no gap. A replica that was far behind
+    /// may have skipped the proofs of blocks that were older than the retention period.
+    pub fn oldest_without_gap(&self) -> Height {
+        let view = self.current().history.view();
+        view.oldest().max(view.after_gap)
+    }
+
+    /// Why a committed height has no finality proof: it was skipped, or is yet to come.
+    pub fn missing_proof<T>(&self, height: Height) -> Lookup<T> {
+        if height < self.oldest_without_gap() { Lookup::Pruned } else { Lookup::NotYet }
+    }
+
     /// The height of the newest snapshot, without reading it.
     pub fn snapshot_height(&self) -> Option<Height> {
         self.current().snapshots.newest().map(|snapshot| snapshot.manifest.height)

@@ -59,7 +59,7 @@ impl RpcState {
         let later = self.blocks.subscribe();
         let tip = self.frontend.tip()?.block.height;
         let mut next = if request.from_height == 0 { tip } else { Height(request.from_height) };
-        if next < self.replica.store().oldest() {
+        if next < self.replica.store().oldest_without_gap() {
             return found_or_status(Lookup::Pruned);
         }
         let mut sealed = newest_then_later(Some((tip, None)), later, |(height, _)| height.0);

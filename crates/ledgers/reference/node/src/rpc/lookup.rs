@@ -320,9 +320,10 @@ impl RpcState {
         height: Height,
     ) -> RpcResult<Lookup<(SignedHeader, Vec<LedgerEvent>)>> {
         self.read_store(|store| store.record(height))?.and_then(|record| {
-            Ok(record
-                .finality
-                .map_or(Lookup::NotYet, |finality| Lookup::Found((finality, record.events))))
+            Ok(record.finality.map_or_else(
+                || self.replica.store().missing_proof(height),
+                |finality| Lookup::Found((finality, record.events)),
+            ))
         })
     }
 

@@ -138,7 +138,21 @@ impl History {
         writer.seal(height, finality.signatures.clone());
         writer.log.flush()?;
         active.segment.extend(writer.rows);
-        self.advance_first_unsealed()
+        self.advance_first_unsealed()?;
+        self.note_gap(height)
+    }
+
+    /// Raises `after_gap` to `height`, if that is sealed and the height before it is not.
+    fn note_gap(&self, height: Height) -> Result<()> {
+        let view = self.view();
+        let is_sealed = |height| self.volume.read(|| Ok(view.signatures(height)?.is_some()));
+        if height > view.first_unsealed.max(view.after_gap)
+            && is_sealed(height)?
+            && !is_sealed(Height(height.0 - 1))?
+        {
+            self.view.write().after_gap = height;
+        }
+        Ok(())
     }
 
     /// Makes the seals since the last commit durable.

@@ -48,11 +48,14 @@ impl History {
                 committed: newest.header.height,
                 tip: Some(newest.header.digest()),
                 first_unsealed: newest.first_unsealed,
+                ..view
             };
         }
         let (active, view) = (Mutex::new(active), RwLock::new(view));
         let history = Self { volume, options, active, maintenance: Mutex::new(()), view };
         history.advance_first_unsealed()?;
+        let HistoryView { first_unsealed, committed, .. } = history.view();
+        (first_unsealed.0..=committed.0).try_for_each(|height| history.note_gap(Height(height)))?;
         Ok(history)
     }
 

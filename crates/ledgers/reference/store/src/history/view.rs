@@ -20,6 +20,8 @@ pub struct HistoryView {
     /// The digest of the newest header.
     pub tip: Option<Digest>,
     pub first_unsealed: Height,
+    /// The newest sealed height whose predecessor had no finality proof, or 1 if there is none.
+    pub after_gap: Height,
 }
 
 impl Default for HistoryView {
@@ -29,6 +31,7 @@ impl Default for HistoryView {
             committed: Height(0),
             tip: None,
             first_unsealed: Height(1),
+            after_gap: Height(1),
         }
     }
 }

@@ -117,3 +117,21 @@ fn seals_may_come_late_and_in_any_order() {
     store.seal(&step(3).finality).unwrap();
     assert_eq!(store.first_unsealed(), Height(5));
 }
+
+#[test]
+fn a_skipped_proof_counts_as_pruned_and_still_does_after_a_restart() {
+    let disk = MemoryDisk::new();
+    let store = start(&disk).unwrap();
+    store.persist_blocks((1..=8).map(|height| &step(height).block)).unwrap();
+    store.commit_all((1..=8).map(|height| &step(height).executed), &Default::default()).unwrap();
+    [1, 2].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());
+    assert_eq!(store.oldest_without_gap(), Height(1));
+    [5, 6].iter().for_each(|&height| store.seal(&step(height).finality).unwrap());
+    store.sync_seals().unwrap();
+    let reopened = Store::open(Arc::new(disk.copy()), options()).unwrap();
+    for store in [store, reopened] {
+        assert_eq!(store.oldest_without_gap(), Height(5));
+        let reasons = [4, 7].map(|height| store.missing_proof::<()>(Height(height)));
+        assert_eq!(reasons, [Lookup::Pruned, Lookup::NotYet]);
+    }
+}
