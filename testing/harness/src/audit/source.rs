@@ -229,9 +229,11 @@ impl Outboxes<'_> {
     fn leave_nothing(self, shared: bool) {
         let source = self.ledger.id;
         for (destination, outbox) in self.ledger.outboxes.iter().enumerate() {
+            // Only an adoption makes a ledger pass over a message that it has applied.
+            let era = self.ledger.headers.last().and_then(|it| it.adopted.get(destination));
+            let has_adopted = era.is_some_and(|era| era.0 > 0);
             for (place, gist) in outbox.iter().enumerate() {
-                // Only a recovery makes a ledger pass over a message that it has applied.
-                let is_skipped = gist.reason == Some(MessageError::AppliedEarlier);
+                let is_skipped = has_adopted && gist.reason == Some(MessageError::AppliedEarlier);
                 if self.unclaimed[destination][place]
                     && !is_skipped
                     && (!shared || gist.reason.is_some())

@@ -114,6 +114,14 @@ fn a_message_that_no_client_sent_is_caught_unless_the_network_is_shared() {
 }
 
 #[test]
+fn a_refusal_as_applied_earlier_is_caught_if_its_ledger_adopted_no_recovery() {
+    let refusal =
+        MessageSummary { reason: Some(MessageError::AppliedEarlier), ..MessageSummary::of(b"x") };
+    let broken = InMemoryRun::played().broken(|_, held| held.ledgers[1].outboxes[0].push(refusal));
+    assert!(broken.contains(&NothingElse), "{broken:?}");
+}
+
+#[test]
 fn a_resubmission_that_was_executed_again_is_caught() {
     let broken =
         InMemoryRun::played().broken(|_, held| held.ledgers[0].rulings.extend_from_within(..1));
