@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{load::unix_us, stats::ClockReading};
 
-const ATTEMPTS: u32 = 40;
-const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
+pub(super) const ATTEMPTS: u32 = 40;
+pub(super) const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(30);
 const READ_BYTES: u32 = 2 << 20;
 
@@ -222,6 +222,10 @@ impl Replica {
 
 async fn patiently<T>(answer: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
     timeout(PATIENCE, answer).await.unwrap_or(Err(Status::deadline_exceeded("no answer")))
+}
+
+pub(super) fn is_not_found(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Status>().is_some_and(|status| status.code() == Code::NotFound)
 }
 
 fn is_passing(status: &Status) -> bool {

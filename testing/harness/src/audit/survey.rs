@@ -18,7 +18,7 @@ use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{
     Archive, Ledger, LedgerContents, Promise, ReplicaReport, Tables, database, outbox,
-    replica::Replica,
+    replica::{ATTEMPTS, BETWEEN_ATTEMPTS, Replica, is_not_found},
 };
 use crate::stats::ClockReading;
 
@@ -68,7 +68,10 @@ pub async fn survey(
         let before = std::mem::replace(&mut standings, ask_standings(&replicas).await);
         let is_level = |replica: &Replica| {
             let now = newest(&standings, replica.ledger).map(lanes);
-            let level = before.get(&replica.name).map(|(header, _)| lanes(header)) == now;
+            // Both looks count. A replica may begin to rebuild a damaged store between the two.
+            let level = [&before, &standings]
+                .iter()
+                .all(|look| look.get(&replica.name).map(|(header, _)| lanes(header)) == now);
             now.is_some()
                 && (level || partitioned && newest(&before, replica.ledger).map(lanes) == now)
         };
@@ -230,11 +233,16 @@ impl Survey {
         let evidence = replica.evidence().await?;
         self.evidence.lock().extend(evidence.into_iter().map(|it| (it.id(), it)));
 
+        let mut attempts = 1..ATTEMPTS;
         let (first, headers) = loop {
             let first = replica.first_held(tip.height.0.max(1)).await?;
             match self.header_digests(replica, first..tip.height.0 + 1).await {
                 // It pruned the oldest while they were being read.
                 Err(_) if replica.first_held(tip.height.0.max(1)).await? > first => {}
+                // It has rebuilt a damaged store from a snapshot, and is yet to backfill the history.
+                Err(error) if is_not_found(&error) && attempts.next().is_some() => {
+                    sleep(BETWEEN_ATTEMPTS).await;
+                }
                 headers => break (first, headers?),
             }
         };
