@@ -12,8 +12,10 @@ The review used PostgreSQL 15 and a development build. It found no way to mint v
 | 30,000 nested savepoints and one write | The idle session kept the lock table full. Every new connection failed for the 180 s that the test waited. | The agent ends the session. |
 | `ALTER ROLE ... IN DATABASE` in an open transaction, and `ALTER DATABASE ... RENAME` in a second session | Neither fires an event trigger. Every new connection hung for the 180 s that the test waited. | The agent ends the session. |
 | `EXPLAIN ANALYZE CREATE TEMP TABLE`, large objects, `pg_logical_emit_message` | Tables, lasting data and WAL of any size, in spite of the ban on DDL. | `PUBLIC` loses these privileges. |
+| An error of 20 MB that the client does not read | PostgreSQL sends an error before it releases locks, and ignores `pg_terminate_backend` meanwhile. With `ALTER DATABASE`, one session blocked new connections, unnoticed by the first fix. | None is possible. The agent logs the address of the connection to close. |
+| The same with a serialization failure, in a read of `tidewater.received` | The session kept its lock on a page, and **the agent's step hung** until the client was killed. The waiting payment was then delivered. | None is possible. The guide says how to find the session. |
 
-The tests are in the two files named `hostile_application.rs`. The first two attacks were shown by hand on `up`, since their tests need `ledger.assign`.
+The tests are in the two files named `hostile_application.rs`. The first two attacks were shown by hand on `up`, since their tests need `ledger.assign`. The last was shown by hand only.
 
 ## The choices
 
@@ -31,7 +33,7 @@ The check runs once a second on the connection that sends notifications, which o
 
 ## What is left
 
-- An application can reconnect and repeat an attack on the locks, and may take the reserved locks in the moment that they are free. It can exhaust memory or the disk. [postgres.md](../docs/postgres.md#what-an-application-cannot-hold-up) says what an operator can do.
+- An application can reconnect and repeat an attack on the locks, and may take the reserved locks in the moment that they are free. It can exhaust memory or the disk, or stop the lanes with an error that it does not read, which the agent's log does not explain. [postgres.md](../docs/postgres.md#what-an-application-cannot-hold-up) says what an operator can do.
 - Every application can read every other's sends, receipts and balances.
 - An owner's own `pay` needs its own check of the caller, and its own limit. The limit is for each account, so an application with many accounts has the sum, and one with many connections can commit 10 s of its rate from each at once.
 - Another ledger's applications can fill the disk at twice their lane's budget until the owner prunes.

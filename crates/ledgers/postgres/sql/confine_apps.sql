@@ -34,8 +34,9 @@ begin
             end if;
         end $$ $create$, is_app);
 
-    -- Ends each application's session that waits for an exclusive lock on a database, which blocks every
-    -- new connection, or that has more than its share of a lock table that is half full.
+    -- Ends each application's session that has or awaits an exclusive lock on a database, which blocks every
+    -- new connection, or that has more than its share of a lock table that is half full. A session that is
+    -- stuck in sending an error ignores this, so the cause has the address of the connection to close.
     execute format($create$
         create or replace function tidewater_superuser.end_blocking_sessions() returns table (login name, cause text)
         language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off as $$
@@ -46,18 +47,17 @@ begin
             -- Reading the roles takes locks too, so the caller's session reserves some between its calls.
             perform pg_advisory_unlock_all();
             for backend, login, cause in
-                select pid, usename, case when blocks then 'it waited for an exclusive lock on a database'
-                                          else format('it held %%s locks', held) end
+                select pid, usename, format('its connection from %%s port %%s %%s', client_addr, client_port,
+                           case when blocks then 'blocks a database' else format('holds %%s locks', held) end)
                 from (select pid, count(*) as held, sum(count(*)) over () as total,
-                             bool_or(not granted and mode = 'AccessExclusiveLock'
-                                     and classid = 'pg_database'::regclass and objid <> 0) as blocks
+                             bool_or(mode = 'AccessExclusiveLock' and classid = 'pg_database'::regclass and objid <> 0) as blocks
                       from pg_locks where not fastpath and mode <> 'SIReadLock' group by pid) locks
                 join pg_stat_activity using (pid)
                 where datname = current_database()
                   and (blocks or (held > share and 2 * total > share * current_setting('max_connections')::bigint))
             loop
                 if %s then
-                    perform pg_terminate_backend(backend, 1000);
+                    perform pg_terminate_backend(backend, 100);
                     return next;
                 end if;
             end loop;

@@ -103,7 +103,7 @@ async fn end_blocking_sessions(client: &Client) {
             match client.query_typed(end, &[]).await {
                 Ok(rows) => rows.iter().for_each(|row| {
                     let (login, cause): (&str, &str) = (row.get(0), row.get(1));
-                    tracing::warn!("ended a session of {login}, because {cause}");
+                    tracing::warn!("ending a session of {login}, because {cause}");
                 }),
                 Err(error) => {
                     tracing::warn!("cannot look for blocking sessions: {}", Error::from(error))
