@@ -104,6 +104,7 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
         None if !record.unchecked.is_empty() => {
             "None of the evidence on record could be verified in time.".into()
         }
+        None if !record.silent.is_empty() => "The ledgers that answered have no evidence.".into(),
         None => "There is no evidence on record.".to_owned(),
         Some(EvidenceSummary { id, .. }) => {
             let export = dir_arg.suggest(&format!("evidence export {id:.16}"));
@@ -147,6 +148,10 @@ async fn export(
     let ids = record.summaries.iter().map(|summary| &summary.id).chain(record.unchecked.keys());
     let id = match Vec::from_iter(ids.filter(|it| it.to_string().starts_with(id)))[..] {
         [&id] => id,
+        [] if !record.silent.is_empty() => bail!(
+            "cannot tell whether evidence {id} is on record: no complete answer from ledger {}",
+            comma_separated(record.silent.iter().copied().map(names::ledger))
+        ),
         [] => bail!("no evidence on record begins with {id}: see `tidewater evidence list`"),
         _ => bail!("several evidence ids begin with {id}: give a longer prefix"),
     };

@@ -56,7 +56,7 @@ pub async fn run(
     );
     for &source in from.iter().filter(|source| **source != destination) {
         let lane = Lane { source, destination };
-        match to_adopt(lane, &plan, governance).await {
+        match to_adopt(lane, &plan, governance, client).await {
             Ok(adoption) => open.push(adoption),
             Err(stage) => outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 }),
         }
@@ -99,10 +99,20 @@ async fn to_adopt(
     lane: Lane,
     plan: &Plan,
     governance: &GovernanceClient,
+    client: &Client,
 ) -> Result<Adoption, Stage> {
     let history = governance.history(lane.source).await;
     let history = history.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
-    let proof = plan.recovery_in(&history).ok_or(Stage::Unrecovered)?;
+    let Some(proof) = plan.recovery_in(&history) else {
+        // The history may come from stale replicas. Only a quorum can say that no later era began.
+        let why = match client.newest(lane.source).await {
+            Ok(newest) if newest.header().era <= history.era() => return Err(Stage::Unrecovered),
+            Ok(_) => "its latest recovery could not be read yet".into(),
+            Err(error) => error.to_string(),
+        };
+        let why = format!("ledger {}: {why}", names::ledger(lane.source));
+        return Err(Stage::Unanswered { why });
+    };
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
     // A ledger that has already adopted the recovery answers `Redundant` before it checks
     // signatures.

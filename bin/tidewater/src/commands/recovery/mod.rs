@@ -28,6 +28,7 @@ use self::report::Report;
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::with_client;
 use crate::governance::{GovernanceClient, TimeoutArg};
+use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::table::comma_separated;
 
@@ -155,7 +156,7 @@ async fn propose(
     let mut plan = Plan::new(&chain, next.clone());
     let (committee, _) = plan.committee()?;
     committee.check_size(governance.genesis.min_committee)?;
-    let unchecked = check_not_convicted(&next, governance).await?;
+    let (unchecked, silent) = check_not_convicted(&next, governance).await?;
     // An epoch has exactly one committee, so a different committee needs the next epoch.
     let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
     plan.epoch = epoch;
@@ -169,23 +170,23 @@ async fn propose(
         let trust = dir_arg.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
         text += &format!("\nEach member's operator must also make it the trust anchor:\n  {trust}");
     }
-    if unchecked > 0 {
+    if !silent.is_empty() {
+        let ledgers = comma_separated(silent.iter().copied().map(names::ledger));
         let list = dir_arg.suggest("evidence list");
         text += &format!(
-            "\nSome evidence could not be verified in time, and may name these members. Check it first:\n  {list}"
+            "\nThe evidence of ledger {ledgers} could not all be read and verified in time, and may name these members. Check it first:\n  {list}"
         );
     }
-    let result =
-        json!({ "file": file, "epoch": epoch, "change": change, "unchecked_evidence": unchecked });
+    let result = json!({ "file": file, "epoch": epoch, "change": change, "unchecked_evidence": unchecked, "silent": silent });
     out.result(&result, text)
 }
 
 /// Fails if evidence names one of `members`. Returns the number of pieces of evidence that could
-/// not be verified in time.
+/// not be verified in time, and the ledgers whose evidence is incomplete for any reason.
 async fn check_not_convicted(
     members: &[ValidatorEntry],
     governance: &GovernanceClient,
-) -> Result<usize> {
+) -> Result<(usize, Vec<LedgerId>)> {
     let record = Observer::new(&governance.network, &governance.dialer).evidence().await?;
     let offenders = || record.summaries.iter().flat_map(|summary| &summary.validators);
     let offender_names =
@@ -195,5 +196,5 @@ async fn check_not_convicted(
         offender_names.is_empty(),
         "evidence names {offender_names}: a recovery must `--remove` them"
     );
-    Ok(record.unchecked.len())
+    Ok((record.unchecked.len(), record.silent.clone()))
 }

@@ -79,8 +79,8 @@ impl Destination for GrpcLedger {
 
     async fn evidence(&self) -> Result<Vec<Evidence>, LedgerError> {
         let enough = |lists: &[_]| self.replicas.quorums.is_quorum(lists.len());
-        let lists = self.replicas.gather(all_evidence, enough).await?;
-        let pieces = distinct(&lists, self.replicas.quorums, 0);
+        let lists = self.replicas.gather_at_least(Quorums::is_quorum, all_evidence, enough).await?;
+        let pieces = recorded(&lists, self.replicas.quorums)?;
         // Decoding has a deadline, because its thread cannot be cancelled and a captured ledger can
         // list keys that take a minute to decode.
         let deadline = Instant::now() + 3 * DEADLINE;
@@ -132,6 +132,14 @@ impl Destination for GrpcLedger {
     }
 }
 
+/// Returns the evidence that f + 1 replicas list. Fewer than a quorum cannot say that there is
+/// none, or that a piece which one of them lists is not on record.
+fn recorded(lists: &[Vec<Bytes>], quorums: Quorums) -> Result<Vec<Bytes>, LedgerError> {
+    let pieces = distinct(lists, quorums, 0);
+    let is_agreed = !pieces.is_empty() && lists.iter().all(|list| *list == pieces);
+    (is_agreed || quorums.is_quorum(lists.len())).then_some(pieces).ok_or(quorums.absence(&[]))
+}
+
 /// Merges the replicas' lists, in order and without duplicates. An item is kept if it is in
 /// f + 1 lists, or among the first `lone` items of any list.
 fn distinct(lists: &[Vec<Bytes>], quorums: Quorums, lone: usize) -> Vec<Bytes> {
@@ -163,4 +171,20 @@ async fn all_evidence(stub: Stub) -> Result<Vec<Bytes>, ReplicaError> {
     }
     list.truncate(MAX_EVIDENCE_ITEMS);
     Ok(list)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn too_few_replicas_cannot_say_that_there_is_no_evidence() {
+        let (none, one) = (Vec::new, || vec![Bytes::from_static(b"a piece")]);
+        let read = |lists: &[_]| recorded(lists, Quorums::of(4));
+        for lists in [&[one()][..], &[none()], &[none(), none()], &[one(), none()]] {
+            assert!(matches!(read(lists), Err(LedgerError::Unavailable(_))), "{lists:?}");
+        }
+        assert_eq!(read(&[one(), one()]), Ok(one()));
+        assert_eq!(read(&[none(), one(), none()]), Ok(none()));
+    }
 }
