@@ -112,7 +112,9 @@ pub fn start(workspace: &Workspace) -> (Up, ColludingValidators, Quorum) {
 /// Exports the first evidence of `offence`, and returns what `evidence verify` says of it.
 pub fn verify_offline(workspace: &Workspace, offence: &str) -> serde_json::Value {
     let id = await_offence(workspace, offence)["id"].clone();
-    workspace.run(&format!("evidence export {} --out piece.evidence", id.as_str().unwrap()));
+    let export = format!("evidence export {} --out piece.evidence", id.as_str().unwrap());
+    let exported = workspace.definite(&export, |_| false);
+    assert_eq!(exported["id"], id, "{exported}");
     let verified = workspace.run("evidence verify piece.evidence")["evidence"][0].clone();
     assert_eq!(verified["id"], id);
     verified

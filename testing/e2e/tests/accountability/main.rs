@@ -26,7 +26,7 @@ mod rotation_under_faults;
 mod stolen_keys;
 mod valid_handovers;
 
-use driver::{LONG_TIMEOUT, Workspace, eur, eventually};
+use driver::{LONG_TIMEOUT, Workspace, eur, eventually, is_no_answer};
 use serde_json::Value;
 
 const THREE_LEDGERS: &str = "--ledgers 3 --validators 4 --relayers 1 --accounts 300";
@@ -71,14 +71,20 @@ fn await_freeze(workspace: &Workspace, offence: &str, message: &str, words: &str
     (0..2).for_each(|lane| {
         workspace.wait_for("lanes", &format!("/lanes/{lane}/freeze/offence"), offence)
     });
-    let status = workspace.attempt(&format!("status {message}")).1;
+    // The commands say only "by evidence" when they could not read the evidence in time.
+    let status = workspace.definite(&format!("status {message}"), |it| {
+        it["stage"] == "unknown" || it["waiting"]["reason"].to_string().contains("by evidence,")
+    });
     assert_eq!(status["waiting"]["cause"], "frozen", "{status:#}");
     assert!(status["waiting"]["reason"].as_str().unwrap().contains(words), "{status:#}");
-    let health = workspace.command("health").output().unwrap();
-    let text = String::from_utf8(health.stdout).unwrap();
-    assert!(
-        !health.status.success()
-            && text.contains(&format!("london/frankfurt, london/new-york, by {words}")),
-        "{text}"
-    );
+    eventually(|| {
+        let health = workspace.command("health").output().unwrap();
+        let text = String::from_utf8([health.stdout, health.stderr].concat()).unwrap();
+        assert!(!health.status.success(), "{text}");
+        let is_told = text.contains(&format!("london/frankfurt, london/new-york, by {words}"));
+        let cannot_tell =
+            text.contains("by evidence.") || text.contains("unreachable") || is_no_answer(&text);
+        assert!(is_told || cannot_tell, "{text}");
+        is_told
+    });
 }

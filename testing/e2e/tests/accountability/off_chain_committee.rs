@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
+use serde_json::Value;
 use tidewater_byzantine::forged_handover::{attacker_committee, attacker_key};
 use tidewater_protocol::*;
 
@@ -50,9 +51,11 @@ fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_
     for validator in 0..4 {
         assert_eq!(attacker.progress(validator).unwrap().epoch, 1, "validator/{validator}");
     }
-    assert_eq!(workspace.run("committee show")["ledgers"][0]["epoch"], 1);
-    assert_eq!(workspace.attempt("health").1["epoch"], 0);
-    assert_eq!(workspace.attempt("status 0/1/0").1["waiting"]["cause"], "adoption");
+    let is_silent = |it: &Value| it["ledgers"][0]["outstanding"][0] == "does not answer";
+    assert_eq!(workspace.definite("committee show", is_silent)["ledgers"][0]["epoch"], 1);
+    assert_eq!(workspace.definite("health", |_| false)["epoch"], 0);
+    let status = workspace.definite("status 0/1/0", |it| it["stage"] == "unknown");
+    assert_eq!(status["waiting"]["cause"], "adoption", "{status:#}");
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err(), "somebody dialled a puppet");
 

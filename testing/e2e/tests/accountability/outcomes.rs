@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidewater_protocol::{Checkpoint, Height};
 
 use crate::colluding_validators::ColludingValidators;
-use crate::driver::{LONG_TIMEOUT, SMALL, Workspace};
+use crate::driver::{LONG_TIMEOUT, SMALL, Workspace, eventually, is_no_answer};
 use crate::governors::govern;
 use crate::recovery::recover;
 use crate::{THREE_LEDGERS, pay};
@@ -173,8 +173,15 @@ fn positions_show_what_is_owed_and_in_flight_and_a_transfer_back_settles_them() 
         "in_suspense": "0.00", "room": "5.00", "disputed": "0.00", "agreed": true,
     });
     workspace.wait_for("positions", "/positions/0", expected);
-    let csv =
-        String::from_utf8(workspace.command("positions --csv").output().unwrap().stdout).unwrap();
+    let mut csv = String::new();
+    eventually(|| {
+        let output = workspace.command("positions --csv").output().unwrap();
+        let warnings = String::from_utf8(output.stderr).unwrap();
+        let cannot_tell = warnings.contains("No answer from") || is_no_answer(&warnings);
+        assert_eq!(output.status.success(), !cannot_tell, "{warnings}");
+        csv = String::from_utf8(output.stdout).unwrap();
+        !cannot_tell
+    });
     assert_eq!(
         csv.lines().nth(1),
         Some("london,frankfurt,EUR,80.00,15.00,0.00,0.00,5.00,0.00,yes")

@@ -16,7 +16,14 @@ const FROZEN: [&str; 2] = ["/lanes/0/frozen", "/lanes/1/frozen"];
 const FAR: Height = Height(1 << 40);
 
 pub fn sign(workspace: &Workspace, what: &str, ledger: u16, governor: u16) -> bool {
-    workspace.govern(what, ledger, governor)["in_effect"] == true
+    // A governor signs nothing about a ledger that does not answer, and then repeats the command.
+    let mut result = Value::Null;
+    eventually(|| {
+        result = workspace.govern(what, ledger, governor);
+        println!("{what} by governor {governor} of ledger {ledger}: {result}");
+        result["lanes"].as_array().into_iter().flatten().all(|it| it["stage"] != "unanswered")
+    });
+    result["in_effect"] == true
 }
 
 fn binds(attestation: &Attestation, seat: u16) -> bool {
@@ -47,10 +54,12 @@ fn fork(workspace: &Workspace, colluders: &ColludingValidators) {
 pub fn recover(workspace: &Workspace) {
     (4..7).for_each(|number| _ = workspace.run(&format!("committee candidate validator/{number}")));
     let add = "--add validator-4.member validator-5.member validator-6.member";
-    workspace.assert_fails(
-        &format!("recovery propose plan.toml {add} --remove validator/0"),
-        "evidence names",
-    );
+    let too_few = format!("recovery propose plan.toml {add} --remove validator/0");
+    let result = workspace.definite(&too_few, |it| {
+        let has_warned = it["silent"].as_array().is_some_and(|silent| !silent.is_empty());
+        has_warned && std::fs::remove_file(workspace.path("plan.toml")).is_ok()
+    });
+    assert!(result["error"].to_string().contains("evidence names"), "{result}");
     workspace.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
     workspace
         .run(&format!("recovery trust plan.toml --key {}", [3, 4, 5, 6].map(vote_key).join(" ")));

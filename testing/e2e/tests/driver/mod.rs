@@ -77,6 +77,19 @@ impl Workspace {
         result
     }
 
+    /// Repeats a command for as long as its result says that it `cannot_tell`, and returns the
+    /// first other result, right or wrong.
+    #[track_caller]
+    pub fn definite(&self, line: &str, cannot_tell: impl Fn(&Value) -> bool) -> Value {
+        let mut last = Value::Null;
+        let is_definite = holds_in_time(|| {
+            last = self.attempt(line).1;
+            !(cannot_tell(&last) || is_no_answer(last["error"].as_str().unwrap_or_default()))
+        });
+        assert!(is_definite, "`{line}` never gave a definite answer. Its last result: {last}");
+        last
+    }
+
     /// One governor of `ledger` takes a `step` of the recovery in plan.toml, and adopts every other ledger's.
     pub fn govern(&self, step: &str, ledger: u16, governor: u16) -> Value {
         let mut line = format!("recovery {step} plan.toml {LONG_TIMEOUT}");
@@ -149,6 +162,11 @@ impl Drop for Up {
             let _ = self.process.wait();
         }
     }
+}
+
+/// Whether a command's error says that too few nodes answered for it to tell.
+pub fn is_no_answer(error: &str) -> bool {
+    ["cannot tell whether", "no ledger answers"].iter().any(|words| error.contains(words))
 }
 
 /// Plays a scenario, which must pass, and returns its report.
