@@ -16,7 +16,7 @@ use anyhow::{Result, bail};
 use serde_json::json;
 use tidewater_cli::{Output, block_on_threads, shutdown_signal};
 use tidewater_deploy::{HostRunner, NetworkDir};
-use tidewater_gateway::{Lanes, Observer};
+use tidewater_gateway::{Lanes, LedgerHealth, Observer};
 use tidewater_protocol::{AssetId, LedgerId, LedgerKind};
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
@@ -140,13 +140,14 @@ impl Up {
                 let log = self.runner.host().log(exit.name);
                 bail!("{exit}\nThe whole log is {}", log.display());
             }
-            let reachable_ledgers = reachable_ledgers(&lanes.borrow());
-            if reachable_ledgers + absent >= ledgers {
+            // One replica can show a block, but a client needs a quorum that is ready.
+            let is_ready = |it: &&LedgerHealth| it.height.is_some() && it.margin >= 0;
+            let ready = lanes.borrow().ledgers.iter().filter(is_ready).count();
+            if ready + absent >= ledgers {
                 return Ok(());
             }
-            self.display.progress(format!(
-                "Started {nodes} nodes; {reachable_ledgers} of {ledgers} ledgers answer"
-            ));
+            self.display
+                .progress(format!("Started {nodes} nodes; {ready} of {ledgers} ledgers are ready"));
             tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
         }
     }
