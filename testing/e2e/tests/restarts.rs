@@ -46,7 +46,7 @@ fn restore_an_old_backup(workspace: &Workspace) {
     eventually(|| {
         let file = workspace.host().data(name("validator/0")).join("latest");
         let saved: Vec<SignedHeader> =
-            checksummed_file::read(&file, 1).unwrap().unwrap_or_default();
+            checksummed_file::read(&file, 2).unwrap().unwrap_or_default();
         saved.first().is_some_and(|proof| proof.header.outbound[1].size == 2)
     });
     workspace.run("nodes stop ledger/0/0..3 validator/0..3");

@@ -44,7 +44,7 @@ impl ResponseFilter {
 #[cfg(test)]
 mod tests {
     use tidewater_protocol::testing::committee;
-    use tidewater_protocol::{Committee, Encode, ValidatorInfo};
+    use tidewater_protocol::{Committee, Encode};
 
     use super::*;
 
@@ -54,8 +54,9 @@ mod tests {
 
     fn altered(to: usize) -> Bytes {
         let identity = tidewater_protocol::testing::identity_key(100 + to as u16).verifying_key();
-        let members = committee(0..4).members().to_vec().into_iter();
-        Vec::from_iter(members.map(|it| ValidatorInfo { identity, ..it })).to_bytes()
+        let mut members = committee(0..4).members().to_vec();
+        members[0].identity = identity;
+        Committee::new(members).unwrap().to_bytes()
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The cases about ledgers that join and assets that are added, for each file of vectors.
 
 use serde_json::Value;
-use tidewater_protocol::testing::fuzz::{LANE, network};
+use tidewater_protocol::testing::fuzz::{LANE, body, network};
 use tidewater_protocol::testing::{
     TestSource, Testnet, adding, adoption, certify, certify_by, committee, decide, finalize,
     ledger_info, proposal,
@@ -107,7 +107,7 @@ pub fn message_proofs(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, Verif
 
     let mut founder = source(net, 1);
     let handovers = vec![founder.hand_over(rotated), founder.hand_over(admitting)];
-    founder.send(NEWCOMER, b"welcome");
+    founder.send(NEWCOMER, &body(0));
     let welcome = prove(handovers.clone().into(), &mut founder, NEWCOMER);
     cases.valid("a message to a newcomer", &welcome);
     cases.valid(
