@@ -10,7 +10,7 @@ The four calls needed no change. In a network, payments and refunds in both dire
 | the guide | now |
 | --- | --- |
 | was misleading on what `status` may print | It says one word and nothing else. |
-| demanded a private directory for the socket, but `up` chooses one with mode 0755 | It offers `umask 077`, which the example uses. |
+| demanded a private directory for the socket, but `up` chooses one with mode 0755 | It offers `umask 077`, which the example uses, and `up` now makes a private directory. |
 | did not say what bytes a reference ledger's account number is | It says that account 7 is the text `7`. |
 | said that a return cannot be refused, and that a balance may overflow, but not what happens when both apply | It tells a bounded store to leave room. |
 | left the limits on a send's size, and `UNKNOWN_ASSET`, to `connector.proto` | It has both, and says that no list of assets is needed. |
@@ -23,7 +23,7 @@ The four calls needed no change. In a network, payments and refunds in both dire
 Every send had the right outcome, and the sender's and the recipient's balances were exact. `tidewater positions` exited with 3 ("No answer from london") for under a second after the last kill, and then agreed.
 An earlier run had stopped at that exit code, and its output was not kept.
 
-**One message misled.** While the connector was down, `tidewater health` said "Ledger london has too few replicas", and did not mention the connector.
+**One message misled.** While the connector was down, `tidewater health` said "Ledger london has too few replicas", and did not mention the connector. It now gives the agent's own reason.
 
 **Choices.** Amounts are decimal text and not SQLite integers, which removes both `OVERFLOW` and the case of a return that overflows. The price is that SQL cannot sum them exactly.
 Each call opens its own connection, which needs no lock in Python. The example's greatest throughput was not measured.

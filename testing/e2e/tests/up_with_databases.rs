@@ -3,9 +3,10 @@
 
 mod driver;
 
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use driver::{Up, Workspace, eventually, is_alive, signal};
+use driver::{SMALL, Up, Workspace, eventually, is_alive, signal};
 use rustix::process::Signal;
 use tidewater_deploy::children;
 use tidewater_postgres::ServerPrograms;
@@ -92,4 +93,18 @@ fn a_missing_server_or_an_unknown_kind_is_explained_before_anything_is_created()
     assert!(error("up --kinds postgres").contains("apt-get install postgresql"));
     assert!(error("up --kinds evm").contains("cannot connect an EVM chain"));
     assert!(!workspace.path(".tidewater").exists());
+}
+
+#[test]
+fn a_connectors_socket_is_private_and_health_says_why_its_agent_is_not_ready() {
+    let workspace = Workspace::new();
+    let up = workspace.up(&format!("{SMALL} --kinds connector,reference"));
+    let socket = workspace.path(up.ready["ledgers"]["sockets"]["london"].as_str().unwrap());
+    assert_eq!(socket.parent().unwrap().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    eventually(|| {
+        let text = String::from_utf8(workspace.command("health").output().unwrap().stdout).unwrap();
+        assert!(!text.contains("london has too few replicas"), "{text}");
+        text.contains("agent of ledger london is not ready: the connector is unavailable")
+            && text.contains("ledger-0.sock: No such file")
+    });
 }

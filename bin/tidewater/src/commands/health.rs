@@ -3,11 +3,15 @@
 //! The exit code is 1 if some lane is stalled or late, so that a script can act on it.
 
 use std::collections::BTreeMap;
+use std::io::{Write, read_to_string};
+use std::net::TcpStream;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_cli::Output;
 use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
+use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
 use crate::connection::{NETWORK_DOWN_HINT, with_observer};
@@ -17,6 +21,7 @@ use crate::table::comma_separated;
 
 /// A lane is late if its oldest message has waited longer than the 10 s of promise 4.
 const LATE_MS: u64 = 10_000;
+const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,18 +30,24 @@ pub struct Args {
 }
 
 pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
-    with_observer(&dir_arg, async |_, observer| {
+    with_observer(&dir_arg, async |network, observer| {
         let health = observer.health().await;
+        let is_reference =
+            |it: &&LedgerHealth| network.register().is_reference(LedgerId(it.ledger));
+        let (replicated, with_agents): (Vec<_>, Vec<_>) =
+            health.ledgers.iter().partition(is_reference);
+        let agents = Vec::from_iter(with_agents.into_iter().filter_map(|it| agent(it, &dir_arg)));
         ensure!(
             health.ledgers.iter().any(|it| it.height.is_some()) || !health.conditions.is_empty(),
-            "no ledger answers. {NETWORK_DOWN_HINT}"
+            "no ledger answers. {NETWORK_DOWN_HINT}{}",
+            String::from_iter(agents.iter().map(|line| format!("\n{line}")))
         );
         let (notes, problems) =
             (committee(&health), [problems(&health), overloads(&health)].concat());
         let is_healthy = health.margin >= 0 && problems.is_empty();
         let verdict =
             is_healthy.then(|| "Every ledger is producing blocks, and no lane is late.".to_owned());
-        let replica_margins = health.ledgers.iter().filter_map(replica_margin);
+        let replica_margins = replicated.into_iter().filter_map(replica_margin);
         let lines = Vec::from_iter(
             notes
                 .into_iter()
@@ -44,6 +55,7 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
                 .chain(problems)
                 .chain(conditions(&health))
                 .chain(verdict)
+                .chain(agents)
                 .chain(replica_margins),
         );
         out.result(&*health, lines.join("\n"))?;
@@ -78,14 +90,29 @@ fn recoveries(health: &Health) -> impl Iterator<Item = String> {
     })
 }
 
+/// A line for a ledger whose agent is not ready.
+fn agent(health: &LedgerHealth, dir_arg: &NetworkDirArg) -> Option<String> {
+    let node = NodeName::Replica(LedgerId(health.ledger), *health.not_ready.first()?);
+    let why = agent_problem(node, dir_arg).unwrap_or_else(|| {
+        "it is down, cannot reach its connector or database, or has not passed its restore check"
+            .into()
+    });
+    Some(format!("The agent of ledger {} is not ready: {why}. See the log of {node}.", health.name))
+}
+
+/// The reason that an agent on this host gives at `/readyz`. An agent tells it to nobody else,
+/// since it may name private paths and addresses.
+fn agent_problem(node: NodeName, dir_arg: &NetworkDirArg) -> Option<String> {
+    let address = dir_arg.open().ok()?.own_host().ok()?.metrics(node)?;
+    let mut socket = TcpStream::connect_timeout(&address, READINESS_TIMEOUT).ok()?;
+    socket.set_read_timeout(Some(READINESS_TIMEOUT)).ok()?;
+    socket.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").ok()?;
+    Some(read_to_string(socket).ok()?.split_once("not ready: ")?.1.trim_end().into())
+}
+
 fn replica_margin(
     LedgerHealth { ledger, name, not_ready, margin, .. }: &LedgerHealth,
 ) -> Option<String> {
-    if !names::register().is_reference(LedgerId(*ledger)) {
-        return (!not_ready.is_empty()).then(|| format!(
-        "The agent of ledger {name} is down, or is not signing. See the log of ledger/{ledger}/0."
-    ));
-    }
     let margin_text = match margin {
         1.. => format!("can lose {margin} more"),
         0 => "has no spare replica".to_owned(),

@@ -146,6 +146,11 @@ impl Host {
                 plan.database
                     .iter()
                     .try_for_each(|url| files::write_secret(&self.url_file(id), url))?;
+                // An absolute path is the operator's own choice, perhaps on another machine.
+                let relative = plan.socket.as_deref().filter(|it| it.is_relative());
+                if let Some(folder) = relative.and_then(Path::parent) {
+                    files::private_folder(&self.folder.join(folder))?;
+                }
                 node_config::agent_text(id, plan, placement, settings)
             }
             _ => node_config::text(name, placement, settings),

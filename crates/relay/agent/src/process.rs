@@ -61,6 +61,7 @@ pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infal
         let metrics = &process.agent.metrics;
         let was_active = metrics.set_active(false);
         metrics.failures.inc();
+        metrics.registry.set_problem(Some(error.to_string()));
         // The threads may be waiting for the connector, which needs this runtime.
         _ = tokio::task::spawn_blocking(move || drop(threads)).await;
         was_fenced = match &error {
@@ -159,6 +160,7 @@ impl<'a> Process<'a> {
                 _ => return,
             }
             if !std::mem::replace(&mut has_logged, true) {
+                self.agent.metrics.registry.set_problem(Some("this agent stands by".into()));
                 tracing::info!(
                     "another agent is active at {}, so this one stands by",
                     self.contact.address
@@ -182,6 +184,7 @@ impl<'a> Process<'a> {
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
         with_timeout(records.connector.poll(PollRequest { lease })).await?;
         let (state, headers) = loaded?;
+        agent.metrics.registry.set_problem(None);
 
         let ledger = AgentLedger::new(agent.clone(), &state, headers);
         let last_signed = self.last_signed.read(ledger.genesis(), ledger.id())?;

@@ -28,6 +28,7 @@ pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
 pub struct Metrics {
     registry: Arc<Mutex<Registry>>,
     ready: Arc<AtomicBool>,
+    problem: Arc<Mutex<Option<String>>>,
 }
 
 impl Default for Metrics {
@@ -35,7 +36,11 @@ impl Default for Metrics {
         let mut registry = Registry::with_prefix("tidewater");
         let help = "Times that stored data was found damaged";
         registry.register("storage_damage", help, DAMAGE.clone());
-        Self { registry: Arc::new(Mutex::new(registry)), ready: Arc::default() }
+        Self {
+            registry: Arc::new(Mutex::new(registry)),
+            ready: Arc::default(),
+            problem: Arc::default(),
+        }
     }
 }
 
@@ -74,6 +79,11 @@ impl Metrics {
         self.ready.store(ready, Ordering::Relaxed);
     }
 
+    /// Sets the reason that `/readyz` gives while the process is not ready.
+    pub fn set_problem(&self, problem: Option<String>) {
+        *self.problem.lock() = problem;
+    }
+
     /// Serves the three paths until it is dropped.
     pub async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
         let routes = Router::new()
@@ -83,10 +93,11 @@ impl Metrics {
         axum::serve(listener, routes.with_state(self)).await
     }
 
-    fn readiness(&self) -> (StatusCode, &'static str) {
-        match self.ready.load(Ordering::Relaxed) {
-            true => (StatusCode::OK, "ready\n"),
-            false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    fn readiness(&self) -> (StatusCode, String) {
+        match (self.ready.load(Ordering::Relaxed), &*self.problem.lock()) {
+            (true, _) => (StatusCode::OK, "ready\n".into()),
+            (_, Some(why)) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
+            (_, None) => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
         }
     }
 

@@ -156,7 +156,8 @@ impl Topology {
     /// Like [`Self::local`], with the first ledgers of these `kinds`.
     pub fn local_with_kinds(shape: Shape, kinds: &[Kind], ip: IpAddr) -> Result<Self> {
         let plan = |(id, &kind): (u16, &Kind)| {
-            let socket = (kind == Kind::Connector).then(|| format!("ledger-{id}.sock").into());
+            let socket =
+                (kind == Kind::Connector).then(|| format!("sockets/ledger-{id}.sock").into());
             (LedgerId(id), LedgerPlan { kind, socket, ..LedgerPlan::default() })
         };
         let names = shape.nodes(kinds);
