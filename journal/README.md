@@ -152,7 +152,7 @@ Each begins with a summary.
 | [Judging the latency of random scenarios](random-latency.md) | current |
 | [Checks that can fail](checks-that-can-fail.md) | current |
 | [Mutation testing](mutation-testing.md) | current |
-| [A second reading of the checks that changed after `68bfe55`](changed-checks.md) | current |
+| [Second readings of the checks that changed](changed-checks.md) | current |
 | [Bugs that were found, and how](bugs.md) | current |
 
 ## Security reviews

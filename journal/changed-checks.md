@@ -1,4 +1,39 @@
-# A second reading of the checks that changed after `68bfe55`
+# Second readings of the checks that changed
+
+## After `bb37105`
+
+Somebody who had written none of the changes read those that their authors listed. A script then paired each of the 884 older Rust tests, and each helper, audit rule and simulation function,
+with its successor, and showed where a number, a comparison or an assertion differed. Those places were read, with the differences in the checker's checks and plays and in `.ci/run`.
+**Not read:** changes of identifiers alone, the golden vectors, the attackers' code, the fuzz targets, the Python and browser tests, the checker's decoders, and the new tests and audits
+(the agent, PostgreSQL, joins, the mixed play). For those, only the authors' notes were read. The checker's later renaming was only skimmed.
+
+The scenario files and `failed-seeds.txt` are unchanged. One test was deleted, `digits_are_grouped_in_threes`, with its function.
+
+| check | verdict |
+| --- | --- |
+| The audit excused every refusal as "applied earlier" | **Weaker, and restored.** Only a ledger that has adopted a recovery of that source is excused, and a new test shows it |
+| `plant-bugs` did not build, since its copy lacked three crates | **Mended.** All 13 bugs are caught, and the same seeds pass without them |
+| A captured ledger's backlog of replies no longer counts refusals. A full lane takes 4 messages, not 3. Users queue at least 7.5 million messages in an outage, not 15 | By design: every refusal is a message. The upper bounds stand, and `a_source_that_never_acknowledges_…` bounds the refusals |
+| The network's id no longer follows `lane_limit` or the cap | By design. The genesis block does, and that is tested |
+| A transaction gives up after three refusals, not two. The stage is "unknown" while two of four validators are silent | By design, and both tests assert more than before |
+| Two status tests hold the reverse lane first | As strict: the source again cannot know the outcome, and every assertion is kept |
+| Overflow, decimal amounts, the replica's write-ahead log, the tests that moved to the host, reworded errors | As strict, or stricter |
+| The checker's `another_message_arrives` flips the recipient's first byte (`d3466a9d`) | As strict: the record still decodes, so the check itself must catch it |
+| The checker's new check of `tidewater.received` expects no row for an expired message | Exact in both directions. The guide was changed to say what the agent does |
+| `.ci/run` passes without the third-party vectors, and says so | Weaker only where their folder is absent and `TIDEWATER_VECTORS` is unset |
+
+### A failure of the test of three damaged replicas
+
+`a_ledger_that_has_pruned_survives_damage_…` failed once with "ledger/0/2 does not answer", and its logs were lost. With that run's seed, the bit flips in an index file of `ledger/0/2`, and in most runs
+the scrubber finds it 3.5 to 8 s after the restart, which is about when the audit begins. The audit looks at the replicas until they are level, but only required an answer to the last look but one.
+So a replica that began its rebuild between the last two got none of the 30 s that a replica gets which began a moment earlier. The failed audit took 0.55 s, which it can only have done in that way.
+That exact message did not recur in 18 diagnostic runs of the old code, most with a slightly different length. Two other failures did.
+
+- Three times the replica rebuilt while it was being read, from a snapshot above the tip that it had reported, and had yet to backfill.
+  The audit now requires both looks to be level, and retries such a read for the 10 s that it gives other passing errors. The replica must still serve that tip. The test itself is unchanged.
+- Four times, on a starved machine, a replica answered "not yet" for a block below its tip. That was an older [bug](bugs.md) in the replica. It is fixed, and has a test that failed before.
+
+## After `68bfe55`
 
 Somebody who had written none of the changes read them: those that their authors listed, the names of all deleted tests, and the differences in the Rust tests, the scenarios,
 the checker's plays and checks, the simulation and the audit. The golden vectors, the checker's decoders and doctored records, and most of the attackers' code were not read.
@@ -8,7 +43,7 @@ That reader also accepted that the tests with 10,000 sockets take turns: togethe
 
 No scenario file that existed has changed. No seed was removed from `failed-seeds.txt`. Two new tests in `long_chains.rs` are ignored for their length, and no old one is.
 
-## Restored
+### Restored
 
 Each of these was run, and passes.
 
@@ -27,7 +62,7 @@ Each of these was run, and passes.
 
 Our first version of the last one required all four to lead from the fourth second on, and failed: three did. A leader whose view fails is skipped for up to 8 s, and the old test, too, let leaders fail in its first 4 s.
 
-## Weaker by design
+### Weaker by design
 
 | check | why |
 | --- | --- |
@@ -47,7 +82,7 @@ Our first version of the last one required all four to lead from the fourth seco
   [A like change was once undone](hostile-users-at-full-rate.md#the-disk-was-the-limit). We accept this one because the product's own default fell, from 16 MiB, and the bench never goes below it.
 - The bench gives the busiest honest senders weights, and they need them. We ran the test of fifty hostile accounts for 25 s, where it runs for 3 s, with no weights: 1,529 of about 500,000 honest transactions were told to try later.
 
-## As strict, or stricter
+### As strict, or stricter
 
 - **Gone with their mechanisms:** the tests of holds and rates of value, forwarding, complaints, hints of who leads, validators' turns and borrowing, the processor's credit, and chains in evidence.
   So are the planted bug `no-silence-after-a-greeting` and the referee's rule about terms. A replica that lost its disk must now approve only one view of the forty.
@@ -57,11 +92,11 @@ Our first version of the last one required all four to lead from the fourth seco
 - **The checker** keeps its limits and seeds. Its checks of caps replay both ends of a lane, and its forgers use both kinds of certificate.
 - **The client's** bounds on repetition are back, and the other listed changes only follow an interface or add a demand.
 
-## Not covered
+### Not covered
 
 `copies_of_one_transaction_cost_one_check` went with forwarding. A replica still skips the check of a client's transaction that it already holds, and no test shows that.
 
-## A failure found on the way
+### A failure found on the way
 
 `bad_signatures_from_one_address_hold_up_no_batch_from_another` failed in 15 of 17 runs: the honest caller heard nothing for 1.5 s, and gave up.
 The public's thread slept after each step, for as long as the debt that the step had caused. So a lone attacker was never overdrawn, and its 128 tasks all ran ahead of a newcomer's.
