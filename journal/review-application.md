@@ -20,7 +20,7 @@ The tests are in the two files named `hostile_application.rs`. The first two att
 ## The choices
 
 **A rate limit, and not a fair queue.** A queue for each login would protect owners who write their own `pay` too. It was not built: each step would scan lanes times logins, and sends from two logins would lose their order.
-The limit's state is in a table that no step reads, because an application could otherwise slow credits by leaving dead versions of its account's row. An account with no limit pays for one more comparison.
+The limit's state is in a table that no step reads, because an application could otherwise slow credits by leaving dead versions of its account's row. An account with no limit pays for one more comparison: on a busy machine 4,000 payments took 256 to 487 ms, and 260 to 336 ms before.
 
 **Ending sessions adds a timer.** No privilege or trigger covers savepoints or statements on shared objects, and an application can undo any timeout that is set for it. So the only defence comes afterwards.
 The check runs once a second on the connection that sends notifications, which outlives a failed session. It keeps 32 advisory locks between calls and releases them first, since reading the roles needs room in the lock table.
