@@ -113,9 +113,9 @@ pub struct MessageSummary {
     pub body: Fingerprint,
     /// What it does.
     pub kind: Kind,
-    /// The [`address_key`] of the sender.
+    /// The `address_key` of the sender.
     pub from: u32,
-    /// The [`address_key`] of the recipient.
+    /// The `address_key` of the recipient.
     pub to: u32,
     /// The asset that it moves.
     pub asset: AssetId,
