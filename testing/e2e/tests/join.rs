@@ -97,6 +97,10 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
 
     workspace.run(&format!("proof {inward} --out inward.proof"));
     workspace.run(&format!("proof {outward} --out outward.proof"));
+    for (message, file) in [(&inward, "inward-source"), (&outward, "outward-source")] {
+        let line = format!("proof {message} --from-source --out {file}.proof");
+        workspace.wait_for(&line, "/outcome", "delivered");
+    }
     workspace.run(&format!("proof {outward} --aggregate --out aggregate.proof"));
     eventually(|| Gateway::of(&up).send("GET /v1/ledgers/2/accounts/99", "", "").status == 200);
     let pids = workspace.host().pids().unwrap();
@@ -104,7 +108,7 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
 
     drop(up);
     std::fs::remove_dir_all(workspace.path(".tidewater")).unwrap();
-    for proof in ["early", "inward", "outward"] {
+    for proof in ["early", "inward", "outward", "inward-source", "outward-source"] {
         workspace.run(&format!("verify {proof}.proof --network original.toml"));
     }
     workspace.run("verify aggregate.proof --accept sent --network original.toml");

@@ -25,7 +25,8 @@ pub enum SourceReceiptError {
 /// An unverified proof of a message's outcome, from its source.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SourceReceipt {
-    /// The handovers that lead to the certificate's committee, in the destination's history.
+    /// The handovers that lead to the certificate's committee, in the destination's history since the
+    /// lane began.
     pub chain: Chain,
     /// A certificate of the destination.
     pub certificate: Certificate,
@@ -74,7 +75,7 @@ impl SourceReceipt {
         // Section 7, "Outcomes": the destination is certified to have applied these very bytes.
         let applied = self.certificate.checkpoint.applied.get(id.lane.source.index());
         self.batch.verify(applied.ok_or(VerifyError::WrongLane { found: id.lane })?)?;
-        let epoch_state = EpochState::from_chain(genesis, id.lane.destination, &self.chain)?;
+        let epoch_state = EpochState::from_lane_chain(genesis, id.lane.reverse(), &self.chain)?;
         let certified = epoch_state.verify_certificate(&self.certificate)?;
 
         // Section 7, "Outcomes": the event is about these bytes too, and is final on the source.

@@ -5,8 +5,8 @@
 //! until it has applied that committee's handover, so retired committees must erase their keys.
 
 use crate::{
-    Certificate, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height, LedgerId,
-    NetworkId, RecoveryProof, VerifiedCertificate, VerifyError, canonical,
+    Certificate, Chain, Checkpoint, Committee, Epoch, Era, Genesis, Handover, Height, Lane,
+    LedgerId, NetworkId, RecoveryProof, VerifiedCertificate, VerifyError, canonical,
 };
 
 /// The trusted state of one epoch of one source. Decode only what this process stored: decoding
@@ -58,7 +58,18 @@ impl EpochState {
         source: LedgerId,
         chain: &Chain,
     ) -> Result<Self, VerifyError> {
-        let genesis = &chain.admission.verify(genesis, source)?;
+        Self::from_lane_chain(genesis, Lane { source, destination: source }, chain)
+    }
+
+    /// Like [`Self::from_chain`], for the chain that the destination of `lane` has followed. That
+    /// begins with the admission of the newer of the two ledgers, as the lane does.
+    pub fn from_lane_chain(
+        genesis: &Genesis,
+        lane: Lane,
+        chain: &Chain,
+    ) -> Result<Self, VerifyError> {
+        let Lane { source, destination } = lane;
+        let genesis = &chain.admission.verify(genesis, source.max(destination))?;
         let (epoch, committee) = chain.admission.start(genesis);
         let first = Self::starting(genesis, source, epoch, committee);
         let start = chain

@@ -24,7 +24,7 @@ pub fn source_receipt(
 ) -> Result<SourceReceipt, LedgerError> {
     let certified = ledger.with_host(|host| {
         let certificate = host.relay_state().settling_certificate(destination)?.clone();
-        let chain = host.relay_state().light_client(destination)?.chain();
+        let chain = host.relay_state().lane_chain(destination)?;
         Some((chain.leading_to(&certificate.checkpoint)?, certificate))
     });
     let (chain, certificate) = certified.ok_or(LedgerError::NotYet)?;

@@ -107,8 +107,11 @@ class EpochState:
     era: int = 0
 
     @staticmethod
-    def from_chain(genesis: Genesis, source: int, chain: Chain = EMPTY) -> "EpochState":
-        first = verify_admission(chain.admission, genesis, source)
+    def from_chain(
+        genesis: Genesis, source: int, chain: Chain = EMPTY, peer: int = 0
+    ) -> "EpochState":
+        """The chain begins with the admission of `source`, or of `peer` if that joined later."""
+        first = verify_admission(chain.admission, genesis, max(source, peer))
         epoch_state = EpochState(genesis.at(first), source, len(chain.admission), first)
         if chain.recovery:
             epoch_state = epoch_state.recover(chain.recovery)

@@ -165,7 +165,8 @@ class FromSource:
         applied = self.certificate.checkpoint.applied
         require(name.source < len(applied), "WrongLane", name)
         self.batch_with_proof.verify(applied[name.source])
-        EpochState.from_chain(genesis, name.destination, self.chain).verify(self.certificate)
+        epoch_state = EpochState.from_chain(genesis, name.destination, self.chain, peer=name.source)
+        epoch_state.verify(self.certificate)
 
         self.inclusion.verify(learnt.head, name.sequence, [message.leaf()])
         Receipt(self.signed_header, self.index, learnt, self.path).verify(genesis, name.source)

@@ -230,6 +230,14 @@ impl RelayState {
         handover.map(|it| vec![it].into()).or(is_first.then_some(start))
     }
 
+    /// The chain that this ledger has followed for `source`, from the start of their lanes.
+    pub fn lane_chain(&self, source: LedgerId) -> Option<Chain> {
+        let HostConfig { genesis, ledger, admission, .. } = &*self.config;
+        let changes = admission.0.iter().chain(self.epoch_changes().iter().map(|it| &it.change));
+        let admission = Admission::of(genesis, source.max(*ledger), changes)?;
+        Some(Chain { admission, ..self.light_client(source)?.chain().clone() })
+    }
+
     /// The committee change with which the lanes between this ledger and `source` began in era 0, if
     /// either of them joined.
     fn admitting_change(&self, source: LedgerId, era: Era) -> Option<&CommitteeChange> {
