@@ -20,6 +20,9 @@ The scenario files and `failed-seeds.txt` are unchanged. One test was deleted, `
 | Overflow, decimal amounts, the replica's write-ahead log, the tests that moved to the host, reworded errors | As strict, or stricter |
 | The checker's `another_message_arrives` flips the recipient's first byte (`d3466a9d`) | As strict: the record still decodes, so the check itself must catch it |
 | The checker's new check of `tidewater.received` expects no row for an expired message | Exact in both directions. The guide was changed to say what the agent does |
+| Six accountability tests repeat a command while it says that it cannot tell (`c4d02f46`) | As strict about answers, since the first definite one must be right. They no longer require an answer at the first try, only within 180 s |
+| Three tests' inputs follow the register (`05d50e86`), and a log line is reworded (`6fc276db`) | As strict, or stricter |
+| `.ci/mutants` named a file that had been renamed | **Mended.** It was not run |
 | `.ci/run` passes without the third-party vectors, and says so | Weaker only where their folder is absent and `TIDEWATER_VECTORS` is unset |
 
 ### A failure of the test of three damaged replicas
