@@ -14,6 +14,7 @@ mod pacing;
 mod polls;
 mod recorder;
 mod schedule;
+mod session_weight;
 mod state;
 mod traffic_matrix;
 
@@ -105,6 +106,7 @@ pub struct Load {
     state: Arc<Mutex<State>>,
     /// The tasks that listen for outcomes. Dropping it aborts them.
     _listeners: JoinSet<()>,
+    _weight: Option<session_weight::SessionWeight>,
 }
 
 /// This machine's clock, in microseconds of Unix time.
@@ -174,7 +176,21 @@ impl Load {
             listeners.spawn(application.clone().run(connections(scenario, options.share)));
             clients.applications.insert(ledger, application);
         }
-        let load = Self { clients: clients.clone(), state: state.clone(), _listeners: listeners };
+        // A light load keeps up with its ordinary share of the processor.
+        let is_heavy = connections(scenario, options.share) == MAX_CONNECTIONS as usize;
+        let weight = (is_heavy && !clients.applications.is_empty()).then(|| {
+            session_weight::SessionWeight::raise().inspect_err(|error| {
+                tracing::warn!(
+                    "the databases may starve the load, whose weight cannot be raised: {error}"
+                )
+            })
+        });
+        let load = Self {
+            clients: clients.clone(),
+            state: state.clone(),
+            _listeners: listeners,
+            _weight: weight.and_then(Result::ok),
+        };
 
         let (slices_in, slices) = sync_channel(pacing::SLICES_AHEAD);
         let schedule = Schedule::new(scenario, &options).after(nonces.0);
