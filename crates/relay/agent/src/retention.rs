@@ -2,6 +2,7 @@
 //!
 //! A message is released only once its outcome has been known for a retention period, and its leaf after
 //! a longer one, since a validator that was offline needs a consistency proof from what it last signed.
+//! A message without an outcome is released too, once `lane_limit` later ones are confirmed.
 //! Nothing is released during a dispute, when governors may need old messages to repair a lane.
 
 use std::collections::BTreeMap;
@@ -46,9 +47,14 @@ impl Retention {
         if relay.is_disputed_since(header.time_ms.saturating_sub(DISPUTE_MS)) {
             return Vec::new();
         }
-        // An outcome is reported only under a root that was checked against the lane.
-        let count = |it: &LightClient| it.acknowledged().min(outcomes.reported(it.lane().source));
-        let mut acknowledged = Vec::from_iter(relay.light_clients().iter().map(count));
+        // An outcome is reported only under a root that was checked against the lane. A destination
+        // can acknowledge and never settle, so at most `lane_limit` confirmed messages wait for one.
+        let count = |to| {
+            let overdue = relay.confirmed(to).saturating_sub(host.config().lane_limit);
+            let acknowledged = relay.light_client(to).map_or(0, LightClient::acknowledged);
+            acknowledged.min(outcomes.reported(to)).max(overdue)
+        };
+        let mut acknowledged = Vec::from_iter(host.register().ledger_ids().map(count));
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         let now = Mark { time_ms: header.time_ms, height: header.height.0, acknowledged };
@@ -78,5 +84,50 @@ impl Retention {
         prefixes.retain(|it| it.before > self.released.get(&it.log).copied().unwrap_or(0));
         self.released.extend(prefixes.iter().map(|it| (it.log, it.before)));
         prefixes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_host::{HostConfig, UncachedVerifier, budget::Cost};
+    use tidewater_protocol::{Digest, LedgerId, Submission, testing::Testnet};
+
+    use super::*;
+    use crate::effects;
+
+    /// The captured ledger acknowledges truly, but always withholds its own last message, so none of
+    /// its certificates settles anything. Each message that it does deliver causes a refusal.
+    #[test]
+    fn a_destination_that_never_settles_cannot_fill_the_store() {
+        let (keys, own, other) = (Testnet::new(4, 2), LedgerId(0), LedgerId(1));
+        let mut host = Host::new(HostConfig {
+            genesis: keys.genesis.clone(),
+            ledger: own,
+            admission: Default::default(),
+            genesis_state: Digest::default(),
+            opening_locked: 0,
+            lane_limit: 4,
+            limits: Default::default(),
+            max_local_cost: Cost::LARGEST,
+        });
+        let config = Config::new("".into(), own, "".into(), ([127, 0, 0, 1], 0).into());
+        let config = Config { retention_s: Some(0), ..config };
+        let (mut captured, mut retention) = (keys.source(other), Retention::default());
+        captured.send(own, b"malformed");
+        for sequence in 0..40 {
+            captured.send(own, b"malformed");
+            captured.applied[own.index()] = host.header().lane_head(other);
+            let checkpoint = captured.cut().checkpoint();
+            let delivery = captured.delivery(&checkpoint, own, sequence..sequence + 1);
+            let submissions = [Submission::Delivery(delivery)];
+            assert_eq!(effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled, []);
+            let mut block = host.begin_block(1000);
+            effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);
+            block.finish(Digest::default(), true);
+            retention.release(&host, &Outcomes::default(), &config);
+        }
+        let released = retention.released.get(&Log::Messages(other).before(0).log);
+        let stored = host.header().lane_head(other).size - released.unwrap_or(&0);
+        assert!((4..=8).contains(&stored), "{stored} messages cannot be pruned");
     }
 }

@@ -14,7 +14,8 @@ pub struct BlockOutput<T> {
     pub events: Vec<Event<T>>,
     /// One batch for each outbound lane that grew. At a checkpoint, the trail's batch is last.
     pub sent: Vec<MessageBatch>,
-    /// By destination, the number of messages that are acknowledged and may be pruned.
+    /// By destination, the number of messages that are acknowledged under a true root, and may be
+    /// pruned.
     pub acknowledged: Vec<u64>,
 }
 
@@ -71,8 +72,8 @@ impl<T: Encode> BlockExecution<'_, T> {
         host.relay_state.index_outcomes(&mut header, parent);
         host.relay_state.record(&header);
 
-        let clients = host.relay_state.light_clients();
-        let mut acknowledged = Vec::from_iter(clients.iter().map(LightClient::acknowledged));
+        let confirmed = host.register().ledger_ids().map(|it| host.relay_state.confirmed(it));
+        let mut acknowledged = Vec::from_iter(confirmed);
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         host.header = header.clone();

@@ -42,7 +42,7 @@ impl<T> BlockExecution<'_, T> {
     pub(super) fn close_outbox(&mut self) -> Vec<MessageBatch> {
         let (host, mut sent) = (&mut *self.host, Vec::new());
         for (ledger, (batch, cost)) in host.config.genesis.ledger_ids().zip(self.outbox.drain(..)) {
-            let acknowledged = host.relay_state.light_clients()[ledger.index()].acknowledged();
+            let acknowledged = host.relay_state.confirmed(ledger);
             let (size, budget) = (batch.end().0, host.backlog_budget(ledger));
             host.limits.backlogs[ledger.index()].update(cost.total, size, acknowledged, budget);
             host.limits.inbound_mut(ledger).meter.refill(0, cost.response, budget);

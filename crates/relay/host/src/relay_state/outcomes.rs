@@ -54,12 +54,19 @@ impl RelayState {
         certificate.and_then(|it| self.applied_in(&it.checkpoint)).map_or(0, |head| head.size)
     }
 
-    /// The destinations whose messages must not be pruned, because their acknowledgements are in
-    /// doubt.
-    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
+    /// How many messages to `destination` are acknowledged under a root that the host has
+    /// recognized. Only those may be pruned, and only those leave the backlog. It never falls.
+    pub fn confirmed(&self, destination: LedgerId) -> u64 {
         // Section 7, "Pruning": the acknowledged messages are this ledger's own.
+        let matched = self.outcomes.get(&destination).map_or(0, |lane| lane.matched);
+        self.light_client(destination).map_or(0, |client| client.acknowledged().min(matched))
+    }
+
+    /// The destinations none of whose messages may be pruned, because none is
+    /// [confirmed](Self::confirmed) or the acknowledgements are in doubt.
+    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
         let may_prune = |client: &LightClient| {
-            client.permits_pruning() && client.acknowledged() <= self.matched(client.lane().source)
+            client.permits_pruning() && self.confirmed(client.lane().source) > 0
         };
         let in_doubt = self.clients.iter().filter(|client| !may_prune(client));
         in_doubt.map(|client| client.lane().source).filter(|it| *it != self.config.ledger).collect()
@@ -71,7 +78,7 @@ impl RelayState {
     /// has not recognized make room for only one more `lane_limit` of messages.
     pub(crate) fn released(&self, destination: LedgerId) -> Option<u64> {
         let acknowledged = self.light_client(destination)?.acknowledged();
-        Some(acknowledged.min(self.matched(destination).saturating_add(self.config.lane_limit)))
+        Some(acknowledged.min(self.confirmed(destination).saturating_add(self.config.lane_limit)))
     }
 
     /// Records the refusal of message `of` to `destination`, whose applied root was then `root`.
@@ -140,10 +147,6 @@ impl RelayState {
             }
             header.settled[destination.index()] = lane.settled;
         }
-    }
-
-    fn matched(&self, destination: LedgerId) -> u64 {
-        self.outcomes.get(&destination).map_or(0, |lane| lane.matched)
     }
 
     fn applied_in(&self, checkpoint: &Checkpoint) -> Option<TreeHead> {

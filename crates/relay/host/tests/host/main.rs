@@ -1,6 +1,7 @@
 //! The host's rules, on three in-memory ledgers with real certificates and proofs between them.
 
 mod budgets;
+mod captured;
 mod evidence;
 mod joins;
 mod lanes;
