@@ -168,6 +168,7 @@ Each begins with a summary.
 | [Review: a crowd of customers](review-customers.md) | current |
 | [Review: an application on a PostgreSQL ledger](review-application.md) | current |
 | [Review: a hostile connector](review-connector.md) | current |
+| [Review: a captured ledger against joins, homes and outcomes](review-joins.md) | current |
 
 ## The code itself
 

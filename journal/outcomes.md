@@ -39,6 +39,7 @@ counts under false roots, which freed room in the lane and never freed the disk.
 
 Now the host remembers the lane's heads at its last 256 unacknowledged checkpoints, which is 10 KB at most, and prunes only up to a head that it recognizes. Deliveries end at
 checkpoints unless there is a backlog, so it nearly always does. Counts that it does not recognize free one more `lane_limit` and no more. The check is deterministic, and the same for every ledger.
+[A later review](review-joins.md) found three ways around it, and closed them.
 
 ## Two applied heads
 

@@ -203,3 +203,50 @@ impl<F: FnMut(MessageId, &Body) -> Result<(), MessageError>> Ledger for Accounts
 
     fn set_quota(&mut self, _: AccountId, _: u64) {}
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use tidewater_host::{HostConfig, UncachedVerifier, budget::Cost};
+    use tidewater_protocol::testing::Testnet;
+
+    use super::*;
+
+    /// A host that has locked 100 of each of its assets, and whose `lane_limit` is 4.
+    pub(crate) fn host(keys: &Testnet, ledger: LedgerId) -> Host {
+        Host::new(HostConfig {
+            genesis: keys.genesis.clone(),
+            ledger,
+            admission: Default::default(),
+            genesis_state: Digest::default(),
+            opening_locked: 100,
+            lane_limit: 4,
+            limits: Default::default(),
+            max_local_cost: Cost::LARGEST,
+        })
+    }
+
+    /// This records a known limit (protocol.md, section 10). The first transfer is a captured
+    /// ledger's, and the second an honest ledger's.
+    #[test]
+    fn a_transfer_that_the_connector_refuses_holds_locked_value_for_its_step() {
+        let (keys, asset) = (Testnet::new(4, 3), AssetId(0));
+        let home = keys.genesis.register.assets()[0].home;
+        let content = Content::Transfer { asset, amount: 100, reference: &[] };
+        let submissions = keys.genesis.ledger_ids().filter(|it| *it != home).map(|source| {
+            let mut source = keys.source(source);
+            source.send(home, &Body { from: b"a", to: b"b", expires_ms: None, content }.to_bytes());
+            let checkpoint = source.cut().checkpoint();
+            Submission::Delivery(source.delivery(&checkpoint, home, 0..1))
+        });
+        let (submissions, mut host) = (Vec::from_iter(submissions), host(&keys, home));
+        let planned = plan(&host, 1000, &submissions, &mut UncachedVerifier).messages;
+        let refusals = [EffectRefusal { index: 0, reason: RefusalReason::UnknownRecipient.into() }];
+        let mut block = host.begin_block(1000);
+        execute(&mut block, &submissions, &planned, &refusals, &mut UncachedVerifier);
+        let reasons = block.finish(Digest::default(), true).events.into_iter().filter_map(|it| {
+            if let Event::Applied(it) = it { Some(it.failures[0].reason) } else { None }
+        });
+        assert!(reasons.eq([MessageError::UnknownRecipient, MessageError::OverCap]));
+        assert_eq!(host.locked(asset), Some(100));
+    }
+}

@@ -89,7 +89,7 @@ impl Retention {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_host::{HostConfig, UncachedVerifier, budget::Cost};
+    use tidewater_host::UncachedVerifier;
     use tidewater_protocol::{Digest, LedgerId, Submission, testing::Testnet};
 
     use super::*;
@@ -100,16 +100,7 @@ mod tests {
     #[test]
     fn a_destination_that_never_settles_cannot_fill_the_store() {
         let (keys, own, other) = (Testnet::new(4, 2), LedgerId(0), LedgerId(1));
-        let mut host = Host::new(HostConfig {
-            genesis: keys.genesis.clone(),
-            ledger: own,
-            admission: Default::default(),
-            genesis_state: Digest::default(),
-            opening_locked: 0,
-            lane_limit: 4,
-            limits: Default::default(),
-            max_local_cost: Cost::LARGEST,
-        });
+        let mut host = effects::tests::host(&keys, own);
         let config = Config::new("".into(), own, "".into(), ([127, 0, 0, 1], 0).into());
         let config = Config { retention_s: Some(0), ..config };
         let (mut captured, mut retention) = (keys.source(other), Retention::default());
