@@ -263,7 +263,7 @@ Somebody who had written none of the changes read them in the same way, includin
 
 ## The old failures, played again
 
-The tests in [faults.md](../docs/faults.md#attacks-that-have-worked-on-tidewater) use new types, so their steps were repeated on the old code.
+The tests in [faults.md](../testing/fault-tests.md#attacks-that-have-worked-on-tidewater) use new types, so their steps were repeated on the old code.
 [`experiments/old-failures`](../experiments/old-failures) has a script for the binary, and a patch with tests for the cores. Each was run once.
 
 | attack | on | what happened |

@@ -107,3 +107,7 @@ The thread now sleeps before a step, and the unchanged test passed 10 runs of 10
 
 `votes_on_an_old_checkpoint_do_not_displace…` once failed before its attack began. Its set-up polled until a handover awaited its certificate, and never saw one that the relayer had certified between two polls.
 It now takes the handover's block in either state. The attack, the waits and the assertions are the same.
+
+### The audit's wait for a rebuilding replica (`77d8d21a`)
+
+A third reader found it as strict. A replica must now be level in two looks instead of one. It gets 10 s more to serve a header that it lacks, and the audit still fails if it never does.

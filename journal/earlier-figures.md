@@ -197,9 +197,9 @@ Virtual machines of 4 or 8 cores, with each ledger's replicas on different ones.
 
 | | goal | code | measured | |
 | --- | --- | --- | --- | --- |
-| [The main job on one site](machines-with-rotating-leaders.md#one-site) | p99 35 ms | `e366a71` | 64 ms | **missed** |
+| [The main job on one site](machines-with-rotating-leaders.md) | p99 35 ms | `e366a71` | 64 ms | **missed** |
 | [Three regions](machines-with-rotating-leaders.md#three-regions), 13 validators silent, each ledger in one region | p99 290 ms | `601a32e` | 313 ms | **missed** |
 | The same, each ledger spread over all three | p99 900 ms | `601a32e` | 771 ms on links that lose nothing. With 0.1% loss, 1,414 ms under BBR, and a stall under Cubic | met without loss |
-| [24 ledgers and 200 validators](machines-with-rotating-leaders.md#large-networks), on 80 machines | p99 200 ms | about `e11c310` | 205 ms | **missed** |
+| [24 ledgers and 200 validators](machines-with-rotating-leaders.md), on 80 machines | p99 200 ms | about `e11c310` | 205 ms | **missed** |
 | A million messages a second for a minute, on twelve ledgers with even lanes and 71 machines | p99 1 s | about `e11c310` | 557 ms | met |
 | [A backlog of 12 million](machines-with-rotating-leaders.md#a-backlog-of-12-million), with three of eight relayers lying | 10 s | `34748fb` | 9.1 and 9.0 s. A replica that falls far behind has taken 29 to 64 s | met by a quorum |

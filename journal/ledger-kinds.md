@@ -29,6 +29,22 @@ The first four rows are `postgres.toml` at 5,000 messages a second, one run each
 - **`ledger.pay`** took about 440 µs of processor time, or 9 cores at 20,000 a second. Its two inserts and the commit alone took 255 µs. A domain in place of a check constraint, which is parsed in every statement, and generic plans brought it to about 390 µs.
 - **One busy database** committed about 5,500 payments a second on that machine. Half of its 64 connections were waiting for the load, which had one session's share of the processor, and 38% for the write-ahead log. Row locks were 2%.
 
+## The load was starved
+
+On an idle machine, `postgres.toml` carried only 16,578 messages a second, and its p99 was 29 s. We had expected the busiest database's pool of 64 connections, or a hot account's row lock, to be the limit. Both guesses were wrong.
+`pg_stat_activity` showed over 90% of every database's connections idle, waiting for the client. The load's threads ran for 1.0 cores and waited on run queues for 11.3, although a fifth of the processor was idle.
+The cause is the one under *Sessions* above: the whole load weighed as much as one of 400 backends.
+
+| the same seed, 10 s without faults | applied, a second | end to end p99, ms |
+| --- | --- | --- |
+| as it was, beside a build | about 13,000 | seconds, and growing |
+| two threads in place of 32, beside a build | 11,440 | 12,427 |
+| the load's session at the highest weight | 19,957 | 113 |
+
+So a heavy load on databases now raises its own session's weight while it runs, which needs root, and warns if it cannot. A real application on another machine has no such problem.
+At the median, a payment then takes 15 ms to be final, 21 more to be applied, and 28 more until its sender has the outcome. The limit of 100 ms is still missed by 13.
+A checkpoint interval below 20 ms is the next thing to try, since the machine has about nine cores to spare.
+
 ## One failure that is not explained
 
 `databases_lose_and_repeat_nothing_through_crashes_pauses_and_cuts` failed once: two killed servers did not answer again within 150 s. The disk was saturated then, and crash recovery first syncs each of about 1,300 files, which usually takes 0.2 to 1 s.

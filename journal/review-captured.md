@@ -2,7 +2,7 @@
 
 The attacker holds every replica key and governor key of one ledger. Its goals were to stall a lane that it is not on, to exhaust an honest node,
 to gain more than its cap, to have a validator named, and to make a client say something untrue. The exploits are in
-[`crates/cli/tests/captured_ledger`](../bin/tidewater/tests/captured_ledger), and each was run before its fix. All figures are single runs of a test build,
+[`crates/cli/tests/captured_ledger`](../testing/e2e/tests/captured_ledger), and each was run before its fix. All figures are single runs of a test build,
 with 3 ledgers and 4 validators, on an overloaded machine.
 
 ## What broke

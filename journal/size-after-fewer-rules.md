@@ -18,3 +18,15 @@ a limit on reading again, on bytes without effect in a leader's blocks, and on n
 A search for public items that nothing uses found none worth a deletion.
 
 The named fields in the three tables of timings fell from 103 to 83. Constants of type `Duration` outside the tests and the harness rose from 70 to 75.
+
+## After the rearrangement, and with real ledgers
+
+| | lines that ship |
+| --- | --- |
+| before the rearrangement (`bb37105`) | 40,831 |
+| after it, with the last fixes for forgeries and narrow links (`eb070b26`) | 42,968 |
+| with the register, joins, outcomes, the agent and PostgreSQL (`26dc694f`) | 50,979 |
+
+The rearrangement was meant to add no lines, and the second row is 2,137 higher. Splitting the replica's `Node` into parts cost about 550 lines, and the `host` crate's interface about 280.
+We did not attribute the rest. It includes the imports and traits at five new crate boundaries, longer names that wrap more lines, a traffic generator for `up --load`, and those fixes.
+The golden vectors did not change. The simulation's counts did, because a killed replica's parts are now [dropped in another order](node-wiring.md), and its log has another format.
