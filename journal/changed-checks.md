@@ -111,3 +111,8 @@ It now takes the handover's block in either state. The attack, the waits and the
 ### The audit's wait for a rebuilding replica (`77d8d21a`)
 
 A third reader found it as strict. A replica must now be level in two looks instead of one. It gets 10 s more to serve a header that it lacks, and the audit still fails if it never does.
+
+### The outside checker's list of what a database received
+
+The check first expected a row in `tidewater.received` for an expired message, as the guide implied. The agent refuses such a message before the database sees it, so the guide was corrected.
+The check now demands that there is no row, and another requires the sender to be told "expired". A second reader found that as strict.
