@@ -45,6 +45,54 @@ So a heavy load on databases now raises its own session's weight while it runs, 
 At the median, a payment then takes 15 ms to be final, 21 more to be applied, and 28 more until its sender has the outcome. The limit of 100 ms is still missed by 13.
 A checkpoint interval below 20 ms is the next thing to try, since the machine has about nine cores to spare.
 
+## On separate machines
+
+**Method.** The code was a release build of `5d1bed10`, with PostgreSQL 15.18 and the settings that `up` gives it. [The topology and the scenarios](../experiments/separate-machines/README.md#postgresql-ledgers) are kept.
+Each of three databases shared 8 cores with its agent. Seven validators and two relayers had three machines of 4 cores, and the load one of 8.
+The machines were virtual (AMD EPYC, ext4), and such machines differ in speed by up to a factor of two. Their links were tunnels with 60,000-byte packets and a round trip of up to about 3 ms, and a sync takes under a millisecond there.
+A power loss killed every process and dropped unsynced writes, but tore no 4 KiB block. `up --host` was then started again, with no repair. The load's machine never lost power.
+Times are from the scheduled send to the sender's receipt. We did not collect the stages between. Every figure is from one run.
+
+A first attempt sent nothing, because its scenario lacked `ledgers = 3`. The first run's four faults therefore hit the idle network once before, and it came back. No other run was repeated.
+
+| run | messages sent | sent again | audit with `--whole` |
+| --- | --- | --- | --- |
+| `postgres-power-loss.toml`, seed 7, with four faults | 839,637 | 479 | clean: 841,324 messages with the refusals, in 17 s |
+| on a new network, `postgres-steady.toml`, seed 7, and `postgres-ceiling.toml`, seed 8 | 450,699 and 1,199,698 | 0 | clean: 1,653,756 |
+| then on that network, `postgres-power-loss.toml`, seed 9, with two faults | 838,986 | 238 | clean: 2,494,492, in 33 s and 1.3 GB |
+
+Every message got its receipt. [The guide](../docs/machines.md#postgresql-ledgers) has the recovery times, which are accurate to a second. The faults began at 21, 46, 76 and 112 s of the first run, and at 17 and 73 s of the last.
+In the first run a machine refused connections while it was down. In the last it was cut off just before the loss, and until the restart. Between faults, a second's p99 was mostly 75 to 190 ms.
+
+**The write-ahead log decides the time to recover.** These are all the recoveries under load whose logs survived. An agent was active 0.4 to 0.8 s after its server in the last three.
+
+| run | log to replay | replay | from the restart until the server accepted connections |
+| --- | --- | --- | --- |
+| first | not noted | 1.3, 1.4 and 2.6 s | 2.0, 2.2 and 5.0 s |
+| last | 0.36 GB | 2.7 s | 3.6 s |
+| last | 1.02 GB | 8.0 s | 9.3 s |
+| last, on the slowest machine | 1.02 GB | 15.1 s | 18.1 s |
+
+`up` sets `max_wal_size` to 1 GB, so the last two are near the worst case. A smaller value should shorten recovery, at the cost of more checkpoints. We did not try one.
+Latency stays high for longer still, because the load keeps its schedule and the database must commit what queued meanwhile.
+
+**Rates.** The first row lasted 40 s, with a p50 of 80 ms, a p99 of 379 ms and a maximum of 571 ms. The others followed each other for 10 s each, so each inherits the backlog of the last.
+Memory is the highest proportional set size on any machine, and a server's includes its 512 MB of shared buffers, but not the page cache.
+
+| offered, a second | receipts a second | worst second's p99, s | busy cores of the three databases' machines | cores that the host took from the first | server, agent and relayer, MB |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 9,998 | 0.52 | 4.2, 3.4, 2.4 | 1.5 | 577, 54, 38 |
+| 12,000 | 12,038 | 0.28 | 4.7, 4.2, 3.0 | 1.0 | 646, 58, 40 |
+| 15,000 | 14,904 | 0.84 | 4.9, 4.4, 3.3 | 0.6 | 694, 61, 44 |
+| 18,000 | 17,441 | 1.5 | 5.3, 5.2, 3.5 | 0.3 | 791, 70, 49 |
+| 21,000 | 19,578 | 3.3 | 5.5, 5.7, 3.7 | 0.1 | 804, 70, 51 |
+| 24,000 | 22,347 | 6.0 | 5.6, 6.0, 4.7 | 0.1 | 808, 89, 58 |
+| 30,000 | 23,356 | 13.6 | 5.6, 5.9, 5.1 | 0.1 | 805, 90, 58 |
+
+The backlog formed before the source's commit: at the end, about 95,000 payments waited for a commit, and at most some thousands for their outcomes. The last of it drained at 5,700 a second.
+No machine used all its cores, and the load has only 64 connections to each database, so that pool may be part of the limit. We did not vary it.
+Validators and relayers together used about one core. After 1.65 million messages, each database's machine held 2.0 GB on disk, with the write-ahead log.
+
 ## One failure that is not explained
 
 `databases_lose_and_repeat_nothing_through_crashes_pauses_and_cuts` failed once: two killed servers did not answer again within 150 s. The disk was saturated then, and crash recovery first syncs each of about 1,300 files, which usually takes 0.2 to 1 s.
