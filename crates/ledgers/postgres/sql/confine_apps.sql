@@ -37,8 +37,9 @@ begin
     -- Ends each application's session that has or awaits an exclusive lock on a database, which blocks every
     -- new connection, or that has more than its share of a lock table that is half full. A session that is
     -- stuck in sending an error ignores this, so the cause has the address of the connection to close.
+    -- It returns all such sessions, and ends only those of `logins`, which the caller has already reported.
     execute format($create$
-        create or replace function tidewater_superuser.end_blocking_sessions() returns table (login name, cause text)
+        create or replace function tidewater_superuser.end_blocking_sessions(logins text[]) returns table (login name, cause text)
         language plpgsql security definer set search_path = pg_catalog, pg_temp set jit = off as $$
         declare
             share bigint := current_setting('max_locks_per_transaction');
@@ -57,7 +58,7 @@ begin
                   and (blocks or (held > share and 2 * total > share * current_setting('max_connections')::bigint))
             loop
                 if %s then
-                    perform pg_terminate_backend(backend, 100);
+                    perform pg_terminate_backend(backend, 100) where login::text = any (logins);
                     return next;
                 end if;
             end loop;

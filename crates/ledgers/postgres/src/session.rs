@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use tokio::{sync::watch, task::AbortHandle};
+use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Statement};
 
 use crate::{database::Database, error::Error, schema::check_version};
@@ -97,17 +98,25 @@ async fn notify(client: &Client, mut steps: watch::Receiver<u64>) {
 /// failed session until it has opened the next.
 async fn end_blocking_sessions(client: &Client) {
     let is_confined = "select to_regnamespace('tidewater_superuser') is not null";
-    let end = "select login::text, cause from tidewater_superuser.end_blocking_sessions()";
+    let end = "select login::text, cause from tidewater_superuser.end_blocking_sessions($1)";
     while !client.is_closed() {
         if client.query_typed(is_confined, &[]).await.is_ok_and(|rows| rows[0].get(0)) {
-            match client.query_typed(end, &[]).await {
-                Ok(rows) => rows.iter().for_each(|row| {
+            // The logins are logged first. Once their sessions end, the connector may reconnect and
+            // abort this task before any reply arrives.
+            let report_and_end = async {
+                let mut logins: Vec<String> = Vec::new();
+                for row in client.query_typed(end, &[(&logins, Type::TEXT_ARRAY)]).await? {
                     let (login, cause): (&str, &str) = (row.get(0), row.get(1));
                     tracing::warn!("ending a session of {login}, because {cause}");
-                }),
-                Err(error) => {
-                    tracing::warn!("cannot look for blocking sessions: {}", Error::from(error))
+                    logins.push(login.into());
                 }
+                if !logins.is_empty() {
+                    client.query_typed(end, &[(&logins, Type::TEXT_ARRAY)]).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            if let Err(error) = report_and_end.await {
+                tracing::warn!("cannot look for blocking sessions: {error}");
             }
         }
         tokio::time::sleep(WATCH_INTERVAL).await;
