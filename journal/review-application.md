@@ -38,3 +38,12 @@ The check runs once a second on the connection that sends notifications, which o
 - An owner's own `pay` needs its own check of the caller, and its own limit. The limit is for each account, so an application with many accounts has the sum, and one with many connections can commit 10 s of its rate from each at once.
 - Another ledger's applications can fill the disk at twice their lane's budget until the owner prunes.
 - An error of class `XX` or `53` that a message's contents cause in the owner's function repeats the step for ever. The example ledger has none that the review found.
+
+## Two races in the watcher
+
+The test of savepoints failed in a run of the whole suite, and then in 4 of 16 diagnostic runs. The agents' logs showed two causes.
+
+- Ending the session let the connector reconnect, which aborted the watcher before it had logged the login. Payments went on. The watcher now logs first, and ends the session in a second call.
+- The watcher freed its whole reserve of 32 locks while the attacker was still filling the table. It then had none, failed on every call, and **the ledger stayed stalled**. It now holds 256, and frees 32 in each call.
+
+With the first fix 1 of 16 runs failed, and with both none of 36. The test is unchanged. An attacker that refills the table eight times at the right moments can still defeat the watcher.

@@ -46,7 +46,9 @@ begin
             backend integer;
         begin
             -- Reading the roles takes locks too, so the caller's session reserves some between its calls.
-            perform pg_advisory_unlock_all();
+            -- Each call frees only an eighth, because a session that is filling the table may take them first.
+            perform pg_advisory_unlock_shared(pg_backend_pid(), objid::integer)
+            from (select objid from pg_locks where pid = pg_backend_pid() and locktype = 'advisory' limit 32) reserved;
             for backend, login, cause in
                 select pid, usename, format('its connection from %%s port %%s %%s', client_addr, client_port,
                            case when blocks then 'blocks a database' else format('holds %%s locks', held) end)
@@ -63,7 +65,9 @@ begin
                 end if;
             end loop;
             begin
-                perform pg_advisory_lock_shared(pg_backend_pid(), n) from generate_series(1, 32) n;
+                perform pg_advisory_lock_shared(pg_backend_pid(), n)
+                from (select generate_series(1, 256) except
+                      select objid::integer from pg_locks where pid = pg_backend_pid() and locktype = 'advisory') missing (n);
             exception when out_of_memory then
             end;
         end $$ $create$, is_app);
