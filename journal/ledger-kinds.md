@@ -42,8 +42,10 @@ The cause is the one under *Sessions* above: the whole load weighed as much as o
 | the load's session at the highest weight | 19,957 | 113 |
 
 So a heavy load on databases now raises its own session's weight while it runs, which needs root, and warns if it cannot. A real application on another machine has no such problem.
-At the median, a payment then takes 15 ms to be final, 21 more to be applied, and 28 more until its sender has the outcome. The limit of 100 ms is still missed by 13.
-A checkpoint interval below 20 ms is the next thing to try, since the machine has about nine cores to spare.
+At the median, a payment then takes 15 ms to be final, 21 more to be applied, and 28 more until its sender has the outcome. That short run missed the limit of 100 ms by 13.
+
+**The whole file is much slower, and we have not found out why.** On an idle machine it had a p99 of 591 ms, and recovered in 11.8 s where 10 are allowed. It differs in its length, its attackers and its seed.
+We had guessed that a shorter checkpoint interval would help. At 14 ms the p99 was 1,962, in one run. The load's raised weight may now take time from the nodes, which is the first thing to check.
 
 ## On separate machines
 
