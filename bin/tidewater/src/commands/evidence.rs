@@ -162,7 +162,8 @@ async fn export(
     let bytes = &summary.with_context(|| format!("{id:.16} proves nothing"))?.evidence;
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
     let file = path.display();
-    std::fs::write(&path, bytes).with_context(|| format!("cannot write {file}"))?;
+    tidewater_net::durable_file::create(&path, bytes)
+        .with_context(|| format!("cannot write {file}"))?;
     let (verify, bytes) = (dir_arg.suggest(&format!("evidence verify {file}")), bytes.len());
     let text = format!(
         "Wrote {file}, {bytes} bytes. Anyone who has network.toml can verify it offline:\n  {verify}"

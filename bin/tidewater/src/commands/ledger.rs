@@ -107,7 +107,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
 
     let path = args.out.unwrap_or_else(|| format!("{name}.ledger").into());
     let file = path.display();
-    std::fs::write(&path, versioned_toml::to_string(&candidate)?)
+    tidewater_net::durable_file::create(&path, versioned_toml::to_string(&candidate)?.as_bytes())
         .with_context(|| format!("cannot write {file}"))?;
     let mut nodes = kind.nodes(id, candidate.ledger.replicas.len() as u16);
     nodes.retain(|&name| host.config(name).exists());

@@ -121,7 +121,8 @@ fn write(
     out: Output,
 ) -> Result<ExitCode> {
     let (file, bytes) = (path.display(), proof.len());
-    std::fs::write(path, proof).with_context(|| format!("cannot write {file}"))?;
+    tidewater_net::durable_file::create(path, proof)
+        .with_context(|| format!("cannot write {file}"))?;
     let about =
         result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
     let verify = dir_arg.suggest(&format!("verify {file}{}", about.unwrap_or_default()));

@@ -8,7 +8,8 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use tidewater_net::{
-    LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry, keyfile,
+    LedgerEntry, Network, NetworkFile, NodeName, ReplicaEntry, ValidatorEntry, durable_file,
+    keyfile,
 };
 use tidewater_protocol::{Digest, LedgerId, MAX_LEDGERS, VerifyingKey};
 
@@ -74,8 +75,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         write_host_files(host, topology, &network, folder)?;
     }
     network.save(folder.join(UNFINISHED_FILE))?;
-    fs::rename(folder.join(UNFINISHED_FILE), folder.join(NETWORK_FILE)).at(folder)?;
-    File::open(folder).and_then(|folder| folder.sync_all()).at(folder)?;
+    durable_file::rename(&folder.join(UNFINISHED_FILE), &folder.join(NETWORK_FILE)).at(folder)?;
     NetworkDir::open(folder)
 }
 
@@ -87,7 +87,7 @@ impl NetworkDir {
             return Err(Error::Running(folder.into()));
         }
         // Mark the network as unfinished first, in one atomic step.
-        fs::rename(&network_file, folder.join(UNFINISHED_FILE)).at(&network_file)?;
+        durable_file::rename(&network_file, &folder.join(UNFINISHED_FILE)).at(&network_file)?;
         let _lock = clear(folder)?;
         // Ledgers that joined have files of keys too.
         let keys = (0..=u16::MAX).map(|it| Network::keys_path(&network_file, LedgerId(it)));
@@ -100,7 +100,7 @@ impl NetworkDir {
 /// Removes an unfinished network from `folder`, and returns a lock that excludes a concurrent
 /// `init`.
 fn clear(folder: &Path) -> Result<File> {
-    fs::create_dir_all(folder).at(folder)?;
+    files::folder(folder)?;
     let lock = File::open(folder).at(folder)?;
     lock.try_lock().map_err(|_| Error::Running(folder.into()))?;
 
@@ -179,7 +179,7 @@ fn write_host_files(
 ) -> Result<()> {
     let host = Host::at(dir.join(HOSTS_FOLDER).join(&plan.name));
     let folder = host.folder();
-    fs::create_dir_all(folder.join("logs")).at(folder)?;
+    files::folder(&folder.join("logs"))?;
     files::write(&folder.join(HOST_NAME_FILE), format!("{}\n", plan.name))?;
     network.save(folder.join(NETWORK_FILE))?;
     files::write(&Network::pin_path(&folder.join(NETWORK_FILE)), format!("{}\n", network.id()))?;

@@ -30,7 +30,7 @@ struct NodePublicKeys {
 impl PublicKeys {
     /// Generates these nodes' secret keys in a host's directory. It never overwrites a key.
     pub fn make(host: &Path, names: impl IntoIterator<Item = NodeName>) -> Result<Self> {
-        std::fs::create_dir_all(host).at(host)?;
+        files::folder(host)?;
         files::private_folder(&host.join("keys"))?;
         let mut keys = BTreeMap::new();
         for name in names.into_iter().filter(|name| !matches!(name, NodeName::Database(_))) {

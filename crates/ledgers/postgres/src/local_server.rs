@@ -7,7 +7,6 @@ use std::{
     fs::{self, OpenOptions},
     io::{self, Write},
     net::SocketAddr,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     time::{Duration, Instant},
@@ -15,6 +14,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
+use tidewater_durable_file as durable_file;
 use tokio_postgres::Client;
 
 use crate::{
@@ -82,7 +82,7 @@ impl LocalServer {
 
     fn initialize(&self) -> io::Result<()> {
         let data = self.data_directory();
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&data)?;
+        durable_file::create_private_folder(&data)?;
         self.programs.give(&data)?;
         let mut initdb = self.programs.command("initdb", &data);
         initdb.args(["--username=postgres", "--auth=scram-sha-256", "-E", "UTF8", "--locale=C"]);
@@ -101,10 +101,8 @@ impl LocalServer {
         };
         append("postgresql.conf", include_str!("../sql/local_server.conf"))?;
         append("pg_hba.conf", "host all all all scram-sha-256\n")?;
-        let mut options = OpenOptions::new();
-        options.write(true).create_new(true).mode(0o600);
-        let mut file = options.open(self.directory.join("server.json"))?;
-        file.write_all(&serde_json::to_vec(&self.settings)?).and_then(|()| file.sync_all())
+        let settings = serde_json::to_vec(&self.settings)?;
+        durable_file::create_new_private(&self.directory.join("server.json"), &settings)
     }
 
     /// Returns PostgreSQL's data directory.

@@ -41,7 +41,9 @@ impl TrustAnchor {
 pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Result<Option<Bytes>> {
     match fs::read(path) {
         Ok(file) if file == keyfile::unused_rotation_record(key).as_bytes() => Ok(None),
-        Ok(file) => decode(file.into(), network).map(Some),
+        Ok(file) => {
+            durable_file::sync_name(path).and_then(|()| decode(file.into(), network)).map(Some)
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => Err(io::Error::other(
             "it is missing, and the vote key must not be used without it: see \"Changing the committee\" in docs/operations.md",
         )),

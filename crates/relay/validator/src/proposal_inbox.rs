@@ -41,7 +41,9 @@ impl ProposalInbox {
 
     /// Each waiting file, with the proposal that it holds or the reason why it cannot be read.
     pub(crate) fn list(&self) -> io::Result<Vec<(PathBuf, io::Result<ApprovedProposal>)>> {
-        fs::create_dir_all(&self.folder)?;
+        if !self.folder.is_dir() {
+            tidewater_net::durable_file::create_folder(&self.folder)?;
+        }
         let mut paths = Vec::new();
         for entry in fs::read_dir(&self.folder)? {
             paths.extend(

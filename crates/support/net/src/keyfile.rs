@@ -3,9 +3,9 @@
 //! A file is never overwritten, and no error repeats its content. Keys are not encrypted.
 
 use std::{
-    fs::{File, OpenOptions},
-    io::{self, Read, Write},
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -68,12 +68,8 @@ fn write(path: &Path, kind: &str, secret: [u8; 32]) -> Result<(), KeyError> {
 }
 
 fn create(path: &Path, text: &str) -> Result<(), KeyError> {
-    let create = || {
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    create().map_err(|error| KeyError::File(path.into(), error))
+    crate::durable_file::create_new_private(path, text.as_bytes())
+        .map_err(|error| KeyError::File(path.into(), error))
 }
 
 fn read(path: &Path, kind: &'static str) -> Result<[u8; 32], KeyError> {

@@ -13,7 +13,6 @@ mod codec;
 mod cpu_share;
 mod cpu_throttle;
 mod dialer;
-pub mod durable_file;
 mod framing;
 mod gcra;
 mod idle_timeout;
@@ -55,4 +54,5 @@ pub use serve::{
     Access, Allowance, Caller, Charge, Limits, Listing, PublicAccess, Quota, Runtimes, listen,
     serve, serve_on,
 };
+pub use tidewater_durable_file as durable_file;
 pub use tonic;

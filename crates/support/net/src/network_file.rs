@@ -410,8 +410,7 @@ impl Network {
         let path = path.as_ref();
         let text = toml::to_string(self.file())
             .map_err(|error| NetworkError::Invalid(error.to_string()))?;
-        fs::write(path, format!("version = {VERSION}\n\n{text}"))
-            .and_then(|()| fs::File::open(path)?.sync_all())
+        crate::durable_file::create(path, format!("version = {VERSION}\n\n{text}").as_bytes())
             .map_err(|error| NetworkError::File(path.into(), error))
     }
 

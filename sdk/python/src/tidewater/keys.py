@@ -34,6 +34,15 @@ class Key:
             file.write(f"ed25519/1 {bytes(self._secret).hex()}\n")
             file.flush()
             os.fsync(file.fileno())
+        # A name survives a power cut only once its folder is synced, and so does the folder's.
+        saved = Path(path).resolve()
+        for folder in saved.parents:
+            if folder.stat().st_dev == saved.stat().st_dev and os.access(folder, os.R_OK):
+                descriptor = os.open(folder, os.O_RDONLY)
+                try:
+                    os.fsync(descriptor)
+                finally:
+                    os.close(descriptor)
 
     def sign(self, message: bytes) -> bytes:
         return self._secret.sign(message).signature

@@ -37,7 +37,7 @@ pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
     };
     let path = args.out.unwrap_or_else(|| format!("validator-{number}.member").into());
     let (file, config) = (path.display(), host.config(args.name));
-    std::fs::write(&path, versioned_toml::to_string(&member)?)
+    tidewater_net::durable_file::create(&path, versioned_toml::to_string(&member)?.as_bytes())
         .with_context(|| format!("cannot write {file}"))?;
     let start = match host.is_running() {
         true => "`tidewater up` starts it in a moment.".to_owned(),

@@ -72,7 +72,7 @@ async fn sign(
     let signed = order.approvals.len();
     let needed = usize::from(genesis.ledger(ledger)?.governor_quorum);
     if let Some(file) = file {
-        let written = std::fs::write(file, order.to_bytes());
+        let written = tidewater_net::durable_file::create(file, &order.to_bytes());
         written.with_context(|| format!("cannot write {}", file.display()))?;
     }
     let (lane, number, what) = (order.lane, order.number, describe(&order.change));

@@ -100,7 +100,7 @@ impl Config {
                 Dialer::new(&keyfile::read_signing_key(&self.key)?).through(self.proxy.clone());
             let runtime = Builder::new_current_thread().enable_all().build();
             let admitted = await_admission(&network, &dialer, self.ledger, &file);
-            std::fs::create_dir_all(&self.data)
+            tidewater_net::durable_file::create_folder(&self.data)
                 .and_then(|()| runtime?.block_on(admitted))
                 .map_err(|error| FatalError::File(file, error))?;
         }

@@ -23,7 +23,7 @@ pub(super) struct Storage(PathBuf, Arc<Mutex<()>>);
 
 impl Storage {
     pub fn open(path: &Path) -> Result<Self, Error> {
-        fs::create_dir_all(path).map_err(Error::file(path))?;
+        durable_file::create_folder(path).map_err(Error::file(path))?;
         Ok(Self(path.into(), Arc::default()))
     }
 

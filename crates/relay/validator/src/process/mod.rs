@@ -108,7 +108,7 @@ pub async fn run(
     let genesis = network.genesis().clone();
     let identity = keyfile::read_signing_key(&config.identity_key)?;
     let data = &config.data;
-    std::fs::create_dir_all(data).map_err(Error::file(data))?;
+    tidewater_net::durable_file::create_folder(data).map_err(Error::file(data))?;
 
     let log_path = data.join("journal");
     let log = open_log(&log_path, &genesis)?;

@@ -33,7 +33,7 @@ impl Directory {
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let failed = |cause| Error::disk(&path.display().to_string(), cause);
-        make_durably(&std::path::absolute(path).map_err(failed)?).map_err(failed)?;
+        tidewater_durable_file::create_folder(path).map_err(failed)?;
         let lock = fs::File::create(path.join(LOCK)).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked { folder: path.to_owned() },
@@ -48,13 +48,6 @@ impl Directory {
         options.read(true).write(true).create(create).truncate(create);
         Ok(Arc::new(options.open(self.path.join(name))?))
     }
-}
-
-fn make_durably(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    make_durably(parent)?;
-    fs::create_dir_all(path)?;
-    fs::File::open(parent)?.sync_all()
 }
 
 impl Disk for Directory {
