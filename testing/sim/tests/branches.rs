@@ -56,7 +56,7 @@ impl Branch {
     }
 }
 
-/// A write-ahead log that is opened and never written.
+/// A write-ahead log that is opened, and keeps nothing.
 struct Blank;
 
 impl WalStorage for Blank {
@@ -65,7 +65,7 @@ impl WalStorage for Blank {
     }
 
     fn write(&mut self, _: usize, _: &[u8]) -> io::Result<()> {
-        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+        Ok(())
     }
 
     fn sync(&mut self) -> io::Result<()> {

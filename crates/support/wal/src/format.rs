@@ -13,7 +13,8 @@ pub struct Format {
     pub version: u32,
     /// The domain-separation tag of the records' checksums.
     pub checksum_tag: &'static str,
-    /// The alignment of records, in bytes. A torn write must damage no block outside the write.
+    /// The alignment of records, in bytes: a power of two, and at least 64. A torn write must damage
+    /// no block outside the write.
     pub block_len: usize,
     /// The length of a segment, in bytes. It is a multiple of `block_len`.
     pub segment_len: usize,

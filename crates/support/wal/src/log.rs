@@ -65,12 +65,12 @@ pub struct Wal<S> {
     has_header: bool,
     /// The length of the file's whole blocks after the header.
     allocated: usize,
-    /// The offsets of the blocks that lacked their marker when the log was opened.
+    /// The offsets of the markers that were missing when the log was opened.
     unmarked: Vec<usize>,
 }
 
 impl<S: WalStorage> Wal<S> {
-    /// Reads the log in `storage`, and changes none of it.
+    /// Reads the log in `storage`, and makes what it has read durable. It changes no byte.
     pub fn open(mut storage: S, format: Format) -> Result<(Self, Contents), WalError> {
         let image = Bytes::from(storage.read()?);
         let version = format.version_of(&image);
@@ -79,8 +79,6 @@ impl<S: WalStorage> Wal<S> {
         }
         let segments = image.get(format.block_len..).unwrap_or_default();
         let mut records = format.scan(segments)?;
-        // A killed process leaves writes that can be read but would not survive a power cut.
-        storage.sync()?;
 
         let next_number = records.keys().next_back().map_or(0, |last| last.saturating_add(1));
         let snapshot = records.iter().rfind(|(_, it)| it.is_snapshot).map(|(number, _)| *number);
@@ -96,6 +94,15 @@ impl<S: WalStorage> Wal<S> {
         };
         let extent =
             live.first().zip(live.last()).map_or(0..0, |(a, b)| a.extent.start..b.extent.end);
+        // Only the newest record, and the blocks by which the file grew for it, can be unconfirmed. A
+        // killed process leaves them readable but not durable. So does a failed sync, after which Linux
+        // takes their pages for clean, and no later sync writes them unless they are written again.
+        let newest = live.last().map_or(0..0, |record| record.extent.clone());
+        let grown = extent.end.max(2 * format.segment_len)..segments.len();
+        for unconfirmed in [newest, grown].into_iter().filter(|range| !range.is_empty()) {
+            storage.write(format.block_len + unconfirmed.start, &segments[unconfirmed])?;
+        }
+        storage.sync()?;
         let wal = Self {
             storage,
             format,
@@ -108,7 +115,7 @@ impl<S: WalStorage> Wal<S> {
             live: extent,
             has_header: version.is_some(),
             allocated: segments.len() - segments.len() % format.block_len,
-            unmarked: format.unmarked(segments),
+            unmarked: format.missing_markers(segments),
         };
         let payloads = live.into_iter().map(|record| record.payload).collect();
         let unused = records.into_values().map(|record| record.payload).collect();
@@ -159,15 +166,15 @@ impl<S: WalStorage> Wal<S> {
         Ok(())
     }
 
-    /// How many blocks were found zeroed or overwritten. They may have held the newest records.
+    /// How many sectors were found zeroed or overwritten. They may have held the newest records.
     pub fn damaged_blocks(&self) -> usize {
         self.unmarked.len()
     }
 
-    /// Restores the markers of the damaged blocks, so that they are reported only once.
+    /// Restores the markers of the damaged sectors, so that they are reported only once.
     pub fn mark_damaged_blocks(&mut self) -> io::Result<()> {
         for offset in std::mem::take(&mut self.unmarked) {
-            self.storage.write(self.format.block_len + offset + self.format.data_len(), &MARKER)?;
+            self.storage.write(self.format.block_len + offset, &MARKER)?;
         }
         Ok(())
     }

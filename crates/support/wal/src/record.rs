@@ -1,8 +1,14 @@
 //! Record framing: `checksum ‖ length ‖ number ‖ is_snapshot ‖ payload`, padded to whole blocks.
 //!
-//! No two records share a block, so a torn write cannot damage an earlier record. Every block ends
-//! with the same marker from the file's creation on, and a write puts the same bytes there again.
-//! So a block without the marker was zeroed or overwritten, and is never mistaken for an unused one.
+//! A sector is the unit that a disk writes atomically. Each is laid out as `stamp ‖ data ‖ marker`.
+//!
+//! - **The stamp** is the first half of the record's checksum, repeated in all of its sectors. No
+//!   payload ever lies there, so a payload cannot spell a record. A record is intact only if all of
+//!   its sectors have its stamp, so the remnants of two torn writes cannot add up to one.
+//! - **The marker** is there from the file's creation on, and a write puts the same bytes there
+//!   again. So a sector without it was zeroed or overwritten, and is never mistaken for an unused one.
+//!
+//! No two records share a block, so a torn write cannot damage an earlier record.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,6 +18,8 @@ use tidewater_protocol::{Bytes, Digest, Encode, Reader};
 use crate::WalError;
 use crate::format::{Format, unframe};
 
+const SECTOR_LEN: usize = 512;
+const STAMP_LEN: usize = 16;
 pub(crate) const MARKER: [u8; 4] = *b"twal";
 
 /// An intact record.
@@ -36,58 +44,75 @@ impl Format {
         image
     }
 
-    /// Unused blocks of `len` bytes in all.
+    /// Unused sectors of `len` bytes in all.
     pub(crate) fn blank(&self, len: usize) -> Vec<u8> {
-        self.block(&[]).repeat(len / self.block_len)
+        self.sector(&[0; STAMP_LEN], &[]).repeat(len / self.sector_len())
     }
 
-    /// The bytes of a block before its marker.
-    pub(crate) fn data_len(&self) -> usize {
-        self.block_len - MARKER.len()
+    fn sector_len(&self) -> usize {
+        self.block_len.min(SECTOR_LEN)
+    }
+
+    /// Where a sector's data lies.
+    fn data(&self) -> Range<usize> {
+        STAMP_LEN..self.sector_len() - MARKER.len()
     }
 
     pub(crate) fn frame(&self, number: u64, is_snapshot: bool, payload: &[u8]) -> Vec<u8> {
         let body = Bytes::from([&(number, is_snapshot).to_bytes(), payload].concat());
         let frame = (Digest::tagged(self.checksum_tag, &body), body).to_bytes();
-        Vec::from_iter(frame.chunks(self.data_len()).map(|data| self.block(data))).concat()
+        let (stamp, rest) = frame.split_at(STAMP_LEN);
+        let sectors = rest.chunks(self.data().len()).map(|data| self.sector(stamp, data));
+        let mut blocks = Vec::from_iter(sectors).concat();
+        blocks.extend(self.blank(blocks.len().next_multiple_of(self.block_len) - blocks.len()));
+        blocks
     }
 
-    fn block(&self, data: &[u8]) -> Vec<u8> {
-        let mut block = vec![0; self.block_len];
-        block[..data.len()].copy_from_slice(data);
-        block[self.data_len()..].copy_from_slice(&MARKER);
-        block
+    fn sector(&self, stamp: &[u8], data: &[u8]) -> Vec<u8> {
+        let mut sector = [stamp, data].concat();
+        sector.resize(self.data().end, 0);
+        sector.extend(MARKER);
+        sector
     }
 
-    /// The offsets of the blocks that lack their marker.
-    pub(crate) fn unmarked(&self, segments: &[u8]) -> Vec<usize> {
-        let blocks = (0..).step_by(self.block_len).zip(segments.chunks(self.block_len));
-        blocks.filter(|(_, it)| !it.ends_with(&MARKER)).map(|(offset, _)| offset).collect()
+    /// The offsets at which a sector's marker is missing.
+    pub(crate) fn missing_markers(&self, segments: &[u8]) -> Vec<usize> {
+        let offsets = (self.data().end..).step_by(self.sector_len());
+        let sectors = offsets.zip(segments.chunks(self.sector_len()));
+        sectors.filter(|(_, it)| !it.ends_with(&MARKER)).map(|(offset, _)| offset).collect()
     }
 
     /// Every intact record, by its number.
     pub(crate) fn scan(&self, segments: &[u8]) -> Result<BTreeMap<u64, Record>, WalError> {
-        let blocks = segments.chunks_exact(self.block_len).map(|block| &block[..self.data_len()]);
-        let data = Bytes::from(Vec::from_iter(blocks).concat());
-        let (mut records, mut block) = (BTreeMap::new(), 0);
-        while block * self.data_len() < data.len() {
-            let frame = unframe(data.slice(block * self.data_len()..));
-            let intact =
-                frame.filter(|(sum, body)| *sum == Digest::tagged(self.checksum_tag, body));
-            let Some((_, body)) = intact else {
-                block += 1;
+        let segments = &segments[..segments.len() - segments.len() % self.block_len];
+        let (mut records, mut start) = (BTreeMap::new(), 0);
+        while start < segments.len() {
+            let Some((body, len)) = self.intact_body(&segments[start..]) else {
+                start += self.block_len;
                 continue;
             };
-            let frame_len = size_of::<Digest>() + size_of::<u32>() + body.len();
-            let end = block + frame_len.div_ceil(self.data_len());
             // The checksum holds, so a body that does not decode is another format and not damage.
             let mut reader = Reader::new(body.clone());
             let (number, is_snapshot) = reader.read().map_err(|_| WalError::UnknownRecord)?;
-            let extent = block * self.block_len..end * self.block_len;
             let payload = body.slice(reader.position()..);
-            records.insert(number, Record { is_snapshot, payload, extent });
-            block = end;
+            records.insert(number, Record { is_snapshot, payload, extent: start..start + len });
+            start += len;
         }
         Ok(records)
+    }
+
+    /// The body of the record that begins `blocks`, and the length of its blocks, if it is intact.
+    fn intact_body(&self, blocks: &[u8]) -> Option<(Bytes, usize)> {
+        let (stamp, after_checksum) = (&blocks[..STAMP_LEN], &blocks[size_of::<Digest>()..]);
+        let body_len = u32::from_be_bytes(*after_checksum.first_chunk()?) as usize;
+        let data_len = body_len.checked_add(size_of::<(Digest, u32)>() - STAMP_LEN)?;
+        let len = data_len.div_ceil(self.data().len()).checked_mul(self.sector_len())?;
+        let mut frame = stamp.to_vec();
+        for sector in blocks.get(..len)?.chunks(self.sector_len()) {
+            frame.extend(sector.starts_with(stamp).then(|| &sector[self.data()])?);
+        }
+        let (checksum, body) = unframe(frame.into())?;
+        (checksum == Digest::tagged(self.checksum_tag, &body))
+            .then(|| (body, len.next_multiple_of(self.block_len)))
     }
 }

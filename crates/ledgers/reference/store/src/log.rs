@@ -42,9 +42,17 @@ impl Log {
         Self { frames, pending: Vec::new(), written: end, durable: end, is_temporary: false }
     }
 
-    /// Recovers a log after a crash: visits each frame with its offset, and truncates a torn tail.
-    pub fn recover(frames: FrameFile, visit: impl FnMut(u64, Bytes) -> Result<()>) -> Result<Self> {
-        let (contents, end) = walk(&frames, visit)?;
+    /// Recovers a log after a crash: visits each frame with its offset, truncates a torn tail, and makes
+    /// the rest durable.
+    pub fn recover(
+        frames: FrameFile,
+        mut visit: impl FnMut(u64, Bytes) -> Result<()>,
+    ) -> Result<Self> {
+        let mut last = 0;
+        let (contents, end) = walk(&frames, |offset, payload| {
+            last = offset;
+            visit(offset, payload)
+        })?;
         let proves_synced = |at: usize| {
             frames
                 .header(at as u64, &contents[at..])
@@ -53,6 +61,10 @@ impl Log {
         if end == 0 || (end..contents.len()).any(proves_synced) {
             return Err(frames.damaged(end as u64));
         }
+        // After a failed sync Linux keeps the pages readable and takes them for clean, so no later sync
+        // writes them. Whatever no frame shows to have been synced is therefore written again.
+        let confirmed = frames.header(last, &contents[last as usize..]).map_or(0, |it| it.durable);
+        frames.write(confirmed, &contents[confirmed as usize..end])?;
         frames.truncate_and_sync(end as u64)?;
         Ok(Self::at(frames, end as u64))
     }

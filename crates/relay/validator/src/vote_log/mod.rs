@@ -23,7 +23,7 @@ fn format(ledgers: usize) -> Format {
     let remembered = ledgers * (SigningHistory::HEIGHTS + SigningHistory::EPOCHS);
     Format {
         magic: b"tidewater validator log\n",
-        version: 3,
+        version: 4,
         checksum_tag: "tidewater/validator-log-record",
         block_len: SECTOR,
         segment_len: (4 * remembered * largest_checkpoint(ledgers)).next_multiple_of(SECTOR),

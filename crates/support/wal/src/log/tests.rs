@@ -73,3 +73,76 @@ fn damage_is_reported_and_what_is_appended_after_it_is_replayed() {
         assert_eq!((reopened, damage), (found, None));
     }
 }
+
+#[test]
+fn no_payload_passes_for_a_record_wherever_it_lies_and_however_a_write_is_torn() {
+    let format = Format { block_len: 1024, segment_len: 4096, ..FORMAT };
+    let forged = format.frame(1 << 60, true, b"forged");
+    // With and without its stamp, at every offset in a sector.
+    for (skipped, padding) in [0, 16].into_iter().flat_map(|it| (600..1112).map(move |n| (it, n))) {
+        let outer = format.frame(1, false, &[&vec![0; padding], &forged[skipped..64]].concat());
+        let later = format.frame(2, false, &[1; 1500]);
+        for kept in 0..16 {
+            let mut image = later.clone();
+            for (index, sector) in outer.chunks(512).enumerate().filter(|it| kept >> it.0 & 1 == 1)
+            {
+                image[index * 512..][..512].copy_from_slice(sector);
+            }
+            assert!(format.scan(&image).unwrap().keys().all(|number| *number <= 2));
+        }
+    }
+}
+
+/// A file whose syncs fail as on Linux: the bytes stay readable, and no later sync writes them.
+#[derive(Default)]
+struct PageCache {
+    cached: Vec<u8>,
+    on_disk: Vec<u8>,
+    dirty: Vec<Range<usize>>,
+    is_failing: bool,
+}
+
+impl WalStorage for &mut PageCache {
+    fn read(&mut self) -> io::Result<Vec<u8>> {
+        Ok(self.cached.clone())
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let range = offset..offset + bytes.len();
+        self.cached.resize(self.cached.len().max(range.end), 0);
+        self.cached[range.clone()].copy_from_slice(bytes);
+        self.dirty.push(range);
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let dirty = std::mem::take(&mut self.dirty);
+        self.on_disk.resize(self.cached.len(), 0);
+        if std::mem::take(&mut self.is_failing) {
+            return Err(io::Error::other("input/output error"));
+        }
+        dirty.into_iter().for_each(|it| self.on_disk[it.clone()].copy_from_slice(&self.cached[it]));
+        Ok(())
+    }
+}
+
+#[test]
+fn what_a_failed_sync_left_readable_is_on_the_disk_once_the_log_is_open() {
+    let (new, mut state) = (FORMAT.new_file(&[]), Vec::new());
+    let mut file = PageCache { cached: new.clone(), on_disk: new, ..PageCache::default() };
+    for byte in 1..=250 {
+        let (mut wal, _) = Wal::open(&mut file, FORMAT).unwrap();
+        let (after_a_reboot, found, damage) = open(&wal.storage.on_disk, None);
+        assert_eq!((&found, damage, after_a_reboot.damaged_blocks()), (&state, None, 0));
+        wal.storage.is_failing = true;
+        state.extend([byte; 9]);
+        wal.append(vec![byte; 9].into(), || state.clone().into()).unwrap_err();
+    }
+}
+
+#[test]
+fn a_log_of_the_previous_version_is_neither_empty_nor_damaged() {
+    let file = TestFile { bytes: FORMAT.new_file(b"votes"), tear: None };
+    let opened = Wal::open(file, Format { version: 2, ..FORMAT });
+    assert!(matches!(opened, Err(WalError::UnknownVersion { found: 1, expected: 2 })));
+}

@@ -11,6 +11,8 @@ pub struct Contents {
     durable_size: usize,
     /// The contents at the last sync of each sector that has changed since.
     undo: BTreeMap<usize, Vec<u8>>,
+    /// The same for each sector that a failed sync dropped. No sync writes it until it changes again.
+    dropped: BTreeMap<usize, Vec<u8>>,
 }
 
 impl Contents {
@@ -24,8 +26,20 @@ impl Contents {
     pub fn save_undo(&mut self, start: usize, end: usize) {
         for sector in start / SECTOR..end.div_ceil(SECTOR) {
             let saved = self.bytes.chunks(SECTOR).nth(sector).unwrap_or_default();
-            self.undo.entry(sector).or_insert_with(|| saved.to_vec());
+            let on_disk = self.dropped.remove(&sector);
+            self.undo.entry(sector).or_insert_with(|| on_disk.unwrap_or_else(|| saved.to_vec()));
         }
+    }
+
+    /// A sync fails as on Linux: the changed sectors stay readable, and count as clean.
+    pub fn fail_sync(&mut self) {
+        self.dropped.append(&mut self.undo);
+    }
+
+    /// Makes all that is readable durable, also what a failed sync dropped.
+    pub fn overwrite_disk(&mut self) {
+        self.dropped.clear();
+        self.mark_durable();
     }
 
     pub fn mark_durable(&mut self) {
@@ -44,6 +58,11 @@ impl Contents {
                 saved.resize(bytes.len(), 0);
                 bytes.copy_from_slice(&saved);
             }
+        }
+        for (sector, mut saved) in std::mem::take(&mut self.dropped) {
+            let Some(bytes) = self.bytes.chunks_mut(SECTOR).nth(sector) else { continue };
+            saved.resize(bytes.len(), 0);
+            bytes.copy_from_slice(&saved);
         }
         self.mark_durable();
     }

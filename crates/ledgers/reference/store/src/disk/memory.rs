@@ -1,6 +1,7 @@
 //! An in-memory [`Disk`] with deterministic fault injection.
 //!
 //! A crash keeps an arbitrary subset of the unsynced sectors and of the unsynced directory changes.
+//! It also loses what a failed sync covered, unless that was written again.
 //! It never harms synced data: [`MemoryDisk::damage`] does that.
 
 use std::collections::BTreeMap;
@@ -96,7 +97,7 @@ impl MemoryDisk {
         state.durable_names.insert(name.to_owned(), inode.clone());
         let mut contents = inode.lock();
         change(&mut contents.bytes);
-        contents.mark_durable();
+        contents.overwrite_disk();
     }
 
     /// A new disk that durably holds the current contents of this one.
@@ -234,6 +235,11 @@ impl File for Handle {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.changing().map(|mut contents| contents.mark_durable())
+        self.changing().map(|mut contents| contents.mark_durable()).inspect_err(|_| {
+            // A crash is no failed sync: it leaves the contents out of reach.
+            if let Ok(mut contents) = self.contents() {
+                contents.fail_sync();
+            }
+        })
     }
 }

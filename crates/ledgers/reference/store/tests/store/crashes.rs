@@ -111,3 +111,26 @@ fn a_full_disk_stops_the_store_before_it_confirms_anything() {
 fn a_failed_write_or_sync_stops_the_store_before_it_confirms_anything() {
     at_every_step(Fault::Broken, |at, disk, _| disk.crash(at));
 }
+
+#[test]
+fn what_a_failed_sync_left_readable_is_durable_once_it_is_shown() {
+    at_every_step(Fault::Broken, |at, disk, promised| {
+        disk.restart();
+        promised.committed = start(disk).unwrap().committed().0;
+        disk.crash(at);
+    });
+}
+
+#[test]
+fn nothing_is_confirmed_on_top_of_what_a_failed_sync_dropped() {
+    at_every_step(Fault::Broken, |at, disk, promised| {
+        // A second sync may fail during the recovery.
+        disk.restart();
+        disk.fail_after(at % 7, Fault::Broken);
+        drop(start(disk));
+        disk.restart();
+        disk.fail_after(30, Fault::Crash);
+        start(disk).and_then(|store| promised.work(&store)).ok();
+        disk.crash(at);
+    });
+}

@@ -90,8 +90,7 @@ impl ConsensusWal {
                 None => blobs.contents.remove(&key),
             };
         }
-        // After a failed sync, a record may be readable and yet never become durable. So the
-        // recovered state is written again.
+        // A snapshot supersedes whatever damage the log has.
         let (snapshot, newest) = blobs.encode(blobs.contents.keys());
         log.write_snapshot(&snapshot)?;
         blobs.durable = newest;

@@ -10,7 +10,7 @@ pub const FILE: &str = "votes.wal";
 const DRAFT: &str = "votes.wal.draft";
 /// The files of versions 1 and 2, which had no header.
 const OLDER_FILES: [&str; 2] = ["votes-0", "votes-1"];
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 /// Each record begins on a page of its own, so that a torn write damages no earlier record.
 const PAGE: usize = 4096;
 
@@ -32,7 +32,7 @@ pub fn open(
     };
     let names = disk.list()?;
     if names.iter().any(|name| OLDER_FILES.contains(&name.as_str())) {
-        return Err(other_release(format!("its format is older than version {VERSION}")));
+        return Err(other_release("its format is older than version 3".to_owned()));
     }
     if !names.iter().any(|name| name == FILE) {
         let draft = disk.create(DRAFT)?;
