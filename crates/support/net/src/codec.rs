@@ -3,6 +3,9 @@
 //! An empty list item takes two bytes on the wire and dozens in memory, so the fields are counted
 //! before any is decoded. Lists occur only at a message's top level, which `build_protos.rs`
 //! checks.
+//!
+//! Each decoded field is a copy. A slice would keep the whole receive buffer in memory, padding and
+//! other messages included, for as long as a pool or a cache holds it.
 
 use std::marker::PhantomData;
 
@@ -49,7 +52,7 @@ impl<T, U: Message + Default> Decoder for Codec<T, U> {
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
         check_fields(&bytes)?;
-        U::decode(bytes).map(Some).map_err(malformed)
+        U::decode(&bytes[..]).map(Some).map_err(malformed)
     }
 }
 

@@ -15,12 +15,17 @@ const PREFIX: usize = 5;
 #[derive(Default)]
 pub struct MessageBoundaries {
     /// Bytes of the current message so far, its prefix included.
-    pub seen: usize,
+    seen: usize,
     /// The length in the message's prefix, once that has been read.
     length: u32,
 }
 
 impl MessageBoundaries {
+    /// The length that the current message's prefix announces, or less while that is incomplete.
+    pub fn announced(&self) -> usize {
+        self.length as usize
+    }
+
     /// The total size of the messages that `chunk` completes.
     pub fn completed_by(&mut self, mut chunk: &[u8]) -> usize {
         let mut completed = 0;

@@ -3,7 +3,7 @@
 //!
 //! - Identities and files: [`Network`], [`NodeName`], [`Contact`], [`keyfile`], [`versioned_toml`].
 //! - Clients: [`Dialer`], [`Channel`], [`reconnect()`], [`SendQueue`].
-//! - Servers: [`serve()`], [`Limits`], [`Quota`], and [`Metrics`] for the operator.
+//! - Servers: [`serve()`], [`serve_http1`], [`Limits`], [`Quota`], and [`Metrics`] for the operator.
 //! - Rate limits: [`Gcra`], [`CpuShare`], [`CpuThrottle`], [`QueueLimit`].
 
 mod caller_hint;
@@ -39,7 +39,7 @@ pub use cpu_throttle::CpuThrottle;
 pub use dialer::{Dialer, Proxy};
 pub use framing::{MAX_FRAME, MAX_MESSAGE};
 pub use gcra::Gcra;
-pub use metrics::{Counter, Gauge, Labelled, Metrics};
+pub use metrics::{Counter, DROPPED_LOG_LINES, Gauge, Labelled, Metrics};
 pub use network_file::{
     InitialLimits, LedgerEntry, Network, NetworkError, NetworkFile, Parameters, ReplicaEntry,
     ValidatorEntry,
@@ -52,7 +52,7 @@ pub use runtime_thread::{RuntimeThread, run_on};
 pub use send_queue::SendQueue;
 pub use serve::{
     Access, Allowance, Caller, Charge, Limits, Listing, PublicAccess, Quota, Runtimes, listen,
-    serve, serve_on,
+    serve, serve_http1, serve_on,
 };
 pub use tidewater_durable_file as durable_file;
 pub use tonic;

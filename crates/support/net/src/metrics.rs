@@ -20,6 +20,9 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// How often this process has found stored data damaged. [`crate::Metrics`] reports it.
 pub static DAMAGE: LazyLock<Counter> = LazyLock::new(Counter::default);
 
+/// How many log lines were over their rate limit or could not be written. [`crate::Metrics`] reports it.
+pub static DROPPED_LOG_LINES: LazyLock<Counter> = LazyLock::new(Counter::default);
+
 /// Metrics of one name, told apart by labels such as `vec![("source", "2".into())]`.
 pub type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
 
@@ -36,6 +39,8 @@ impl Default for Metrics {
         let mut registry = Registry::with_prefix("tidewater");
         let help = "Times that stored data was found damaged";
         registry.register("storage_damage", help, DAMAGE.clone());
+        let help = "Log lines that were over their rate limit or could not be written";
+        registry.register("log_lines_dropped", help, DROPPED_LOG_LINES.clone());
         Self {
             registry: Arc::new(Mutex::new(registry)),
             ready: Arc::default(),

@@ -1,7 +1,7 @@
 //! The HTTP server: the API of `docs/http.md`, the explorer's files, and the network's metrics.
 //!
-//! It bounds the number, duration and size of requests and streams. It has no TLS and does not
-//! limit connections, so a public gateway belongs behind a reverse proxy.
+//! It bounds the number, duration and size of requests and streams, and the memory of unread answers.
+//! It has no TLS and no rate limit for each address, so a public gateway belongs behind a reverse proxy.
 
 mod accounts;
 mod bulkheads;
@@ -24,12 +24,11 @@ use std::{io, sync::Arc};
 
 use axum::{
     Extension, Json, extract::DefaultBodyLimit, middleware::from_fn_with_state, routing::get,
-    serve::ListenerExt,
 };
 use tidewater_aggregator::{discover, follow_register};
 use tidewater_deploy::Faucet;
 use tidewater_ledger_state::MAX_TRANSACTION;
-use tidewater_net::{Dialer, Network, RuntimeThread};
+use tidewater_net::{Allowance, Dialer, Network, RuntimeThread, serve_http1};
 use tokio::net::TcpListener;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -46,6 +45,9 @@ use crate::Observer;
 
 /// The largest transaction, in hex, with room for the JSON around it.
 const LARGEST_BODY: usize = 2 * MAX_TRANSACTION + 1024;
+
+/// The open connections, and the bytes of their unsent answers.
+const ALLOWANCE: Allowance = Allowance { connections: 1 << 16, bytes: 256 << 20 };
 
 #[derive(OpenApi)]
 #[openapi(
@@ -103,10 +105,8 @@ pub async fn serve(
         .method_not_allowed_fallback(async || ProblemKind::Method.because("see /openapi.json"))
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
         .layer(from_fn_with_state(connections, admit));
-    let listener = listener.tap_io(|connection| _ = connection.set_nodelay(true));
-    // Served directly, a router would be rebuilt for each connection, at a megabyte each.
     tokio::select! {
-        served = axum::serve(listener, routes.into_make_service()) => served,
+        never = serve_http1(listener, routes, ALLOWANCE) => match never {},
         never = follow_register(&network, &dialer) => match never {},
     }
 }

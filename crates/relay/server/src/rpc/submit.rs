@@ -73,10 +73,9 @@ impl<L: FinalChain> SubmitStream<L> {
             return Err(invalid("a bundle holds more deliveries than there are lanes".into()));
         }
         let mut deliveries = Vec::new();
-        for bytes in &bundle {
-            // The bytes are copied, or one delivery in the pool would keep the whole request in memory.
-            let delivery = Delivery::from_bytes(Bytes::copy_from_slice(bytes));
-            let delivery = delivery.map_err(|error| invalid(error.to_string()))?;
+        for bytes in bundle {
+            let delivery =
+                Delivery::from_bytes(bytes).map_err(|error| invalid(error.to_string()))?;
             if is_large(&delivery) {
                 return Err(invalid("a bundle holds a large delivery".into()));
             }

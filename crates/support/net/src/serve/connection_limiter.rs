@@ -46,17 +46,16 @@ pub enum PeerClass {
 /// Where the bytes that a connection holds are.
 #[derive(Clone, Copy)]
 pub enum Flow {
+    /// Read from the socket, and not yet part of a whole message.
     In,
-    Out,
-    /// In a buffer that stays: a call's buffer keeps the size of its largest message until the call
-    /// ends, and a service keeps what it is working on.
+    /// In a call's buffers, or with a service that is working on them.
     Kept,
 }
 
 struct Connection {
     origin: IpAddr,
     /// The bytes held, indexed by [`Flow`].
-    held: [usize; 3],
+    held: [usize; 2],
     /// The tick since which the connection has continuously held more than its share.
     heavy_since: Option<u64>,
     evicted: CancellationToken,

@@ -1,7 +1,7 @@
 //! Memory accounting for a connection, wherever in the HTTP/2 and gRPC layers its bytes wait.
 //!
-//! A request's bytes count from the socket until their message is complete, and a reply's from its
-//! encoding until the socket. Framing is estimated, so the count drifts upwards. At worst an old
+//! A request's bytes count from the socket until their call ends, and a reply's from its encoding
+//! until its buffer is freed. Framing is estimated, so the count drifts upwards. At worst an old
 //! connection is evicted once when memory is short.
 
 use std::{
@@ -11,18 +11,22 @@ use std::{
     task::{Context, Poll, ready},
 };
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use http_body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tonic::{Status, codegen::StdError};
 
 use super::connection_limiter::{ConnectionPermit, Flow};
-use crate::framing::MessageBoundaries;
+use crate::framing::{MAX_FRAME, MessageBoundaries};
 
 const FRAME_HEADER: usize = 9;
 /// About what the headers and the closing frame of a call take, once compressed.
 const CALL_HEADERS: usize = 64;
-/// About what an open call keeps in memory, however small its replies.
-const CALL_BYTES: usize = 8 << 10;
+/// About what an open gRPC call keeps in memory, however small its messages.
+const CALL_BYTES: usize = 16 << 10;
+/// No service takes a longer message, envelope included.
+const LONGEST_MESSAGE: usize = MAX_FRAME + 1024;
 
 pub struct MeteredSocket<S> {
     socket: S,
@@ -65,9 +69,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices))?;
-        self.permit.release(Flow::Out, written);
-        Poll::Ready(Ok(written))
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -83,47 +85,160 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredSocket<S> {
     }
 }
 
-pub struct MeteredBody<B> {
-    body: B,
+/// The memory of one call. It is charged until the last of the call's parts is dropped: its request,
+/// its handler, its reply, and each frame of that reply.
+pub struct Call {
     permit: Arc<ConnectionPermit>,
-    /// The parser of message boundaries, which only a request needs.
-    boundaries: Option<MessageBoundaries>,
-    largest: usize,
+    usage: Mutex<Usage>,
 }
 
-impl<B> MeteredBody<B> {
-    pub fn request(body: B, permit: Arc<ConnectionPermit>) -> Self {
-        permit.release(Flow::In, CALL_HEADERS);
-        Self { body, permit, boundaries: Some(MessageBoundaries::default()), largest: 0 }
-    }
+#[derive(Default)]
+struct Usage {
+    /// A call's buffers keep the size of the largest message that has passed through them.
+    largest_request: usize,
+    largest_reply: usize,
+    /// The bytes of the reply's frames that have not been freed.
+    unsent: usize,
+}
 
-    pub fn reply(body: B, permit: Arc<ConnectionPermit>) -> Self {
-        permit.charge(Flow::Kept, CALL_BYTES);
-        Self { body, permit, boundaries: None, largest: CALL_BYTES }
+impl Usage {
+    fn bytes(&self) -> usize {
+        self.largest_request + self.largest_reply.max(self.unsent)
     }
 }
 
-impl<B: Body<Data = Bytes> + Unpin> Body for MeteredBody<B> {
+impl Call {
+    pub fn new(permit: Arc<ConnectionPermit>) -> Arc<Self> {
+        Arc::new(Self { permit, usage: Mutex::default() })
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Usage)) {
+        let mut usage = self.usage.lock();
+        let before = usage.bytes();
+        change(&mut usage);
+        if usage.bytes() > before {
+            self.permit.charge(Flow::Kept, usage.bytes() - before);
+        } else if usage.bytes() < before {
+            self.permit.release(Flow::Kept, before - usage.bytes());
+        }
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.permit.release(Flow::Kept, self.usage.get_mut().bytes());
+    }
+}
+
+/// The body of a gRPC request, which yields only whole messages.
+///
+/// tonic reserves a message's announced length as soon as it sees the prefix. Here a message takes
+/// memory only as its bytes arrive, and those are charged at the socket.
+pub struct MeteredRequest<B> {
+    body: B,
+    call: Arc<Call>,
+    boundaries: MessageBoundaries,
+    /// What has come of the next message.
+    incomplete: BytesMut,
+}
+
+impl<B> MeteredRequest<B> {
+    pub fn new(body: B, call: Arc<Call>) -> Self {
+        call.permit.release(Flow::In, CALL_HEADERS);
+        call.update(|it| it.largest_request = CALL_BYTES);
+        Self { body, call, boundaries: MessageBoundaries::default(), incomplete: BytesMut::new() }
+    }
+
+    /// Returns the messages that `data` completes, and keeps the rest.
+    fn complete(&mut self, mut data: Bytes) -> Option<Bytes> {
+        let completed = self.boundaries.completed_by(&data);
+        self.call.permit.release(Flow::In, FRAME_HEADER + completed);
+        let whole = (completed > 0).then(|| {
+            self.call.update(|it| it.largest_request = it.largest_request.max(completed));
+            let last_part = data.split_to(completed - self.incomplete.len());
+            if self.incomplete.is_empty() {
+                return last_part;
+            }
+            self.incomplete.extend_from_slice(&last_part);
+            std::mem::take(&mut self.incomplete).freeze()
+        });
+        self.incomplete.extend_from_slice(&data);
+        whole
+    }
+}
+
+impl<B: Body<Data = Bytes, Error: Into<StdError>> + Unpin> Body for MeteredRequest<B> {
     type Data = Bytes;
-    type Error = B::Error;
+    type Error = StdError;
 
     fn poll_frame(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
+        let this = self.get_mut();
+        let refusal = loop {
+            if this.call.permit.is_evicted() {
+                break Status::resource_exhausted("this connection holds too much");
+            } else if this.boundaries.announced() > LONGEST_MESSAGE {
+                break Status::out_of_range(format!("a message has at most {MAX_FRAME} bytes"));
+            }
+            let frame = ready!(Pin::new(&mut this.body).poll_frame(cx));
+            match frame.transpose().map_err(Into::into)?.map(Frame::into_data) {
+                Some(Ok(data)) => {
+                    if let Some(whole) = this.complete(data) {
+                        return Poll::Ready(Some(Ok(Frame::data(whole))));
+                    }
+                }
+                _ if !this.incomplete.is_empty() => {
+                    break Status::invalid_argument("the request ends within a message");
+                }
+                end => return Poll::Ready(end.and_then(Result::err).map(Ok)),
+            }
+        };
+        Poll::Ready(Some(Err(refusal.into())))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.incomplete.is_empty() && self.body.is_end_stream()
+    }
+}
+
+impl<B> Drop for MeteredRequest<B> {
+    fn drop(&mut self) {
+        self.call.permit.release(Flow::In, self.incomplete.len());
+    }
+}
+
+/// The body of a reply. Each frame is charged in full until it is freed, since a caller that leaves
+/// one byte of it unread keeps all of it in memory.
+pub struct MeteredReply<B> {
+    body: B,
+    call: Arc<Call>,
+}
+
+impl<B> MeteredReply<B> {
+    pub fn new(body: B, call: Arc<Call>) -> Self {
+        Self { body, call }
+    }
+}
+
+impl<B: Body<Data = Bytes> + Unpin> Body for MeteredReply<B> {
+    type Data = Bytes;
+    type Error = B::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
-        let Self { body, permit, boundaries, largest } = self.get_mut();
-        let frame = ready!(Pin::new(body).poll_frame(cx));
-        if let Some(data) = frame.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
-            let whole = boundaries.as_mut().map_or(data.len(), |ends| ends.completed_by(data));
-            match boundaries {
-                Some(_) => permit.release(Flow::In, FRAME_HEADER + whole),
-                None => permit.charge(Flow::Out, whole),
-            }
-            if whole > *largest {
-                permit.charge(Flow::Kept, whole - std::mem::replace(largest, whole));
-            }
-        }
-        Poll::Ready(frame)
+        let frame = ready!(Pin::new(&mut self.body).poll_frame(cx)).transpose()?;
+        let charge = |data: Bytes| {
+            self.call.update(|it| {
+                it.largest_reply = it.largest_reply.max(data.len());
+                it.unsent += data.len();
+            });
+            Bytes::from_owner(UnsentFrame { data, call: self.call.clone() })
+        };
+        Poll::Ready(frame.map(|frame| Ok(frame.map_data(charge))))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -135,11 +250,81 @@ impl<B: Body<Data = Bytes> + Unpin> Body for MeteredBody<B> {
     }
 }
 
-impl<B> Drop for MeteredBody<B> {
+struct UnsentFrame {
+    data: Bytes,
+    call: Arc<Call>,
+}
+
+impl AsRef<[u8]> for UnsentFrame {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+impl Drop for UnsentFrame {
     fn drop(&mut self) {
-        self.permit.release(Flow::Kept, self.largest);
-        if let Some(unfinished) = &self.boundaries {
-            self.permit.release(Flow::In, unfinished.seen);
+        self.call.update(|it| it.unsent -= self.data.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::{FutureExt, StreamExt, stream};
+    use http_body_util::{BodyExt, Empty, Full, StreamBody};
+
+    use super::super::connection_limiter::{ConnectionLimiter, PeerClass};
+    use super::*;
+    use crate::{Allowance, Limits};
+
+    const ALLOWED: usize = 1 << 20;
+
+    fn connection() -> Arc<ConnectionPermit> {
+        let public = Allowance { connections: 8, bytes: ALLOWED };
+        ConnectionLimiter::new(Limits { public, ..Limits::default() })
+            .admit([127, 0, 0, 1].into(), PeerClass::Public)
+    }
+
+    /// The data that a request yields of `chunks`, until it waits for more.
+    fn passed_on(chunks: std::slice::Chunks<u8>) -> Vec<Bytes> {
+        let frames = chunks.map(|it| Ok::<_, Infallible>(Frame::data(Bytes::copy_from_slice(it))));
+        let body = StreamBody::new(stream::iter(frames).chain(stream::pending()));
+        let mut request = MeteredRequest::new(body, Call::new(connection()));
+        std::iter::from_fn(|| request.frame().now_or_never()??.unwrap().into_data().ok()).collect()
+    }
+
+    #[test]
+    fn the_decoder_never_sees_the_length_of_a_message_that_has_not_arrived() {
+        let whole = [&[0, 0, 0, 0, 3, 7, 7, 7][..], &[0; 5], &[0, 0, 0, 0, 1, 9]].concat();
+        let sent = [&whole[..], &[0, 1, 0, 0, 0, 9]].concat();
+        for size in 1..=sent.len() {
+            assert_eq!(passed_on(sent.chunks(size)).concat(), whole, "in chunks of {size}");
         }
+    }
+
+    #[test]
+    fn calls_that_have_sent_nothing_are_charged() {
+        let permit = connection();
+        let open = |_| MeteredRequest::new(Empty::<Bytes>::new(), Call::new(permit.clone()));
+        (0..=ALLOWED / CALL_BYTES).map(open).for_each(drop);
+        assert!(!permit.is_evicted());
+        let _open = Vec::from_iter((0..=ALLOWED / CALL_BYTES).map(open));
+        assert!(permit.is_evicted());
+    }
+
+    #[test]
+    fn a_reply_is_charged_in_full_until_its_last_byte_is_sent() {
+        let permit = connection();
+        let last_byte = || {
+            let body = Full::new(Bytes::from(vec![0; ALLOWED * 2 / 3]));
+            let mut reply = MeteredReply::new(body, Call::new(permit.clone()));
+            let data = reply.frame().now_or_never().unwrap().unwrap().unwrap().into_data().unwrap();
+            data.slice(data.len() - 1..)
+        };
+        (0..3).for_each(|_| drop(last_byte()));
+        assert!(!permit.is_evicted());
+        let _unread = [last_byte(), last_byte()];
+        assert!(permit.is_evicted());
     }
 }

@@ -8,6 +8,7 @@
 
 mod access;
 mod connection_limiter;
+mod http1;
 mod meter;
 mod quota;
 
@@ -40,11 +41,12 @@ use tower_service::Service;
 
 pub use self::{
     access::{Access, Allowance, Caller, Limits, Listing, PublicAccess, Runtimes},
+    http1::serve_http1,
     quota::{Charge, Quota},
 };
 use self::{
     connection_limiter::{ConnectionLimiter, ConnectionPermit, PeerClass, origin},
-    meter::{MeteredBody, MeteredSocket},
+    meter::{Call, MeteredReply, MeteredRequest, MeteredSocket},
     quota::Workers,
 };
 use crate::{
@@ -162,14 +164,7 @@ impl Server {
     async fn accept(self: Arc<Self>, listener: TcpListener, admits_public: bool) -> Infallible {
         let mut connections = JoinSet::new();
         loop {
-            let (socket, origin) = match listener.accept().await {
-                Ok((socket, address)) => (socket, origin(address.ip())),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(50)).await;
-                    continue;
-                }
-            };
+            let (socket, origin) = next_connection(&listener).await;
             while connections.try_join_next().is_some() {}
             let (server, permit) =
                 (self.clone(), self.limiter.admit(origin, PeerClass::Handshakes));
@@ -319,9 +314,10 @@ impl Server {
         let service = service_fn(|mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(quota.clone());
             request.extensions_mut().insert(caller);
-            let request = request.map(|body| MeteredBody::request(body, permit.clone()));
-            let (response, permit) = (self.routes.clone().call(request), permit.clone());
-            async move { response.await.map(|r| r.map(|body| MeteredBody::reply(body, permit))) }
+            let call = Call::new(permit.clone());
+            let request = request.map(|body| MeteredRequest::new(body, call.clone()));
+            let response = self.routes.clone().call(request);
+            async move { response.await.map(|r| r.map(|body| MeteredReply::new(body, call))) }
         });
         Builder::new(Boxing(executor))
             .timer(TokioTimer::new())
@@ -335,6 +331,17 @@ impl Server {
             .serve_connection(TokioIo::new(MeteredSocket::new(stream, permit.clone())), service)
             .await
             .map_err(io::Error::other)
+    }
+}
+
+/// Accepts a connection, and returns it with its [`origin`].
+async fn next_connection(listener: &TcpListener) -> (TcpStream, IpAddr) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, address)) => return (socket, origin(address.ip())),
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 

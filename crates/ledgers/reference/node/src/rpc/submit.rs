@@ -67,9 +67,7 @@ fn to_decline(id: Digest, declined: AdmissionError) -> pb::Decline {
 fn admit(replica: &Replica, batch: Vec<Bytes>) -> Vec<pb::Decline> {
     let (mut transactions, mut declines) = (Vec::with_capacity(batch.len()), Vec::new());
     for bytes in batch {
-        // The bytes are copied, or one transaction in the mempool would keep its whole batch in
-        // memory.
-        match Transaction::from_bytes(Bytes::copy_from_slice(&bytes)) {
+        match Transaction::from_bytes(bytes.clone()) {
             Ok(transaction) => transactions.push(transaction),
             Err(error) => {
                 declines.push(decline(Digest::of(&bytes), pb::Declined::Malformed, error))
