@@ -96,7 +96,9 @@ impl Sender {
                 )
             };
             let note = |limit: String| {
-                eprintln!("The transaction waits, because {}.", limit.replace(char::is_control, ""))
+                use std::io::Write;
+                let limit = limit.replace(char::is_control, "");
+                _ = writeln!(std::io::stderr(), "The transaction waits, because {limit}.");
             };
             let sending =
                 timeout(self.timeout, client.send_noting_limits(transaction.clone(), note));

@@ -58,6 +58,7 @@ impl HostRunner {
         self.restart_at.retain(|_, at| *at > now);
         self.restart_at.extend(exits.iter().map(|exit| (exit.name, now + RESTART_DELAY)));
         for name in self.host.nodes() {
+            crate::log_file::rotate_if_full(&self.host.log(name));
             if self.host.is_stopped(name) {
                 self.supervisor.kill(name);
             } else if !running.contains_key(&name) && !self.restart_at.contains_key(&name) {

@@ -14,6 +14,7 @@ mod host_runner;
 mod init;
 mod joining_ledger;
 mod layout;
+mod log_file;
 mod network_dir;
 mod node_config;
 mod node_keys;

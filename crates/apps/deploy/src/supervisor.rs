@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -18,7 +18,7 @@ use rustix::process::{Pid, Signal, WaitIdOptions, kill_process};
 use tidewater_net::NodeName;
 
 use crate::error::{At, Error, Result};
-use crate::process_tree;
+use crate::{log_file, process_tree};
 
 /// The watchdog ignores SIGHUP, which the kernel sends to an orphaned process group that has a
 /// stopped member. Each line of its input lists all the processes outside its group.
@@ -103,10 +103,7 @@ impl Supervisor {
     /// Starts a node's process, after killing any that it already has.
     pub fn start(&self, name: NodeName, launch: Launch) -> Result<()> {
         self.kill(name);
-        if let Some(folder) = launch.log.parent() {
-            fs::create_dir_all(folder).at(folder)?;
-        }
-        let log = File::options().create(true).append(true).open(&launch.log).at(&launch.log)?;
+        let log = log_file::open(&launch.log).at(&launch.log)?;
         let child = Command::new(&launch.program)
             .args(&launch.args)
             .envs(self.has_sessions.then_some(("TIDEWATER_NEW_SESSION", "1")))

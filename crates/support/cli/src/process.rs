@@ -1,6 +1,6 @@
 //! Process setup: the allocator, logging, the open-file limit, Tokio runtimes and shutdown signals.
 
-use std::io::{self, IsTerminal, stderr};
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -8,15 +8,12 @@ use futures::future::select_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use crate::Output;
+use crate::logging::log_to_stderr;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// Libraries log only warnings and errors, unless `TIDEWATER_LOG` sets another filter.
-const DEFAULT_LOG_FILTER: &str = "warn,tidewater=info";
 
 /// The soft limit on open files if the hard limit is infinite, which some systems refuse to grant.
 const FALLBACK_OPEN_FILES: u64 = 10_240;
@@ -33,13 +30,6 @@ pub fn run_command(out: Output, command: impl FnOnce() -> Result<ExitCode>) -> E
         out.failure(&error);
         ExitCode::FAILURE
     })
-}
-
-fn log_to_stderr(json: bool) {
-    let filter =
-        EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
-    if json { log.json().init() } else { log.with_ansi(stderr().is_terminal()).init() }
 }
 
 /// Raises the soft limit to the hard one. The usual 1,024 is too few for a replica's connections and files.

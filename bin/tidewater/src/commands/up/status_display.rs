@@ -2,6 +2,7 @@
 //! otherwise.
 
 use std::collections::BTreeMap;
+use std::io::{Write, stderr};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -50,7 +51,7 @@ impl StatusDisplay {
             tracing::info!("{words}");
         } else {
             self.screen.finish_and_clear();
-            eprintln!("\n{words}");
+            _ = writeln!(stderr(), "\n{words}");
         }
     }
 
