@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tidewater_protocol::{Admission, Committee, Digest, Encode, Genesis, LedgerId, MAX_AMOUNT};
 
-use crate::{InvalidSend, MAX_FUEL, Payload, SendRequest, budget::Cost, limits::LimitsConfig};
+use crate::{
+    InvalidSend, MAX_DATA, MAX_FUEL, Payload, SendRequest, budget::Cost, limits::LimitsConfig,
+};
 
 /// A ledger's place in the network, and the limits that it starts with.
 #[derive(Clone, Debug)]
@@ -54,7 +56,8 @@ impl HostConfig {
         let Some(info) = register.ledger(destination).filter(|_| destination != self.ledger) else {
             return Err(InvalidSend::NoLane { destination });
         };
-        let (found, limit) = (payload.data().len(), info.max_payload as usize);
+        // A sound entry allows no more than `MAX_DATA`, but a stored register is not checked again.
+        let (found, limit) = (payload.data().len(), MAX_DATA.min(info.max_payload as usize));
         match *payload {
             Payload::Transfer { asset, .. } if asset.index() >= register.asset_count() => {
                 Err(InvalidSend::UnknownAsset { asset })

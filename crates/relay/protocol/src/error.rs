@@ -36,7 +36,9 @@ pub enum VerifyError {
     SeatedTwice { signer: ValidatorIndex },
     #[error("member {signer} has no valid proof of possession")]
     NoPossession { signer: ValidatorIndex },
-    #[error("ledger {ledger} needs distinct keys, a replica, and a quorum of 2 or more governors")]
+    #[error(
+        "ledger {ledger} needs distinct keys, 1 to 1,024 replicas, a quorum of 2 or more among at most 1,024 governors, and a `max_payload` from 65,536 to 1,048,576"
+    )]
     UnsoundLedger { ledger: LedgerId },
     #[error("asset {asset} needs a home among the ledgers, and at most 30 decimals")]
     UnsoundAsset { asset: AssetId },

@@ -10,9 +10,11 @@ use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
+use core::ops::RangeInclusive;
 
 use crate::{
-    AssetId, Decode, DecodeError, Encode, LedgerId, Reader, VerifyError, VerifyingKey, canonical,
+    AssetId, Decode, DecodeError, Encode, LedgerId, MAX_MEMBERS, Reader, VerifyError, VerifyingKey,
+    canonical,
 };
 
 /// The most ledgers that a network may have.
@@ -70,16 +72,22 @@ canonical!(struct LedgerInfo {
 });
 
 impl LedgerInfo {
+    /// The greatest `max_payload`. A body with that much data fits in [`MAX_BODY`](crate::MAX_BODY).
+    pub const MAX_PAYLOAD: u32 = 1 << 20;
+    /// The allowed values of `max_payload`. Every ledger accepts the most that a contract can send.
+    pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
+
     /// The name that `up` and `init` give to a ledger whose operator chose none.
     pub fn default_name(ledger: LedgerId) -> String {
         let cities = ["london", "frankfurt", "new-york", "tokyo", "singapore", "zurich"];
         cities.get(ledger.index()).map_or_else(|| format!("ledger-{ledger}"), |&it| it.to_owned())
     }
 
-    /// Whether no key counts twice, and both quorums can be met.
+    /// Whether no key counts twice, and both quorums can be met by a list of signatures.
     fn has_sound_keys(&self) -> bool {
         let distinct = |keys: &[_]| BTreeSet::<&VerifyingKey>::from_iter(keys).len() == keys.len();
-        !self.replicas.is_empty()
+        (1..=MAX_MEMBERS).contains(&self.replicas.len())
+            && self.governors.len() <= MAX_MEMBERS
             && distinct(&self.replicas)
             && distinct(&self.governors)
             && (2..=self.governors.len()).contains(&self.governor_quorum.into())
@@ -235,7 +243,7 @@ impl Register {
         find(self.assets().iter().map(|it| &it.name), text).map(|index| AssetId(index as u32))
     }
 
-    /// Checks that every entry is sound (section 3).
+    /// Checks that every entry is sound (section 3). Genesis, a join and a recovery all use this.
     pub fn check(&self) -> Result<(), VerifyError> {
         // Section 3: names are well formed, and unique among the ledgers and among the assets.
         check_names(self.ledgers().iter().map(|it| &it.name))?;
@@ -243,6 +251,10 @@ impl Register {
         for (ledger, info) in self.ledger_ids().zip(self.ledgers()) {
             // Section 3: there are at most 1,024 ledgers, and each has sound keys.
             if ledger.index() >= MAX_LEDGERS || !info.has_sound_keys() {
+                return Err(VerifyError::UnsoundLedger { ledger });
+            }
+            // Section 3: `max_payload` is from 64 KiB to 1 MiB. Every source acts on that number.
+            if !LedgerInfo::PAYLOADS.contains(&info.max_payload) {
                 return Err(VerifyError::UnsoundLedger { ledger });
             }
         }

@@ -9,7 +9,6 @@ use std::{
     collections::BTreeMap,
     fs, io,
     num::NonZeroU64,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -182,7 +181,7 @@ pub struct LedgerEntry {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub addresses: BTreeMap<AccountAddress, u64>,
     /// The longest reference, text or call input that the ledger accepts, within
-    /// [`LedgerEntry::PAYLOADS`].
+    /// [`LedgerInfo::PAYLOADS`].
     pub max_payload: u32,
     /// The ledger's own value for [`Parameters::max_clock_skew_ms`].
     pub max_clock_skew_ms: Option<u64>,
@@ -223,10 +222,8 @@ impl NetworkFile {
 }
 
 impl LedgerEntry {
-    /// The greatest `max_payload`, and the default.
-    pub const MAX_PAYLOAD: u32 = 1 << 20;
-    /// The allowed values of `max_payload`. Every ledger accepts the most that a contract can send.
-    pub const PAYLOADS: RangeInclusive<u32> = 64 << 10..=Self::MAX_PAYLOAD;
+    /// The default `max_payload`.
+    pub const MAX_PAYLOAD: u32 = LedgerInfo::MAX_PAYLOAD;
 
     /// The entry for a registered ledger with no accounts, whose replicas listen at `addresses`.
     pub fn new(info: &LedgerInfo, addresses: impl IntoIterator<Item = String>) -> Self {
@@ -314,10 +311,6 @@ impl Network {
         }
         if !network_file.parameters.limits.budget().is_valid() {
             return Err(NetworkError::Invalid("a budget's rates must be from 1 to 2^36".into()));
-        }
-        if network_file.ledgers.iter().any(|it| !LedgerEntry::PAYLOADS.contains(&it.max_payload)) {
-            let range = LedgerEntry::PAYLOADS;
-            return Err(NetworkError::Invalid(format!("`max_payload` must be in {range:?}")));
         }
         for entry in &network_file.ledgers {
             let is_bad = |(name, number): &(&AccountAddress, &u64)| {

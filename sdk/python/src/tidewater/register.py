@@ -67,7 +67,9 @@ class Entries:
         for number, it in enumerate(self.ledgers):
             distinct = all(len(set(keys)) == len(keys) for keys in (it.replicas, it.governors))
             has_quorums = len(it.replicas) > 0 and 2 <= it.governor_quorum <= len(it.governors)
-            require(number < 1024 and distinct and has_quorums, "UnsoundLedger", number)
+            fits = max(len(it.replicas), len(it.governors)) <= 1024
+            require(number < 1024 and distinct and has_quorums and fits, "UnsoundLedger", number)
+            require(2**16 <= it.max_payload <= 2**20, "UnsoundLedger", number)
         for number, asset in enumerate(self.assets):
             is_sound = number < 1024 and asset.home < len(self.ledgers) and asset.decimals <= 30
             require(is_sound, "UnsoundAsset", number)

@@ -84,6 +84,11 @@ pub fn committee_changes(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, Ve
     cases.refused("a replica without an address", "BadAddresses", &unreachable);
     let swapped = changed(&join, |it| it.proposal.next = Joined::new().altered());
     cases.refused("other keys than the quorum committed to", "BadSignature", &swapped);
+    cases.valid("the least max_payload", &ledger(|it| it.max_payload = 64 << 10));
+    let (below, above) =
+        (ledger(|it| it.max_payload = (64 << 10) - 1), ledger(|it| it.max_payload = (1 << 20) + 1));
+    cases.refused("a max_payload below 64 KiB", "UnsoundLedger", &below);
+    cases.refused("a max_payload above 1 MiB", "UnsoundLedger", &above);
 }
 
 pub fn signed_headers(cases: &mut Cases<impl FnMut(Bytes) -> Result<Value, VerifyError>>) {
