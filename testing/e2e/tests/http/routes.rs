@@ -61,7 +61,9 @@ fn every_outcome_can_be_checked_without_trusting_the_gateway() {
     gateway.post("/v1/transactions", &rival).refused(409, "nonce-used");
     let theft = notice(&network, 3, 0, "hello", &key);
     gateway.post("/v1/transactions", &theft).refused(422, "invalid");
-    let nobody = notice(&network, 9999, 0, "hello", &key);
+    let unopened = notice(&network, 9999, 0, "hello", &key);
+    gateway.post("/v1/transactions", &unopened).refused(503, "unavailable");
+    let nobody = notice(&network, u64::MAX, 0, "hello", &key);
     gateway.post("/v1/transactions", &nobody).refused(422, "invalid");
 
     let receipt = gateway.get("/v1/messages/0/1/0/receipt?wait_ms=30000").ok();

@@ -112,8 +112,8 @@ impl Client {
         self.send_noting_limits(transaction, |_| {}).await
     }
 
-    /// Like [`send`](Self::send), and calls `note` with an explanation whenever a rate limit defers
-    /// the transaction.
+    /// Like [`send`](Self::send), and calls `note` with an explanation whenever the replicas defer
+    /// the transaction: see [`Event::Deferred`].
     pub async fn send_noting_limits(
         &self,
         transaction: Transaction,

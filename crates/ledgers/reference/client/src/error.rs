@@ -30,7 +30,7 @@ pub enum Error {
     /// The transaction is final and failed on the source. It only used its nonce.
     #[error("the transaction failed on the source: {0}")]
     Failed(ExecutionError),
-    /// The transaction is invalid, and will never be in a block.
+    /// The transaction is invalid, and will never take effect.
     #[error("the transaction is invalid: {1}")]
     Invalid(Declined, String),
     /// The message has not been applied.

@@ -9,7 +9,6 @@ use tidewater_protocol::{
     DecodeError, Encode, LedgerId, MAX_ASSETS, Reader, Register, VerifyingKey,
 };
 
-use crate::quotas::ACCOUNT_BYTES;
 use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
 
 /// The totals of one asset on one ledger, modulo 2¹²⁸.
@@ -176,9 +175,7 @@ impl Accounts {
     pub fn load(config: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         const INVALID: DecodeError = DecodeError::Invalid("account");
         let mut accounts = Self::new(config);
-        for key in
-            reader.list(config.contracts.len() + (config.state_bytes / ACCOUNT_BYTES) as usize)?
-        {
+        for key in reader.list(config.max_created() as usize)? {
             accounts.create(key);
         }
         let mut gap_times_ms = reader.read::<Vec<u64>>()?.into_iter();

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use tidewater_host::{BlockOutput, Host, PREFETCH_MESSAGES};
+use tidewater_host::{BlockOutput, Host, InvalidSend, PREFETCH_MESSAGES};
 use tidewater_protocol::{
-    Digest, Header, LedgerId, LightClient, LimitOrder, MessageBatch, MessageId, Pause, VerifyError,
-    VerifyingKey, canonical,
+    Digest, Header, LedgerId, LightClient, LimitOrder, MAX_ASSETS, MAX_LEDGERS, MessageBatch,
+    MessageId, Pause, VerifyError, VerifyingKey, canonical,
 };
 
 use crate::limits::{LaneSummary, Limits};
@@ -123,6 +123,26 @@ impl LedgerState {
         self.application.check_gaps(transaction, self.header().time_ms)?;
         let sponsor = self.application.sponsors.of(transaction.account());
         Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs())?)
+    }
+
+    /// Whether a later state may accept `transaction`, which this one refuses with `error`: the
+    /// account, destination or asset that is missing can still be added, and the deadline has not
+    /// passed (ledger.md, "Transactions"). Such a refusal is not final, since another replica may
+    /// already have that state.
+    pub fn may_become_valid(&self, transaction: &Transaction, error: InvalidTransaction) -> bool {
+        let can_be_added = match error {
+            InvalidTransaction::UnknownAccount { account } => {
+                account.0 < self.config().accounts().saturating_add(self.config().max_created())
+            }
+            InvalidTransaction::Send(InvalidSend::NoLane { destination }) => {
+                destination != self.config().ledger && destination.index() < MAX_LEDGERS
+            }
+            InvalidTransaction::Send(InvalidSend::UnknownAsset { asset }) => {
+                asset.index() < MAX_ASSETS
+            }
+            _ => false,
+        };
+        can_be_added && transaction.deadline_ms().is_none_or(|it| self.header().time_ms <= it)
     }
 
     /// A copy of the budgets under which this ledger sends, as the last block left them.

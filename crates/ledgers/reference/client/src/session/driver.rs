@@ -20,7 +20,7 @@ use tidewater_ledger_rpc::{
     LedgerStub,
     pb::{self, Declined},
 };
-use tidewater_ledger_state::{Receipt, Transaction};
+use tidewater_ledger_state::Receipt;
 use tidewater_net::{SendQueue, StreamEvent, reconnect};
 use tidewater_protocol::{Digest, MessageId};
 use tokio::{
@@ -36,11 +36,7 @@ use super::{
     receipts::Receipts,
     used_nonce::UsedNonce,
 };
-use crate::{
-    FinalBlock,
-    blocks::blocks,
-    lookup::{Lookups, read_account},
-};
+use crate::{FinalBlock, blocks::blocks, lookup::Lookups};
 
 const TICK: Duration = Duration::from_millis(25);
 /// How long sending waits for the first block, so that the session sees every outcome.
@@ -63,8 +59,6 @@ enum Input {
     Block(FinalBlock),
     Declines(usize, Vec<pb::Decline>),
     NonceFound(Digest, Box<Result<Receipt, Option<UsedNonce>>>),
-    /// A transaction's id, and whether its account is confirmed to be missing.
-    AccountFound(Digest, bool),
     MessagesFound(MessageId, Vec<Finding>),
 }
 
@@ -246,18 +240,9 @@ impl Driver {
     async fn report(&mut self, input: Input) {
         let permit = self.events.clone().reserve_owned().await;
         let mut builder = EventBuilder::new(&mut self.dispatch, &self.replicas, Instant::now());
-        let mut needs_lookup = Vec::new();
         match input {
             Input::Block(block) => builder.block(block),
-            Input::Declines(replica, declines) => {
-                needs_lookup = builder.declines(replica, declines)
-            }
-            Input::AccountFound(id, is_missing) => {
-                self.lookup_keys.remove(&LookupKey::Transaction(id));
-                if is_missing {
-                    builder.account_missing(id);
-                }
-            }
+            Input::Declines(replica, declines) => builder.declines(replica, declines),
             Input::NonceFound(id, found) => {
                 self.lookup_keys.remove(&LookupKey::Transaction(id));
                 builder.nonce_found(id, *found);
@@ -277,16 +262,5 @@ impl Driver {
         if let (Ok(permit), false) = (permit, batch.events.is_empty()) {
             permit.send(batch);
         }
-        drop(receipts);
-        needs_lookup.into_iter().for_each(|transaction| self.look_up_account(transaction));
-    }
-
-    fn look_up_account(&mut self, transaction: Transaction) {
-        let (replicas, id) = (self.replicas.clone(), transaction.id());
-        self.start_lookup(LookupKey::Transaction(id), async move {
-            let found = replicas.agree(|stub| read_account(stub, transaction.account())).await;
-            let key = found.map(|account| account.and_then(|it| it.key));
-            Input::AccountFound(id, key.is_ok_and(|key| key.as_ref() != Some(transaction.key())))
-        });
     }
 }

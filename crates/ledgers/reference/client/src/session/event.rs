@@ -53,7 +53,7 @@ pub enum Event {
         /// The transaction's ledger.
         ledger: LedgerId,
     },
-    /// The replicas declined a transaction. It is invalid and will never be in a block, unless the
+    /// The replicas declined a transaction. It is invalid and will never take effect, unless the
     /// reason is "try later": see [`Session::try_submit`](super::Session::try_submit).
     Declined {
         /// The tag that the transaction was submitted with.
@@ -65,7 +65,8 @@ pub enum Event {
         /// One replica's explanation, which is not verified.
         detail: String,
     },
-    /// A transaction is over a rate limit. The session will send it again, unless its
+    /// A transaction is over a rate limit, or names an account, a ledger or an asset that some
+    /// replicas do not have yet. It may still take effect. The session will send it again, unless its
     /// [options](super::SessionOptions::resends_deferred) say otherwise.
     Deferred {
         /// The tag that the transaction was submitted with.

@@ -5,9 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_connector::replicas::Replicas;
 use tidewater_ledger_rpc::pb::{self, Declined};
-use tidewater_ledger_state::{
-    Applied, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
-};
+use tidewater_ledger_state::{Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult};
 use tidewater_protocol::{Digest, Header, Lane};
 
 use super::{
@@ -61,17 +59,13 @@ impl<'a> EventBuilder<'a> {
         self.updates.push(ReceiptUpdate::EndOfBlock(header.clone().into()));
     }
 
-    /// Records a replica's refusals, and returns the transactions whose account should be looked
-    /// up. Until that lookup, "unknown account" counts only as "try later".
-    pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) -> Vec<Transaction> {
-        let mut needs_lookup = Vec::new();
+    /// Records a replica's refusals.
+    pub fn declines(&mut self, replica: usize, declines: Vec<pb::Decline>) {
         for decline in declines {
             let Ok(id) = decline.id[..].try_into().map(Digest) else { continue };
             let (reason, retry_after) =
                 (decline.reason(), Duration::from_millis(decline.retry_after_ms));
-            let is_unknown = reason == Declined::UnknownAccount;
             let refusal = Decline { replica, reason, retry_after };
-            let reason = if is_unknown { Declined::TryLater } else { reason };
             let was_deferred = self.dispatch.deferred(&id).is_some();
             if let Some(pending) = self.dispatch.on_decline(&id, refusal, self.now) {
                 self.decline_finally(pending, reason, &decline.detail);
@@ -79,24 +73,7 @@ impl<'a> EventBuilder<'a> {
                 let event =
                     |tag| Event::Deferred { tag, detail: decline.detail.clone(), retry_after };
                 self.events.extend(pending.tags().map(event));
-            } else if is_unknown
-                && let Some(pending) = self.dispatch.get(&id)
-                && self.replicas.quorums.confirms(pending.declined(reason))
-            {
-                needs_lookup.extend(pending.transaction().cloned());
             }
-        }
-        needs_lookup
-    }
-
-    /// Declines transaction `id`, because no account had its key as of a quorum's newest block.
-    pub fn account_missing(&mut self, id: Digest) {
-        if let Some(pending) = self.dispatch.remove(&id) {
-            self.decline_finally(
-                pending,
-                Declined::Invalid,
-                "there is no such account with this key",
-            );
         }
     }
 

@@ -94,7 +94,7 @@ async fn what_cannot_take_effect_ends_with_its_reason() {
         assert!(matches!(overdraft, Err(Error::Failed(_))), "{overdraft:?}");
         let rival = client.send(network.transfer(0, 0, 0, 1)).await;
         assert!(matches!(rival, Err(Error::Invalid(Declined::NonceUsed, _))), "{rival:?}");
-        let nobody = client.send(network.transfer(400, 0, 0, 1)).await;
+        let nobody = client.send(network.transfer(u64::MAX, 0, 0, 1)).await;
         assert!(matches!(nobody, Err(Error::Invalid(Declined::Invalid, _))), "{nobody:?}");
     })
     .await;

@@ -98,7 +98,7 @@ impl Replica {
         match state.check_transaction(&transaction) {
             Ok(()) if self.1 != Behaviour::Forger => Ok(Item::Transaction(transaction)),
             Err(InvalidTransaction::NonceUsed { .. }) => Err(Declined::NonceUsed),
-            Err(InvalidTransaction::UnknownAccount { .. }) => Err(Declined::UnknownAccount),
+            Err(error) if state.may_become_valid(&transaction, error) => Err(Declined::TryLater),
             _ => Err(Declined::Invalid),
         }
     }

@@ -20,6 +20,8 @@ pub enum AdmissionError {
     TryLater,
     /// The transaction is not signed by the key that it names.
     BadSignature,
+    /// The transaction names an account, a ledger or an asset that a later state may have.
+    NotYet(InvalidTransaction),
     /// The ledger state rejects the transaction. If it only exceeds a rate limit, it can be
     /// retried.
     Invalid(InvalidTransaction),
@@ -44,7 +46,11 @@ pub fn admit(
     {
         let state = ledger.state.read();
         batch.retain(|(at, it)| {
-            passes(*at, state.check_transaction(it).map_err(AdmissionError::Invalid))
+            let classify = |error| match state.may_become_valid(it, error) {
+                true => AdmissionError::NotYet(error),
+                false => AdmissionError::Invalid(error),
+            };
+            passes(*at, state.check_transaction(it).map_err(classify))
         });
     }
     let over_limit = |over: OverLimit| AdmissionError::Invalid(over.into());

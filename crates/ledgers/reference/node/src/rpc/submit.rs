@@ -29,6 +29,8 @@ const BATCHES_AT_ONCE: usize = 6;
 const CHUNK: usize = 1024;
 /// The batch size for unauthenticated clients, whose steps of work must be short.
 const PUBLIC_CHUNK: usize = 64;
+/// The wait that is advised for a transaction whose account, destination or asset is missing.
+const NOT_YET_RETRY_MS: u64 = 1000;
 
 fn decline(id: Digest, reason: pb::Declined, detail: impl ToString) -> pb::Decline {
     pb::Decline {
@@ -52,9 +54,10 @@ fn to_decline(id: Digest, declined: AdmissionError) -> pb::Decline {
         AdmissionError::Invalid(error @ InvalidTransaction::NonceUsed { .. }) => {
             decline(id, pb::Declined::NonceUsed, error)
         }
-        AdmissionError::Invalid(error @ InvalidTransaction::UnknownAccount { .. }) => {
-            decline(id, pb::Declined::UnknownAccount, error)
-        }
+        AdmissionError::NotYet(error) => pb::Decline {
+            retry_after_ms: NOT_YET_RETRY_MS,
+            ..decline(id, pb::Declined::TryLater, format!("{error} yet"))
+        },
         AdmissionError::Invalid(InvalidTransaction::OverLimit(over)) => pb::Decline {
             retry_after_ms: over.retry_after_ms,
             ..decline(id, pb::Declined::TryLater, over)

@@ -100,6 +100,42 @@ fn a_forger_cannot_spend_or_use_up_a_nonce() {
 }
 
 #[test]
+fn a_refusal_is_final_only_if_no_later_state_can_lift_it() {
+    let mut net = Network::new();
+    net.execute_block(A, true, Vec::new());
+    let (state, network) = (net.of(A), net.keys.genesis.network);
+    let is_final = |account, request, deadline_ms| {
+        let (action, key) = (Action::Send(vec![request]), key(ALICE));
+        let it = Transaction::sign_with_deadline(network, A, account, 0, deadline_ms, action, &key);
+        let it = it.unwrap();
+        !state.may_become_valid(&it, state.check_transaction(&it).unwrap_err())
+    };
+    let of_asset =
+        |asset| request(B, BOB, Payload::Transfer { asset, amount: 1, reference: Bytes::new() });
+    let now_ms = state.header().time_ms;
+    for (account, request) in [
+        (AccountId(99), transfer(B, BOB, 1)),
+        (ALICE, transfer(LedgerId(1023), BOB, 1)),
+        (ALICE, of_asset(AssetId(1023))),
+    ] {
+        let deadlines = [None, Some(now_ms), Some(now_ms - 1)];
+        assert_eq!(
+            deadlines.map(|it| is_final(account, request.clone(), it)),
+            [false, false, true]
+        );
+    }
+    for (account, request) in [
+        (AccountId(u64::MAX), transfer(B, BOB, 1)),
+        (BOB, transfer(B, BOB, 1)),
+        (ALICE, transfer(A, BOB, 1)),
+        (ALICE, transfer(LedgerId(1024), BOB, 1)),
+        (ALICE, of_asset(AssetId(1024))),
+    ] {
+        assert!(is_final(account, request, None));
+    }
+}
+
+#[test]
 fn what_could_not_be_delivered_is_invalid() {
     let net = Network::new();
     let check_transaction =

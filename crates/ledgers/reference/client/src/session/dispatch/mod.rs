@@ -1,7 +1,8 @@
 //! Flow control and retransmission for one ledger's transactions. No I/O: time is an argument.
 //!
 //! A transaction goes to every reachable replica, so the client need not know which one leads or
-//! censors. It is invalid only if f + 1 replicas say so.
+//! censors. It is invalid only if f + 1 replicas say so. One of them is honest, and says so only
+//! of what no later state can lift, so it does not matter how far behind that one is.
 //!
 //! The credit, a [`QueueLimit`], bounds the weight in flight, and the rest is queued here. A transaction that
 //! gives up must also fit in the [`CongestionWindow`], or it is refused at once. A [`RetryBudget`]
@@ -358,14 +359,10 @@ impl Dispatch {
     pub fn on_decline(
         &mut self,
         id: &Digest,
-        mut decline: Decline,
+        decline: Decline,
         now: Instant,
     ) -> Option<PendingTransaction> {
         let lacks_room = decline.reason == Declined::TryLater;
-        // A Byzantine replica and a stale one may both miss a new account.
-        if decline.reason == Declined::UnknownAccount {
-            decline.reason = Declined::TryLater;
-        }
         let (quorums, timing) = (self.quorums, self.timing);
         let pending = self.in_flight.get_mut(id)?;
         if pending.declines.iter().any(|it| it.replica == decline.replica) {
