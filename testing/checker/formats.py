@@ -42,7 +42,7 @@ LimitsChanged = namedtuple("LimitsChanged", "source number kind detail")
 
 TRANSFER, NOTICE, CALL, REFUND = range(4)
 ACCEPTED, DEPLOYED, OPENED, REJECTED = range(4)
-SET, PAUSE, RESUME, PAY_OUT, SET_BUDGET, SET_SHARES = range(6)
+SET, PAUSE, RESUME, PAY_OUT_WITHOUT_CLAIM, SET_BUDGET, SET_SHARES, PAY_OUT, DISMISS = range(8)
 OVER_CAP, SUSPENDED = 8, 9
 PAGE = 16384  # the most leaves in one adoption
 
@@ -257,10 +257,11 @@ class Reader:
         return head.size, range(first, first + len(leaves))
 
     def limit_change(self):
-        """Its kind, and its details: an asset and its cap; an asset, account and amount; two rates; or shares."""
-        cap, pay_out = self.value, lambda: (self.number(4), self.address(), self.number(16))
+        """Its kind, and its details: an asset and its cap; two rates; shares; a claim, asset, account and amount; or claims."""
+        cap, payment = self.value, lambda: (self.number(4), self.address(), self.number(16))
         budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
-        start, detail = self.at, self.choice(cap, tuple, tuple, pay_out, budget, lambda: self.many(share))
+        shares, pay_out = lambda: self.many(share), lambda: (self.u64(), *payment())
+        start, detail = self.at, self.choice(cap, tuple, tuple, payment, budget, shares, pay_out, self.span)
         return self.data[start], detail
 
     def span(self):

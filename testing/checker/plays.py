@@ -251,8 +251,8 @@ class Repairs(Play):
         await order("set", "--cap", "10000000000.00")
         await self.beats(2)
         await order("resume")
-        owed = (await stake(destination, source))["suspense"]
-        await order("pay-out", "--to", min(self.customers.accounts[destination]), "--amount", owed)
+        for it in json.loads(await net.command("limits", "claims", f"{source}/{destination}"))["claims"]:
+            await order("pay-out", "--claim", it["claim"], "--to", min(self.customers.accounts[destination]))
 
     async def damage(self):
         await self.lasting(1, self.network.damage, self.network.start, "ledger/1/1", *self.faulty)

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use futures::future::join_all;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
@@ -21,7 +21,7 @@ const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct TimeoutArg {
-    /// How long to wait for the ledger to execute the order. Repeating the command is safe
+    /// How long to wait for the ledger to execute the order
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     pub timeout: Duration,
 }
@@ -89,39 +89,48 @@ impl GovernanceClient {
         self.destinations[ledger.index()].submit(submission).await
     }
 
-    /// Submits `order` repeatedly, until the ledger has executed it or the timeout has passed.
+    /// Submits `order` repeatedly, until the ledger has executed or refused it, or the timeout has
+    /// passed.
     pub async fn submit_until_executed(
         &self,
         ledger: LedgerId,
         order: Submission,
         wait: TimeoutArg,
-    ) -> Result<()> {
-        let deadline = Instant::now() + wait.timeout;
+    ) -> Result<(), OrderError> {
+        let (deadline, name) = (Instant::now() + wait.timeout, names::ledger(ledger));
+        // The reason is one replica's text.
+        let plain = |why: String| why.replace(char::is_control, "");
         loop {
             match self.submit(ledger, order.clone()).await {
                 SubmitResult::Redundant => return Ok(()),
-                SubmitResult::Invalid(why) => Err(anyhow!(why))
-                    .context(format!("ledger {} found the order invalid", names::ledger(ledger)))?,
-                verdict => sleep_before_retry(ledger, &verdict, deadline).await?,
+                SubmitResult::Invalid(why) => return Err(OrderError::Void(name, plain(why))),
+                SubmitResult::Undecided(why) => return Err(OrderError::Refused(name, plain(why))),
+                _ if Instant::now() >= deadline => return Err(OrderError::TimedOut(name)),
+                _ => sleep(POLL_INTERVAL).await,
             }
         }
     }
 }
 
-async fn sleep_before_retry(
-    ledger: LedgerId,
-    verdict: &SubmitResult,
-    deadline: Instant,
-) -> Result<()> {
-    let why = match verdict {
-        SubmitResult::Invalid(why) => why,
-        _ => "it still may, and repeating this command is safe",
-    };
-    ensure!(
-        Instant::now() < deadline,
-        "ledger {} has not executed the order: {why}",
-        names::ledger(ledger)
-    );
-    sleep(POLL_INTERVAL).await;
-    Ok(())
+/// Why a ledger is not known to have executed an order. Each variant holds the ledger's name.
+#[derive(Debug, thiserror::Error)]
+pub enum OrderError {
+    #[error("ledger {0} found the order invalid, so it has had no effect and never will: {1}")]
+    Void(String, String),
+    #[error(
+        "cannot tell how the order ends: it is signed, and ledger {0} does not take it now ({1})"
+    )]
+    Refused(String, String),
+    #[error("cannot tell whether ledger {0} has executed the order: it still may")]
+    TimedOut(String),
+}
+
+impl OrderError {
+    /// This error, with `advice` on how to submit the same order again unless it is void.
+    pub fn advising(self, advice: impl FnOnce() -> String) -> anyhow::Error {
+        match self {
+            Self::Void(..) => self.into(),
+            _ => anyhow!("{self}. {}", advice()),
+        }
+    }
 }

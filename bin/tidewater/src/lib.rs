@@ -7,6 +7,7 @@ mod address;
 mod commands;
 mod committee_change;
 mod connection;
+mod consent;
 mod deadline;
 mod governance;
 mod http_listener;

@@ -48,7 +48,7 @@ class Stake:
         self.inbound, self.outbound = messages(history, other, ledger), messages(history, ledger, other)
         self.positions, self.suspense, self.unreturned = Counter(), Counter(), Counter()
         self.caps, self.announced = defaultdict(lambda: inf), defaultdict(lambda: inf)
-        self.paused, self.seen = False, Counter()
+        self.paused, self.seen, self.claims = False, Counter(), []
         for entry in (entry for block in history.chains[ledger] for entry in block.entries):
             if isinstance(entry, Outcome):
                 self.send(entry)
@@ -100,14 +100,17 @@ class Stake:
             else:
                 (self.suspense if reason else self.positions)[body.asset] += body.amount
                 self.unreturned[body.asset] -= body.amount
+                self.claims += [(body.asset, body.amount)] * bool(reason and body.amount)
 
     def govern(self, entry):
         self.paused = {PAUSE: True, RESUME: False}.get(entry.kind, self.paused)
         if entry.kind == SET:
             self.caps[entry.detail[0]] = entry.detail[1]
         elif entry.kind == PAY_OUT:
-            asset, _, amount = entry.detail
-            self.expect(amount <= self.suspense[asset], "it paid out", amount, "of", self.suspense[asset])
+            claim, asset, _, amount = entry.detail
+            is_open = self.claims[claim : claim + 1] == [(asset, amount)]
+            self.expect(is_open, "it paid out", amount, "for claim", claim, "which is not open for that")
+            self.claims[claim : claim + 1] = [None]
             self.suspense[asset] -= amount
             self.positions[asset] += amount
 

@@ -108,7 +108,7 @@ def a_refund_over_the_cap_is_shown_in_suspense_until_it_is_paid_out(page):
     sees(page, "its value awaits a pay-out by the governors of ledger london", "suspended")
     page.get_by_role("link", name="Limits").click()
     sees(page, "7.77 EUR to pay out", "limits")
-    tidewater("limits", "pay-out", "1/0", "--to", "1", "--amount", "7.77", *keys)
+    tidewater("limits", "pay-out", "1/0", "--claim", "0", *keys)
     expect(page.locator("main")).not_to_contain_text("to pay out")
     tidewater("limits", "set", "1/0", "--cap", "10000000000.00", *keys)
 

@@ -139,7 +139,7 @@ fn effect(register: &Register, id: MessageId, body: &Body) -> Effect {
 }
 
 fn pay_out(register: &Register, order: &LimitOrder) -> Option<Effect> {
-    let LimitChange::PayOut { asset, to, amount } = order.change else { return None };
+    let LimitChange::PayOut { asset, to, amount, .. } = order.change else { return None };
 
     let effect =
         new_effect(register, EffectKind::PayOut, order.lane.source, &to, Some((asset, amount)));

@@ -7,14 +7,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
 use tidewater_connector::{InboundLane, LedgerError};
 use tidewater_host::{Event, Host, HostConfig, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Genesis, Header, Height, LedgerId, LimitOrder, Sequence,
-    SignedHeader, SigningKey, Submission, VerifiedHeader, VerifyError,
+    BatchWithProof, ConsistencyProof, Digest, Genesis, Header, Height, LedgerId, LimitOrder,
+    Sequence, SignedHeader, SigningKey, Submission, VerifiedHeader, VerifyError,
 };
 use tidewater_server::rpc::subscription;
 use tidewater_server::{
@@ -30,6 +30,8 @@ use crate::state::State;
 
 /// The newest headers that stay in memory. They include heartbeats, which are not stored.
 const RECENT_HEADERS: usize = 2048;
+/// How long the governors are told that the connector refused their pay-out, before it is asked again.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(10);
 
 /// What outlives a session.
 pub struct Agent {
@@ -63,6 +65,8 @@ pub struct Shared {
     /// The newest headers, at consecutive heights.
     headers: Mutex<VecDeque<Header>>,
     pool: Mutex<SubmissionPool>,
+    /// The digest of the last order whose pay-out the connector refused, and when that was.
+    refused_order: Mutex<Option<(Digest, Instant)>>,
     tip: watch::Sender<Option<Arc<Block>>>,
     blocks: broadcast::Sender<Arc<Block>>,
 }
@@ -87,6 +91,7 @@ impl AgentLedger {
             executed: RwLock::new((state.host.clone(), state.outboxes.clone()).into()),
             headers: headers.into(),
             pool: pool.into(),
+            refused_order: Mutex::default(),
             tip: watch::Sender::new(None),
             blocks: broadcast::Sender::new(subscription::BUFFER),
         }))
@@ -111,6 +116,13 @@ impl AgentLedger {
             headers.pop_front();
         }
         drop(headers);
+        // An order that is still valid after a step of its own was refused by the connector.
+        if let [Submission::LimitOrder(order)] = &submissions[..]
+            && effects::check_limit_order(host, order) == Ok(true)
+        {
+            let digest = order.digest(self.genesis().network);
+            *self.refused_order.lock() = Some((digest, Instant::now()));
+        }
         let executed = Arc::new((host.clone(), state.outboxes.clone()));
         let _previous = std::mem::replace(&mut *self.executed.write(), executed);
         let ids = Vec::from_iter(submissions.iter().map(|it| (it, it.id())));
@@ -213,7 +225,11 @@ impl LiveState for AgentLedger {
     }
 
     fn check_limit_order(&self, order: &LimitOrder) -> Result<bool, VerifyError> {
-        self.with_host(|host| effects::check_limit_order(host, order))
+        let is_new = self.with_host(|host| effects::check_limit_order(host, order))?;
+        let digest = order.digest(self.genesis().network);
+        let is_refused = (self.refused_order.lock())
+            .is_some_and(|(refused, at)| refused == digest && at.elapsed() < REFUSAL_MEMORY);
+        if is_new && is_refused { Err(VerifyError::InvalidPayee) } else { Ok(is_new) }
     }
 
     fn next_block_time_ms(&self) -> u64 {

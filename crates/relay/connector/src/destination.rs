@@ -62,8 +62,11 @@ pub enum SubmitResult {
     NotYet,
     /// The ledger is overloaded or unreachable, or its replicas disagree.
     TryLater,
-    /// The submission is invalid, for this reason.
+    /// The submission is invalid, for this reason. A governors' order with this result has not been
+    /// executed, and never will be.
     Invalid(String),
+    /// The ledger does not take this governors' order now, for this reason. That is not final.
+    Undecided(String),
 }
 
 /// A ledger that receives messages.

@@ -136,7 +136,7 @@ impl Host {
         }
     }
 
-    /// Whether the next block would execute `order`. False if it is the order last executed.
+    /// Whether the next block would execute `order`. False if it has been executed.
     pub fn check_limit_order(
         &self,
         order: &LimitOrder,

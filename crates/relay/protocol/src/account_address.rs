@@ -40,6 +40,13 @@ impl AccountAddress {
     }
 }
 
+/// The empty address, which names no account.
+impl Default for AccountAddress {
+    fn default() -> Self {
+        Self { bytes: [0; MAX_ADDRESS], len: 0 }
+    }
+}
+
 impl Deref for AccountAddress {
     type Target = [u8];
 

@@ -128,23 +128,31 @@ pub enum VerifyError {
     Paused { ledger: LedgerId },
     #[error("the ledger takes no delivery of so many bytes or messages: send it in parts")]
     DeliveryTooLarge,
-    #[error("it is order {found} for its lane, and the next is order {expected}")]
-    OrderNumber { found: u64, expected: u64 },
-    #[error(
-        "a limit needs a known asset, a cap below 2^96, rates from 1 to 2^36, and at most 1,024 shares"
-    )]
+    #[error("not yet: it is order {found} for its lane, and the next is order {expected}")]
+    OrderAhead { found: u64, expected: u64 },
+    #[error("another order has taken number {number} of its lane")]
+    OrderSuperseded { number: u64 },
+    #[error("number {number} of its lane was taken too long ago to tell whether by this order")]
+    OrderForgotten { number: u64 },
+    #[error("not yet: there is no asset {asset} in the register")]
+    UnknownAsset { asset: AssetId },
+    #[error("a limit needs a cap below 2^96, rates from 1 to 2^36, and at most 1,024 shares")]
     InvalidLimit,
     #[error("account {account} is no genesis account, or is given a weight of 0")]
     InvalidShare { account: u64 },
     #[error("the quotas would come to {excess} bytes more than the ledger can hold")]
     QuotasTooLarge { excess: u64 },
-    #[error("the order pays out {amount} minor units, and the suspense account holds {suspense}")]
-    SuspenseTooLow { amount: u128, suspense: u128 },
+    #[error("not yet: the lane has no claim {claim}")]
+    UnknownClaim { claim: u64 },
+    #[error("claim {claim} has been paid or dismissed")]
+    ClaimSettled { claim: u64 },
+    #[error("the order names no claim, or another asset or amount than its claim has")]
+    WrongClaim,
     #[error(
         "the order pays out {amount} minor units, and this ledger, the asset's home, has locked {locked}"
     )]
     LockedTooLow { amount: u128, locked: u128 },
-    #[error("the payee does not exist, is a contract, or cannot hold so much")]
+    #[error("the payee does not exist, is closed or a contract, or cannot hold so much")]
     InvalidPayee,
 
     #[error("the two attestations do not conflict in the way that is claimed")]
@@ -172,9 +180,42 @@ impl VerifyError {
                 | Self::Diverges { .. }
                 | Self::Paused { .. }
                 | Self::DeliveryTooLarge
-                | Self::OrderNumber { .. }
+                | Self::OrderAhead { .. }
+                | Self::OrderSuperseded { .. }
+                | Self::OrderForgotten { .. }
                 | Self::OtherEra { .. }
                 | Self::NeverSent { .. }
+        )
+    }
+
+    /// Whether this error shows that a governors' order has not been executed, and never will be.
+    /// Any other error may depend on the state in which the order was checked, and another replica
+    /// may already have a later one.
+    pub fn voids_order(&self) -> bool {
+        matches!(
+            self,
+            Self::Malformed(_)
+                | Self::BadSignature
+                | Self::TooFewSigners { .. }
+                | Self::SignersOutOfOrder
+                | Self::NoSuchSigner { .. }
+                | Self::WrongNetwork { .. }
+                | Self::WrongLedger { .. }
+                | Self::WrongLane { .. }
+                | Self::CommitteeTooSmall { .. }
+                | Self::BadAddresses
+                | Self::NoPossession { .. }
+                | Self::BadName { .. }
+                | Self::UnsoundLedger { .. }
+                | Self::UnsoundAsset { .. }
+                | Self::RegisterAltered
+                | Self::NotARecovery
+                | Self::EraReached { .. }
+                | Self::OrderSuperseded { .. }
+                | Self::InvalidLimit
+                | Self::InvalidShare { .. }
+                | Self::ClaimSettled { .. }
+                | Self::WrongClaim
         )
     }
 }

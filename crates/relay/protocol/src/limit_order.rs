@@ -2,6 +2,7 @@
 //! them (docs/limits.md). A lane's orders are numbered, so none can be replayed.
 
 use alloc::vec::Vec;
+use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
@@ -69,13 +70,18 @@ pub enum Pause {
     UnacknowledgedRefunds,
     #[error("its source has sent more than its budget allows")]
     OverBudget,
+    #[error("its suspense account holds too many claims, which governors must pay or dismiss")]
+    TooManyClaims,
 }
 
-canonical!(enum Pause { 0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget });
+canonical!(enum Pause {
+    0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget, 3 => TooManyClaims
+});
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 3] = [Self::Governors, Self::UnacknowledgedRefunds, Self::OverBudget];
+    pub const ALL: [Self; 4] =
+        [Self::Governors, Self::UnacknowledgedRefunds, Self::OverBudget, Self::TooManyClaims];
 }
 
 /// What a [`LimitOrder`] does.
@@ -92,13 +98,30 @@ pub enum LimitChange {
     Pause,
     /// Ends a pause.
     Resume,
-    /// Credits an account from the lane's suspense account, whatever the cap.
+    /// Pays one claim on the lane's suspense account, whatever the cap.
     PayOut {
+        /// The claim's number.
+        claim: u64,
+        /// The claim's asset.
+        asset: AssetId,
+        /// The account to credit, on the lane's destination.
+        to: AccountAddress,
+        /// The claim's amount.
+        amount: u128,
+    },
+    /// Drops claims without paying them. Their value stays in the suspense account.
+    Dismiss {
+        /// The claims' numbers. Those that are settled already are left out.
+        claims: Range<u64>,
+    },
+    /// A pay-out of an earlier release, which named no claim. Old receipts hold it, but no ledger
+    /// executes it any more.
+    PayOutWithoutClaim {
         /// The asset.
         asset: AssetId,
-        /// The account, on the lane's destination.
+        /// The account that was credited.
         to: AccountAddress,
-        /// The amount to credit.
+        /// The amount.
         amount: u128,
     },
     /// Sets the lane's budget. On a ledger's lane to itself, it is that of the ledger's own users.
@@ -111,8 +134,9 @@ pub enum LimitChange {
 }
 
 canonical!(enum LimitChange {
-    0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOut { asset, to, amount },
-    4 => SetBudget(budget), 5 => SetShares { shares },
+    0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOutWithoutClaim { asset, to, amount },
+    4 => SetBudget(budget), 5 => SetShares { shares }, 6 => PayOut { claim, asset, to, amount },
+    7 => Dismiss { claims },
 });
 
 impl LimitChange {
@@ -121,7 +145,7 @@ impl LimitChange {
         match *self {
             Self::SetCap { asset, cap } => Some(Announcement::Cap { asset, cap }),
             Self::SetBudget(budget) => Some(Announcement::Budget(budget)),
-            Self::Pause | Self::Resume | Self::PayOut { .. } | Self::SetShares { .. } => None,
+            _ => None,
         }
     }
 }

@@ -201,7 +201,9 @@ class Resume:
 
 
 @dataclass(frozen=True)
-class PayOut:
+class PayOutWithoutClaim:
+    """A pay-out of an earlier release."""
+
     asset: U32
     to: Address
     amount: U128
@@ -225,7 +227,22 @@ class SetShares:
     shares: Annotated[tuple[Share, ...], AtMost()]
 
 
-LimitChange = SetCap | Pause | Resume | PayOut | SetBudget | SetShares
+@dataclass(frozen=True)
+class PayOut:
+    claim: U64
+    asset: U32
+    to: Address
+    amount: U128
+
+
+@dataclass(frozen=True)
+class Dismiss:
+    claims: Span
+
+
+LimitChange = (
+    SetCap | Pause | Resume | PayOutWithoutClaim | SetBudget | SetShares | PayOut | Dismiss
+)
 
 
 @dataclass(frozen=True)

@@ -175,7 +175,8 @@ impl ColludingValidators {
         let mut verdict = SubmitResult::TryLater;
         eventually(|| {
             verdict = self.runtime.block_on(self.destinations[ledger].submit(submission.clone()));
-            matches!(verdict, SubmitResult::Redundant | SubmitResult::Invalid(_))
+            use SubmitResult::{Invalid, Redundant, Undecided};
+            matches!(verdict, Redundant | Invalid(_) | Undecided(_))
         });
         verdict
     }

@@ -72,7 +72,7 @@ fn governors_wait_out_the_delay_bind_no_other_ledger_and_replay_nothing() {
         link.show(&Submission::Adoption(adoption))
     };
     for lie in [vec![], vec![Digest::of(b"a forgery")]] {
-        assert!(matches!(adoption(lie), SubmitResult::Invalid(_)));
+        assert!(matches!(adoption(lie), SubmitResult::Undecided(_)));
     }
     // The root of a lane of one message is that message's leaf.
     assert_eq!(

@@ -74,8 +74,12 @@ fn a_refund_to_a_closed_account_is_suspended_until_the_governors_name_an_open_on
     let suspense = || network.metric(0, "lane_suspense{source=\"1\",asset=\"0\"}");
     eventually(|| suspense() == Some(70.0));
 
-    let pay_out =
-        |to: &str| LimitChange::PayOut { asset: AssetId(0), to: to.parse().unwrap(), amount: 70 };
+    let pay_out = |to: &str| LimitChange::PayOut {
+        claim: 0,
+        asset: AssetId(0),
+        to: to.parse().unwrap(),
+        amount: 70,
+    };
     let submit = || {
         network.runtime.block_on(network.destinations[0].submit(network.order(
             1,

@@ -75,9 +75,13 @@ fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_rest
 
     let pay_out =
         |rest| format!("limits pay-out 0/1 {rest} {} {} {LONG_TIMEOUT}", key(1, 0), key(1, 1));
-    workspace.assert_fails(&pay_out("--to 3 --amount 0.41"), "the suspense account holds 40");
-    workspace.assert_fails(&pay_out("--to 999999 --amount 0.40"), "the payee does not exist");
-    govern(workspace, "pay-out 0/1 --to 3 --amount 0.40");
+    let claim =
+        json!({ "claim": 0, "account": "3", "asset": "EUR", "amount": "0.40", "transfer": astray });
+    assert_eq!(workspace.run("limits claims 0/1")["claims"], json!([claim]));
+    workspace.assert_fails(&pay_out("--claim 1"), "the lane has no claim 1");
+    workspace.assert_fails(&pay_out("--claim 0 --to 999999"), "the payee does not exist");
+    govern(workspace, "pay-out 0/1 --claim 0");
+    workspace.assert_fails(&pay_out("--claim 0"), "has been paid or dismissed already");
     workspace.wait_for("balance 1/3", "/balances/EUR", eur(OPENING_BALANCE));
     eventually(|| has(90, 0));
     workspace.run("audit");
@@ -106,5 +110,8 @@ fn governors_pause_and_resume_their_own_lane() {
 
     govern(workspace, "resume 0/1");
     workspace.wait_for("status 0/1/0", "/stage", "applied");
-    workspace.assert_fails(&approve, "the next is order 2");
+    // The old order is still reported as executed, and is not executed again.
+    assert_eq!(workspace.run(&approve)["in_effect"], true);
+    let lane = workspace.run("limits show 1")["lanes"][0].clone();
+    assert_eq!((&lane["paused"], &lane["next_order"]), (&json!(null), &json!(2)));
 }

@@ -223,7 +223,9 @@ impl Inbox {
     /// Each pay-out from the suspense account: its height, account, asset and amount.
     pub fn pay_outs(&self) -> impl Iterator<Item = (Height, AccountAddress, AssetId, i128)> {
         self.orders.iter().filter_map(|(height, change)| match *change {
-            LimitChange::PayOut { asset, to, amount } => Some((*height, to, asset, amount as i128)),
+            LimitChange::PayOut { asset, to, amount, .. } => {
+                Some((*height, to, asset, amount as i128))
+            }
             _ => None,
         })
     }

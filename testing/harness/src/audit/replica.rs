@@ -199,7 +199,8 @@ impl Replica {
 
     /// The limits of its inbound lanes.
     pub(super) async fn limits(&self) -> Result<Vec<LaneSummary>> {
-        let ask = |client: Stub| async move { client.relay().limits(pb::LimitsRequest {}).await };
+        let ask =
+            |client: Stub| async move { client.relay().limits(pb::LimitsRequest::default()).await };
         Ok(Vec::from_bytes(self.ask(ask).await?.answer)?)
     }
 

@@ -196,7 +196,9 @@ async fn set_shares(dir: &NetworkDir, shares: &[Share]) -> Result<()> {
         loop {
             match destination.submit(Submission::LimitOrder(order.clone())).await {
                 SubmitResult::Redundant => return Ok(()),
-                SubmitResult::Invalid(why) => bail!("ledger {ledger} refused the shares: {why}"),
+                SubmitResult::Invalid(why) | SubmitResult::Undecided(why) => {
+                    bail!("ledger {ledger} refused the shares: {why}")
+                }
                 _ => sleep(ORDER_REPEAT).await,
             }
         }

@@ -97,6 +97,7 @@ fn a_suspended_refund_is_in_suspense_alone_until_a_pay_out_moves_it_to_a_balance
             let refund @ MessageSummary { to, asset, amount, .. } = suspend_a_refund(contents);
             restate(contents, refund, is_credited, is_in_suspense);
             let pay_out = LimitChange::PayOut {
+                claim: 0,
                 asset,
                 to: to.to_string().parse().unwrap(),
                 amount: amount as u128,

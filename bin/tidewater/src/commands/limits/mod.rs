@@ -1,13 +1,15 @@
 //! `tidewater limits`: shows each ledger's caps and budgets, and lets its governors change them
 //! (docs/limits.md).
 
+mod claims;
 mod order;
 mod show;
 
-use std::process::ExitCode;
+use std::{path::Path, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tidewater_cli::Output;
+use tidewater_ledger_client::Client;
 use tidewater_net::Network;
 use tidewater_protocol::{AccountAddress, Budget, LimitChange, Share};
 
@@ -27,14 +29,21 @@ pub struct Args {
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
 orders about it. Give --key once for each governor who is present. If that is too few, add \
---order FILE, and pass the file on to the next, who runs `tidewater limits approve FILE --key KEY`.";
+--order FILE, and pass the file on to the next, who reads it with `tidewater limits show FILE` \
+and signs it with `tidewater limits approve FILE --key KEY`.";
 
 #[derive(clap::Subcommand)]
 enum Subcommand {
     /// Show positions, caps, suspense accounts and budgets. This is the default
     Show {
-        /// Show only the lanes into this ledger
+        /// Show only the lanes into this ledger, or show what the order in this file says
+        #[arg(value_name = "LEDGER|FILE")]
         ledger: Option<String>,
+    },
+    /// List the claims on a lane's suspense accounts: the refunds that could not be credited
+    Claims {
+        /// The lane, as SOURCE/DESTINATION
+        lane: String,
     },
     /// As governors, set the cap of one asset
     Set {
@@ -82,20 +91,27 @@ enum Subcommand {
     Pause(Target),
     /// As governors, resume a paused lane
     Resume(Target),
-    /// As governors, pay an account from a lane's suspense account, which holds refunds that
-    /// exceeded the cap
+    /// As governors, pay one claim from a lane's suspense account. A claim is paid at most once
     PayOut {
         #[command(flatten)]
         target: Target,
-        /// The asset's name or number [default: the network's first asset]
-        #[arg(long, default_value = "0", hide_default_value = true)]
-        asset: String,
-        /// The account's address on the lane's destination
+        /// The claim's number, which `tidewater limits claims` lists
+        #[arg(long, value_name = "NUMBER")]
+        claim: u64,
+        /// The account to pay, on the lane's destination [default: the claim's own]
         #[arg(long, value_name = "ADDRESS")]
-        to: AccountAddress,
-        /// The amount, like 12.50
-        #[arg(long)]
-        amount: String,
+        to: Option<AccountAddress>,
+    },
+    /// As governors, drop claims without paying them, such as forged ones. This cannot be undone
+    Dismiss {
+        #[command(flatten)]
+        target: Target,
+        /// The claim's number
+        #[arg(long, value_name = "NUMBER")]
+        claim: u64,
+        /// Also dismiss every later claim up to and including this one
+        #[arg(long, value_name = "NUMBER")]
+        through: Option<u64>,
     },
     /// As a governor, add your signature to another governor's order
     Approve {
@@ -119,9 +135,16 @@ struct Target {
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     let create = |target, change: &dyn Fn(&Network) -> Result<LimitChange>| {
-        order::create(target, change, &dir_arg, out)
+        order::create(target, async |network, _, _| change(network), &dir_arg, out)
     };
     match subcommand.unwrap_or(Subcommand::Show { ledger: None }) {
+        // A ledger's name has no dot and no slash.
+        Subcommand::Show { ledger: Some(file) }
+            if file.contains(['.', '/']) || Path::new(&file).is_file() =>
+        {
+            order::show(file.as_ref(), &dir_arg, out)
+        }
+        Subcommand::Claims { lane } => claims::list(&lane, &dir_arg, out),
         Subcommand::Show { ledger } => show::limits(ledger.as_deref(), &dir_arg, out),
         Subcommand::Set { target, asset, cap } => create(target, &|network| {
             let asset = network.register().parse_asset(&asset)?;
@@ -139,10 +162,25 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         }
         Subcommand::Pause(target) => create(target, &|_| Ok(LimitChange::Pause)),
         Subcommand::Resume(target) => create(target, &|_| Ok(LimitChange::Resume)),
-        Subcommand::PayOut { target, asset, to, amount } => create(target, &|network| {
-            let (asset, amount) = network.register().parse_payment(&asset, &amount)?;
-            Ok(LimitChange::PayOut { asset, to, amount })
-        }),
+        Subcommand::PayOut { target, claim, to } => {
+            let timeout = target.signing.wait.timeout;
+            let change = async |_: &Network, client: &Client, lane| {
+                let found = claims::find(client, lane, claim, timeout).await?;
+                let to = to.unwrap_or(found.account);
+                ensure!(!to.is_empty(), "claim {claim} has no account: name one with --to");
+                Ok(LimitChange::PayOut { claim, asset: found.asset, to, amount: found.amount })
+            };
+            order::create(target, change, &dir_arg, out)
+        }
+        Subcommand::Dismiss { target, claim, through } => {
+            let (timeout, last) = (target.signing.wait.timeout, through.unwrap_or(claim));
+            let change = async |_: &Network, client: &Client, lane| {
+                ensure!(claim <= last, "--through must not be below --claim");
+                claims::find(client, lane, last, timeout).await?;
+                Ok(LimitChange::Dismiss { claims: claim..last.saturating_add(1) })
+            };
+            order::create(target, change, &dir_arg, out)
+        }
         Subcommand::Approve { file, signing } => order::approve(&file, &signing, &dir_arg, out),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -14,9 +14,9 @@ use tidewater_connector::SubmitResult;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
 
-use super::SigningArgs;
 use super::plan::Plan;
 use super::report::Report;
+use super::{REPEAT_ADVICE, SigningArgs};
 use crate::governance::GovernanceClient;
 use crate::names;
 
@@ -77,7 +77,9 @@ pub async fn run(
         } else {
             for resumption in pages {
                 let page = Submission::Adoption(Adoption { resumption, ..adoption.clone() });
-                governance.submit_until_executed(destination, page, signing.wait).await?;
+                let submitted =
+                    governance.submit_until_executed(destination, page, signing.wait).await;
+                submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
             }
             Stage::Adopted
         };

@@ -32,6 +32,9 @@ use crate::names;
 use crate::network_dir::NetworkDirArg;
 use crate::table::comma_separated;
 
+/// A plan names the era that it begins, and each ledger begins or adopts an era once.
+const REPEAT_ADVICE: &str = "Repeating this command with the same plan is safe";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]

@@ -9,7 +9,7 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::ScheduledRecovery;
 use tidewater_protocol::{Recovery, Submission};
 
-use super::SigningArgs;
+use super::{REPEAT_ADVICE, SigningArgs};
 use crate::committee_change::CommitteeDiff;
 use crate::connection::retry;
 use crate::governance::GovernanceClient;
@@ -67,7 +67,8 @@ pub async fn run(
             return out.result(&result, text);
         }
         let order = Submission::Recovery { recovery: recovery.clone(), lost };
-        governance.submit_until_executed(source, order, signing.wait).await?;
+        let submitted = governance.submit_until_executed(source, order, signing.wait).await;
+        submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
     }
 
     let outcome = async || due_ms(&recovery, client).await;

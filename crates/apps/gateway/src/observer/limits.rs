@@ -56,7 +56,7 @@ pub struct AssetLimits {
     /// The highest position that a credit may lead to.
     #[schema(value_type = String)]
     pub cap: Decimal,
-    /// The refunds from the source that were not credited, and that the governors have yet to pay out.
+    /// The refunds from the source that were not credited, and that the governors have not paid out.
     #[schema(value_type = String)]
     pub suspense: Decimal,
     /// How much more the destination's own accounts may send to the source, under the source's cap.
@@ -67,7 +67,7 @@ pub struct AssetLimits {
 /// Why a lane is paused.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
-    /// The cause as a code: `governors`, `unacknowledged_refunds` or `over_budget`.
+    /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget` or `too_many_claims`.
     pub cause: &'static str,
     /// The cause as a sentence.
     pub reason: String,
@@ -79,6 +79,7 @@ impl From<Pause> for Paused {
             Pause::Governors => "governors",
             Pause::UnacknowledgedRefunds => "unacknowledged_refunds",
             Pause::OverBudget => "over_budget",
+            Pause::TooManyClaims => "too_many_claims",
         };
         Self { cause, reason: pause.to_string() }
     }

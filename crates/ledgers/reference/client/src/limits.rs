@@ -1,8 +1,8 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
 use tidewater_connector::{pb, replicas::Stub};
-use tidewater_ledger_state::limits::LaneSummary;
-use tidewater_protocol::{Decode, Height, LedgerId};
+use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
+use tidewater_protocol::{Decode, Height, Lane, LedgerId};
 
 use crate::{Client, Error};
 
@@ -10,9 +10,20 @@ impl Client {
     /// Returns the positions, caps and suspense accounts of each lane into `ledger`.
     pub async fn limits(&self, ledger: LedgerId) -> Result<Vec<LaneSummary>, Error> {
         let request_fn = |stub: Stub| async move {
-            let reply = stub.relay().limits(pb::LimitsRequest {}).await?.into_inner();
+            let reply = stub.relay().limits(pb::LimitsRequest::default()).await?.into_inner();
             Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(ledger)?.agree(request_fn).await?)
+    }
+
+    /// Returns the first open claims on the suspense accounts of `lane`, from number `first_claim` on.
+    pub async fn claims(&self, lane: Lane, first_claim: u64) -> Result<ClaimsPage, Error> {
+        let claims_of_source = Some(lane.source.0.into());
+        let request_fn = |stub: Stub| async move {
+            let request = pb::LimitsRequest { claims_of_source, first_claim };
+            let reply = stub.relay().limits(request).await?.into_inner();
+            Ok((Height(reply.height), ClaimsPage::from_bytes(reply.answer)?))
+        };
+        Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }
 }

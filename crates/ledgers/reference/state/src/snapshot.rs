@@ -3,7 +3,7 @@
 //! Equal states have equal encodings, and every replica takes snapshots at the same heights, so
 //! peers can vouch for one by its hash. Restoring checks a snapshot's shape, not its authenticity.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use tidewater_host::{Host, HostSnapshot};
@@ -13,7 +13,9 @@ use crate::{LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot.
-pub const SNAPSHOT_VERSION: u8 = 5;
+pub const SNAPSHOT_VERSION: u8 = 6;
+/// The versions that this release reads. Version 5 had no claims.
+pub const READABLE_SNAPSHOTS: RangeInclusive<u8> = 5..=SNAPSHOT_VERSION;
 
 impl LedgerState {
     /// Encodes the whole state. This reads every account, so call it on a clone.
@@ -36,7 +38,7 @@ impl LedgerState {
     ) -> Result<Self, DecodeError> {
         let config: Arc<LedgerConfig> = config.into();
         let mut reader = Reader::new(snapshot);
-        if reader.read::<u8>()? != SNAPSHOT_VERSION {
+        if !READABLE_SNAPSHOTS.contains(&reader.read()?) {
             return Err(DecodeError::Invalid("version of a snapshot"));
         }
         let (tip, since_snapshot, lanes, history, limits) = reader.read()?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use tidewater_ledger_state::SNAPSHOT_VERSION;
+use tidewater_ledger_state::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION};
 use tidewater_protocol::{Digest, Height, MAX_LEDGERS, canonical};
 
 use crate::frame::{FrameFile, OVERHEAD};
@@ -103,9 +103,9 @@ impl Snapshot {
 /// Fails unless this release can read a state snapshot that begins with these bytes.
 pub fn check_version(state: &[u8]) -> Result<()> {
     let known = SNAPSHOT_VERSION.into();
-    match state.first().map(|&version| version.into()) {
-        Some(found) if found != known => {
-            Err(Error::UnknownVersion { what: "a snapshot", found, known })
+    match state.first() {
+        Some(&found) if !READABLE_SNAPSHOTS.contains(&found) => {
+            Err(Error::UnknownVersion { what: "a snapshot", found: found.into(), known })
         }
         _ => Ok(()),
     }

@@ -37,6 +37,7 @@ struct PendingSubmission {
 struct PendingSubmissions {
     open: Mutex<HashMap<u64, PendingSubmission>>,
     quorums: Quorums,
+    replicas: usize,
 }
 
 impl PendingSubmissions {
@@ -56,12 +57,21 @@ impl PendingSubmissions {
             let mut alike = results.values().filter(|result| kind(result));
             self.quorums.confirms(alike.clone().count()).then(|| alike.next_back().cloned())?
         };
-        confirmed(|v| matches!(v, SubmitResult::Redundant))
+        let decided = confirmed(|v| matches!(v, SubmitResult::Redundant))
             .or(confirmed(|v| matches!(v, SubmitResult::Accepted | SubmitResult::Redundant))
                 .and(Some(SubmitResult::Accepted)))
             .or(confirmed(|v| matches!(v, SubmitResult::NotYet)))
-            .or(confirmed(|v| matches!(v, SubmitResult::Invalid(_))))
-            .or(self.quorums.is_quorum(results.len()).then_some(SubmitResult::TryLater))
+            .or(confirmed(|v| matches!(v, SubmitResult::Invalid(_))));
+        let is_undecided = |v: &SubmitResult| matches!(v, SubmitResult::Undecided(_));
+        let refusals = results.values().filter(|v| is_undecided(v)).count();
+        match decided {
+            Some(_) => decided,
+            None if self.quorums.is_quorum(refusals) => confirmed(is_undecided),
+            // A stale replica and a liar can both refuse an order that the others have executed, so
+            // those must be heard.
+            None if self.quorums.confirms(refusals) && results.len() < self.replicas => None,
+            None => self.quorums.is_quorum(results.len()).then_some(SubmitResult::TryLater),
+        }
     }
 }
 
@@ -84,7 +94,8 @@ pub struct Uploads {
 impl Uploads {
     pub fn start(replicas: &Replicas, stub: fn(&Replicas, usize) -> Stub) -> Self {
         let (count, quorums) = (replicas.len(), replicas.quorums);
-        let pending = Arc::new(PendingSubmissions { open: Mutex::default(), quorums });
+        let pending =
+            Arc::new(PendingSubmissions { open: Mutex::default(), quorums, replicas: count });
         let queues: Vec<_> = (0..count).map(|_| SendQueue::new(QUEUE_BYTES)).collect();
         let cpu = CpuShare::of_cores(REPLY_CORES);
         let link = |r: usize| {
@@ -147,5 +158,25 @@ fn result(reply: pb::SubmitReply) -> SubmitResult {
         pb::SubmitResult::Redundant => SubmitResult::Redundant,
         pb::SubmitResult::NotYet => SubmitResult::NotYet,
         pb::SubmitResult::Invalid => SubmitResult::Invalid(reply.detail),
+        pb::SubmitResult::Undecided => SubmitResult::Undecided(reply.detail),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stale_replica_and_a_liar_cannot_refuse_an_order_that_the_others_executed() {
+        let pending =
+            PendingSubmissions { open: Mutex::default(), quorums: Quorums::of(4), replicas: 4 };
+        let decide = |results: &[&SubmitResult]| {
+            pending.decide(&results.iter().copied().cloned().enumerate().collect())
+        };
+        let (no, done) = (&SubmitResult::Undecided("no asset".into()), &SubmitResult::Redundant);
+        assert_eq!(decide(&[no, &SubmitResult::Invalid("a lie".into())]), None);
+        assert_eq!(decide(&[no, no, done]), None);
+        assert_eq!(decide(&[no, no, done, done]).as_ref(), Some(done));
+        assert_eq!(decide(&[no, no, no]).as_ref(), Some(no));
     }
 }

@@ -8,8 +8,9 @@ use tidewater_protocol::{Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId
 
 use super::{BlockExecution, calls::Called, prefix_roots::PrefixRoots};
 use crate::budget::{Cost, MessageCost, Response};
+use crate::limits::Claim;
 use crate::{
-    Applied, AssetId, Body, Content, Event, Ledger, MessageError, MessageFailure,
+    AccountAddress, Applied, AssetId, Body, Content, Event, Ledger, MessageError, MessageFailure,
     PREFETCH_MESSAGES, Recipient, Verifier,
 };
 
@@ -81,7 +82,7 @@ impl<T> BlockExecution<'_, T> {
                 }
                 Err(reason) => {
                     applied.failures.push(self.refuse(id, body, reason, &mut roots));
-                    // Within a delivery, only a refusal can pause the lane.
+                    // Within a delivery, only a failure can pause the lane.
                     if self.is_paused(source) {
                         break;
                     }
@@ -156,13 +157,15 @@ impl<T> BlockExecution<'_, T> {
         match (body.content, ledger.recipient(body.to)) {
             // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
             (Content::Refusal { refund: None, .. }, _) => {}
-            (Content::Refusal { refund: Some((asset, amount)), .. }, Some(_))
+            (Content::Refusal { of, refund: Some((asset, amount)), .. }, Some(_))
                 if asset.index() < assets && amount <= MAX_AMOUNT =>
             {
-                self.credit(id, body, asset, amount, ledger).map_err(|_| {
-                    self.host.limits.asset_mut(source, asset).suspend(amount);
-                    MessageError::Suspended
-                })?;
+                if self.credit(id, body, asset, amount, ledger).is_err() {
+                    let account = AccountAddress::new(body.to).or(Err(MessageError::Malformed))?;
+                    let claim = Claim { account, asset, amount, transfer: Some(of) };
+                    self.host.limits.inbound_mut(source).suspend(claim);
+                    return Err(MessageError::Suspended);
+                }
             }
             // Only a forged refund can name an unknown account or asset, or so large an amount.
             (Content::Refusal { .. }, _) => return Err(MessageError::Malformed),

@@ -71,7 +71,7 @@ impl AssetLimits {
     }
 
     /// Adds a refund that could not be credited to the suspense account.
-    pub fn suspend(&mut self, amount: u128) {
+    pub(super) fn suspend(&mut self, amount: u128) {
         self.suspense = self.suspense.saturating_add(amount);
     }
 }

@@ -1,9 +1,21 @@
-//! The limits on one inbound lane: each asset's cap, the budget and the governors' pause.
+//! The limits on one inbound lane: each asset's cap, the claims, the budget, the governors' pause and
+//! their past orders.
 
-use tidewater_protocol::{Budget, Digest, LimitChange, Pause, canonical};
+use std::{collections::VecDeque, sync::Arc};
 
-use super::{AssetLimits, LimitsConfig};
+use tidewater_protocol::{
+    AssetId, Budget, Decode, DecodeError, Digest, Encode, LimitChange, Pause, Reader, VerifyError,
+};
+
+use super::{AssetLimits, Claim, Claims, LimitsConfig};
 use crate::budget::Meter;
+
+/// How many of a lane's orders are remembered, so that their governors can learn how they ended.
+pub const REMEMBERED_ORDERS: usize = 4096;
+
+/// The first tag of the current layout. An earlier release stored only whether the lane is paused in
+/// that byte, and kept no claims and one order.
+const LAYOUT: u8 = 2;
 
 /// The limits on the lane from one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,10 +25,10 @@ pub struct InboundLimits {
     is_paused: bool,
     pub(crate) meter: Meter,
     next_order: u64,
-    last_order: Digest,
+    /// The digests of the orders before `next_order`, oldest first.
+    orders: Arc<VecDeque<Digest>>,
+    claims: Claims,
 }
-
-canonical!(struct InboundLimits { assets, is_paused, meter, next_order, last_order });
 
 impl InboundLimits {
     pub(super) fn new(config: LimitsConfig, assets: usize) -> Self {
@@ -25,7 +37,8 @@ impl InboundLimits {
             is_paused: false,
             meter: Meter::new(config.budget),
             next_order: 0,
-            last_order: Digest::default(),
+            orders: Arc::default(),
+            claims: Claims::default(),
         }
     }
 
@@ -42,7 +55,19 @@ impl InboundLimits {
     /// Why the lane is paused, if it is. The ledger applies none of its messages meanwhile.
     pub fn pause(&self) -> Option<Pause> {
         let is_flooded = self.meter.is_overdrawn().then_some(Pause::OverBudget);
-        self.is_paused.then_some(Pause::Governors).or(is_flooded)
+        let is_full = self.claims.is_full().then_some(Pause::TooManyClaims);
+        self.is_paused.then_some(Pause::Governors).or(is_full).or(is_flooded)
+    }
+
+    /// The claims on the lane's suspense accounts.
+    pub fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    /// Puts a refund that could not be credited in the suspense account. Its asset must exist.
+    pub(crate) fn suspend(&mut self, claim: Claim) {
+        self.assets[claim.asset.index()].suspend(claim.amount);
+        self.claims.push(claim);
     }
 
     /// The number that the governors' next order must have.
@@ -50,27 +75,69 @@ impl InboundLimits {
         self.next_order
     }
 
-    /// The digest of the governors' last order, or zeros if there was none.
-    pub fn last_order(&self) -> Digest {
-        self.last_order
+    /// Whether the order with this `number` and `digest` is the lane's next. False if it has been
+    /// executed.
+    pub(super) fn is_next(&self, number: u64, digest: Digest) -> Result<bool, VerifyError> {
+        let ahead = VerifyError::OrderAhead { found: number, expected: self.next_order };
+        let Some(later) = self.next_order.checked_sub(number).ok_or(ahead)?.checked_sub(1) else {
+            return Ok(true);
+        };
+        match usize::try_from(later).ok().and_then(|later| self.orders.iter().nth_back(later)) {
+            Some(executed) if *executed == digest => Ok(false),
+            Some(_) => Err(VerifyError::OrderSuperseded { number }),
+            None => Err(VerifyError::OrderForgotten { number }),
+        }
     }
 
     /// Executes an order that has been checked. `order` is its digest.
     pub(super) fn execute(&mut self, change: &LimitChange, order: Digest) {
-        (self.next_order, self.last_order) = (self.next_order + 1, order);
+        self.next_order += 1;
+        let orders = Arc::make_mut(&mut self.orders);
+        orders.push_back(order);
+        orders.drain(..orders.len().saturating_sub(REMEMBERED_ORDERS));
         match *change {
             LimitChange::SetCap { asset, cap } => self.assets[asset.index()].cap = cap,
             LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
-            LimitChange::SetShares { .. } => {}
+            LimitChange::SetShares { .. } | LimitChange::PayOutWithoutClaim { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
             // limits.md, "Position": a pay-out is a credit. Otherwise the source could credit the
             // same value again.
-            LimitChange::PayOut { asset, amount, .. } => {
+            LimitChange::PayOut { claim, asset, amount, .. } => {
+                self.claims.settle(claim..claim + 1);
                 let limits = &mut self.assets[asset.index()];
-                limits.suspense -= amount;
+                limits.suspense = limits.suspense.saturating_sub(amount);
                 limits.record_credit(amount);
             }
+            LimitChange::Dismiss { ref claims } => self.claims.settle(claims.clone()),
         }
+    }
+}
+
+impl Encode for InboundLimits {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { assets, is_paused, meter, next_order, orders, claims } = self;
+        (assets, LAYOUT + u8::from(*is_paused), meter, next_order, orders, claims).encode(out);
+    }
+}
+
+impl Decode for InboundLimits {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (assets, tag, meter, next_order): (Vec<AssetLimits>, u8, _, u64) = reader.read()?;
+        let (orders, claims) = match tag {
+            ..LAYOUT => {
+                let last_order = Some(reader.read()?).filter(|_| next_order > 0);
+                // Each suspense account becomes one claim, so that it can still be paid out.
+                let mut claims = Claims::default();
+                for (asset, limits) in (0..).map(AssetId).zip(&assets) {
+                    let (account, amount) = (Default::default(), limits.suspense);
+                    claims.push(Claim { account, asset, amount, transfer: None });
+                }
+                (Arc::new(last_order.into_iter().collect()), claims)
+            }
+            LAYOUT | 3 => reader.read()?,
+            _ => return Err(DecodeError::UnknownTag(tag)),
+        };
+        Ok(Self { assets, is_paused: tag % 2 == 1, meter, next_order, orders, claims })
     }
 }

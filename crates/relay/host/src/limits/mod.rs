@@ -4,16 +4,18 @@
 //! fails and is refunded. A refund that would exceed it goes to a suspense account.
 
 mod asset;
+mod claims;
 mod inbound;
 mod summary;
 
 use tidewater_protocol::{
-    Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_AMOUNT,
-    MAX_CAP, MAX_SHARES, Pause, Register, VerifyError, canonical,
+    Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP,
+    MAX_SHARES, Pause, Register, VerifyError, canonical,
 };
 
 pub use asset::AssetLimits;
-pub use inbound::InboundLimits;
+pub use claims::{Claim, Claims, ClaimsPage, MAX_CLAIMS};
+pub use inbound::{InboundLimits, REMEMBERED_ORDERS};
 pub use summary::LaneSummary;
 
 use crate::budget::{Backlog, Limiter};
@@ -134,7 +136,7 @@ impl Limits {
         LaneSummary { source, pause, next_order, budget, assets }
     }
 
-    /// Verifies `order` (limits.md, "Orders"). Returns false if it is the order last executed.
+    /// Verifies `order` (limits.md, "Orders"). Returns false if it has been executed.
     pub fn check_order(&self, order: &LimitOrder, genesis: &Genesis) -> Result<bool, VerifyError> {
         let Lane { source, destination } = order.lane;
         // Shares apply only to the ledger's own users, and caps and pauses only to other ledgers.
@@ -143,37 +145,33 @@ impl Limits {
             LimitChange::SetShares { .. } => source == destination,
             _ => source != destination,
         };
+        if destination != self.ledger || !suits_lane {
+            return Err(VerifyError::WrongLane { found: order.lane });
+        }
         let lane = self.inbound.get(source.index());
-        let lane = lane.filter(|_| destination == self.ledger && suits_lane);
-        let lane = lane.ok_or(VerifyError::WrongLane { found: order.lane })?;
-        if lane.last_order() == order.digest(genesis.network) {
+        let lane = lane.ok_or(VerifyError::UnknownLedger { ledger: source })?;
+        // An order is valid only with the lane's next number, so none can be replayed.
+        if !lane.is_next(order.number, order.digest(genesis.network))? {
             return Ok(false);
         }
-        // An order is valid only with the lane's next number, so none can be replayed.
-        if order.number != lane.next_order() {
-            return Err(VerifyError::OrderNumber {
-                found: order.number,
-                expected: lane.next_order(),
-            });
-        }
-        let limits =
-            |asset: AssetId| lane.assets().get(asset.index()).ok_or(VerifyError::InvalidLimit);
         match order.change {
             LimitChange::SetCap { asset, cap } => {
-                if cap > MAX_CAP || limits(asset).is_err() {
-                    return Err(VerifyError::InvalidLimit);
+                (cap <= MAX_CAP).then_some(()).ok_or(VerifyError::InvalidLimit)?;
+                lane.assets().get(asset.index()).ok_or(VerifyError::UnknownAsset { asset })?;
+            }
+            // A pay-out settles one open claim, in full.
+            LimitChange::PayOut { claim, asset, amount, .. } => {
+                let claim = lane.claims().get(claim)?;
+                if (claim.asset, claim.amount) != (asset, amount) {
+                    return Err(VerifyError::WrongClaim);
                 }
             }
-            // Governors can pay out only what refunds have put in.
-            LimitChange::PayOut { asset, amount, .. } => {
-                let suspense = limits(asset)?.suspense;
-                if amount > MAX_AMOUNT {
-                    return Err(VerifyError::InvalidLimit);
-                }
-                if suspense < amount {
-                    return Err(VerifyError::SuspenseTooLow { amount, suspense });
-                }
+            // A dismissal ends with a claim that has been made.
+            LimitChange::Dismiss { ref claims } => {
+                let last = claims.clone().next_back().ok_or(VerifyError::WrongClaim)?;
+                lane.claims().check_made(last)?;
             }
+            LimitChange::PayOutWithoutClaim { .. } => return Err(VerifyError::WrongClaim),
             LimitChange::SetBudget(budget) => {
                 budget.is_valid().then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }

@@ -22,7 +22,7 @@ fn pay(to: AccountId, amount: u128) -> Bytes {
     body(to, Content::Transfer { asset: AssetId(0), amount, reference: b"forged" })
 }
 
-fn refund(amount: u128) -> Bytes {
+pub fn refund(amount: u128) -> Bytes {
     body(
         BOB,
         Content::Refusal {
@@ -47,7 +47,7 @@ pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder
 
 impl Network {
     /// Delivers to B the messages that a compromised A claims to have sent.
-    fn mint(&mut self, bodies: &[Bytes]) -> Output {
+    pub fn mint(&mut self, bodies: &[Bytes]) -> Output {
         self.execute(B, Submission::Delivery(self.forge(bodies)))
     }
 
@@ -337,7 +337,7 @@ fn a_home_releases_no_more_than_it_has_locked_whichever_lane_the_value_returns_b
     assert_eq!((net.balance(B, BOB), net.of(B).locked(AssetId(0))), (OPENING + 100, Some(0)));
 
     // The governors cannot pay out what is not locked either.
-    let pay_out = LimitChange::PayOut { asset: AssetId(0), to: BOB.into(), amount: 41 };
+    let pay_out = LimitChange::PayOut { claim: 0, asset: AssetId(0), to: BOB.into(), amount: 41 };
     assert_eq!(net.govern(pay_out.clone()).events, []);
     net.send(B, [transfer(C, BOB, 41)]);
     assert_eq!(net.govern(pay_out).events.len(), 1);

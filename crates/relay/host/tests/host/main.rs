@@ -2,6 +2,7 @@
 
 mod budgets;
 mod captured;
+mod claims;
 mod evidence;
 mod joins;
 mod lanes;

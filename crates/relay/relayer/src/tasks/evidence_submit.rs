@@ -102,9 +102,10 @@ pub(super) fn submit_until_recorded(
                 SubmitResult::Redundant if !freezes => return,
                 SubmitResult::Redundant => TIMERS.evidence_reminder,
                 SubmitResult::Invalid(_) => TIMERS.evidence_reminder.min(pause * 2),
-                SubmitResult::Accepted | SubmitResult::NotYet | SubmitResult::TryLater => {
-                    TIMERS.evidence_retry
-                }
+                SubmitResult::Accepted
+                | SubmitResult::NotYet
+                | SubmitResult::TryLater
+                | SubmitResult::Undecided(_) => TIMERS.evidence_retry,
             };
             sleep(pause).await;
         }

@@ -25,6 +25,8 @@ pub enum SubmitResult {
     TryLater,
     /// The submission is invalid, either always or at this time.
     Invalid(VerifyError),
+    /// The submission is a governors' order, and its error does not [void](VerifyError::voids_order) it.
+    Undecided(VerifyError),
 }
 
 enum Checked {

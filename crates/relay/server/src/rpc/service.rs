@@ -104,8 +104,8 @@ impl<L: FinalChain> Relay for RelayService<L> {
     }
 
     async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
-        let (connection, _) = self.frontend.accept(request)?;
-        self.frontend.limits(&connection).await.map(Response::new)
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.limits(&connection, request).await.map(Response::new)
     }
 
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {

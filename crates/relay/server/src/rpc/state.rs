@@ -9,7 +9,7 @@ use tidewater_net::tonic::Status;
 use tidewater_protocol::{Encode, Epoch, Era, LedgerId};
 
 use super::connection::Connection;
-use super::frontend::Frontend;
+use super::frontend::{Frontend, catching_up};
 use super::inbound::encode_lanes;
 use crate::ledger::{FinalBlock, FinalChain};
 
@@ -28,10 +28,20 @@ impl<L: FinalChain> Frontend<L> {
         })
     }
 
-    pub(super) async fn limits(&self, connection: &Connection) -> Result<pb::LimitsReply, Status> {
-        let read = self.query_host(connection, |host| host.limit_summaries().to_bytes());
+    pub(super) async fn limits(
+        &self,
+        connection: &Connection,
+        request: pb::LimitsRequest,
+    ) -> Result<pb::LimitsReply, Status> {
+        let source = request.claims_of_source.map(|it| self.other_ledger(it)).transpose()?;
+        let read = self.query_host(connection, move |host| match source {
+            Some(source) => {
+                Some(host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes())
+            }
+            None => Some(host.limit_summaries().to_bytes()),
+        });
         let (height, answer) = read.await?;
-        Ok(pb::LimitsReply { height: height.0, answer })
+        Ok(pb::LimitsReply { height: height.0, answer: answer.ok_or_else(catching_up)? })
     }
 
     pub(super) async fn trusted_certificates(

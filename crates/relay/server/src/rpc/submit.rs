@@ -141,6 +141,12 @@ impl<L: FinalChain> SubmitStream<L> {
         {
             ledger.with_pool(|pool| pool.lane(source).map(|it| it.on_delivered(relayer, first)));
         }
+        // Governors take `Invalid` as final, and may then give another order in this one's place.
+        if let (true, SubmitResult::Invalid(error)) = (is_governance, &result)
+            && !error.voids_order()
+        {
+            return Ok((SubmitResult::Undecided(error.clone()), reputation));
+        }
         // Governors take `Redundant` as confirmation, so the state that it rests on must be final.
         if is_governance && result == SubmitResult::Redundant {
             let executed = ledger.with_host(|host| host.header().height);
@@ -170,6 +176,7 @@ fn encode_reply(tag: u64, result: SubmitResult) -> pb::SubmitReply {
         }
         SubmitResult::TryLater => (pb::SubmitResult::TryLater, String::new()),
         SubmitResult::Invalid(error) => (pb::SubmitResult::Invalid, error.to_string()),
+        SubmitResult::Undecided(error) => (pb::SubmitResult::Undecided, error.to_string()),
     };
     pb::SubmitReply { tag, result: result.into(), detail }
 }

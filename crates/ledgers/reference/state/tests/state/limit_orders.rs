@@ -34,7 +34,7 @@ fn set_cap(cap: u128) -> LimitChange {
 }
 
 fn pay_out(to: AccountId, amount: u128) -> LimitChange {
-    LimitChange::PayOut { asset: AssetId(0), to: to.into(), amount }
+    LimitChange::PayOut { claim: 0, asset: AssetId(0), to: to.into(), amount }
 }
 
 pub fn signed(net: &Network, by: LedgerId, governors: u16, mut order: LimitOrder) -> Submission {
@@ -82,15 +82,16 @@ fn a_refund_over_the_cap_stays_in_suspense_until_the_governors_pay_it_out() {
     assert_eq!((net.in_flight(), net.limits(B, A).room()), (40, 1090));
 
     net.govern(set_cap(1000));
-    let other_asset = LimitChange::PayOut { asset: AssetId(1), to: ALICE.into(), amount: 1 };
-    for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 1), pay_out(NETTING, 1), other_asset] {
+    let other_asset =
+        LimitChange::PayOut { claim: 0, asset: AssetId(1), to: ALICE.into(), amount: 40 };
+    for invalid in [pay_out(ALICE, 41), pay_out(NOBODY, 40), pay_out(NETTING, 40), other_asset] {
         assert_eq!(net.govern(invalid).events, []);
     }
     assert_eq!(net.balance(B, ALICE), OPENING - 40);
 
     net.govern(set_cap(0));
     net.govern(pay_out(ALICE, 40));
-    assert_eq!(net.govern(pay_out(ALICE, 1)).events, []);
+    assert_eq!(net.govern(pay_out(ALICE, 40)).events, []);
     let limits = net.limits(B, A);
     assert_eq!((limits.position, limits.suspense, limits.room()), (90, 0, 1090));
     assert_eq!((net.balance(B, ALICE), net.in_flight()), (OPENING, 0));

@@ -114,10 +114,13 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
     cases.valid("a cap", &signed(LimitChange::SetCap { asset: AssetId(1), cap: MAX_CAP }));
     cases.valid("a pause", &pause);
     cases.valid("a resumption", &signed(LimitChange::Resume));
+    let (asset, to, amount) = (AssetId(1), "7".parse().unwrap(), 250);
     cases.valid(
-        "a pay-out",
-        &signed(LimitChange::PayOut { asset: AssetId(1), to: "7".parse().unwrap(), amount: 250 }),
+        "an earlier release's pay-out",
+        &signed(LimitChange::PayOutWithoutClaim { asset, to, amount }),
     );
+    cases.valid("a pay-out", &signed(LimitChange::PayOut { claim: 5, asset, to, amount }));
+    cases.valid("a dismissal", &signed(LimitChange::Dismiss { claims: 5..9 }));
     cases.refused("one governor", "TooFewSigners", &with(|it| it.approvals.truncate(1)));
     cases.refused(
         "one governor twice",

@@ -1,0 +1,71 @@
+//! `tidewater limits claims`: who is owed the refunds in a lane's suspense accounts.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tidewater_cli::Output;
+use tidewater_ledger_client::Client;
+use tidewater_ledger_state::limits::{Claim, ClaimsPage};
+use tidewater_protocol::{Lane, MessageId};
+
+use crate::connection::{retry, with_client};
+use crate::names;
+use crate::network_dir::NetworkDirArg;
+use crate::sender::is_transient;
+use crate::table::Table;
+
+/// How long a listing waits for each page.
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
+    with_client(dir_arg, async |dir, client| {
+        let register = dir.network().register();
+        let (lane, mut claims) = (register.parse_lane(lane)?, Vec::new());
+        loop {
+            let first = claims.last().map_or(0, |(number, _): &(u64, _)| number.saturating_add(1));
+            let page = read(client, lane, first, PAGE_TIMEOUT).await?.claims;
+            let is_last = page.len() < ClaimsPage::LENGTH;
+            ensure!(page.iter().all(|it| it.0 >= first), "the ledger's claims are out of order");
+            claims.extend(page);
+            if is_last {
+                break;
+            }
+        }
+        let (mut table, mut rows) =
+            (Table::new(["claim", "account", "amount", "transfer"]), vec![]);
+        for (number, Claim { account, asset, amount, transfer }) in claims {
+            let transfer = transfer.map(|sequence| MessageId { lane: lane.reverse(), sequence });
+            table.row([
+                number.to_string(),
+                account.to_string(),
+                register.money(asset, amount),
+                transfer.map(names::message).unwrap_or_default(),
+            ]);
+            rows.push(json!({
+                "claim": number, "account": account.to_string(), "asset": register.asset_name(asset),
+                "amount": register.decimal(asset, amount), "transfer": transfer,
+            }));
+        }
+        let text = if rows.is_empty() { "No claim is open.".into() } else { table.to_string() };
+        out.result(&json!({ "lane": lane, "claims": rows }), text)
+    })
+}
+
+/// The open claim that has this `number`.
+pub async fn find(client: &Client, lane: Lane, number: u64, timeout: Duration) -> Result<Claim> {
+    let ClaimsPage { claims, next } = read(client, lane, number, timeout).await?;
+    match claims.into_iter().next() {
+        Some((found, claim)) if found == number => Ok(claim),
+        _ if number < next => {
+            bail!("claim {number} has been paid or dismissed already, so nothing was signed")
+        }
+        _ => bail!("the lane has no claim {number}, so nothing was signed"),
+    }
+}
+
+async fn read(client: &Client, lane: Lane, first: u64, timeout: Duration) -> Result<ClaimsPage> {
+    ensure!(lane.source != lane.destination, "a ledger's lane to itself has no claims");
+    let page = retry(timeout, is_transient, async || client.claims(lane, first).await).await;
+    page.context("cannot read the lane's claims")
+}

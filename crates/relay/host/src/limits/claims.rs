@@ -1,0 +1,91 @@
+//! The claims on one lane's suspense accounts: who is owed each refund that could not be credited
+//! (limits.md, "Claims").
+//!
+//! A claim is part of the state, so pruning does not touch it. Its number is never used again, so
+//! it is paid at most once.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use tidewater_protocol::{AccountAddress, AssetId, Sequence, VerifyError, canonical};
+
+/// The number of open claims at which a lane pauses.
+pub const MAX_CLAIMS: usize = 65_536;
+
+/// A refund that went to the suspense account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// The account that the refund was for.
+    pub account: AccountAddress,
+    /// The refund's asset.
+    pub asset: AssetId,
+    /// The refund's amount.
+    pub amount: u128,
+    /// The refused transfer's number on the reverse lane. `None`, with an empty account, for the sum
+    /// that an earlier release left in the suspense account.
+    pub transfer: Option<Sequence>,
+}
+
+canonical!(struct Claim { account, asset, amount, transfer });
+
+/// The claims of one lane, numbered from 0 in the order of their arrival.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Claims {
+    /// The claims that are neither paid nor dismissed.
+    open: Arc<BTreeMap<u64, Claim>>,
+    next: u64,
+}
+
+canonical!(struct Claims { open, next });
+
+/// Consecutive open claims of one lane, as a ledger reports them to clients.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClaimsPage {
+    /// At most [`LENGTH`](Self::LENGTH) claims with their numbers, in ascending order.
+    pub claims: Vec<(u64, Claim)>,
+    /// The number that the lane's next claim will get.
+    pub next: u64,
+}
+
+canonical!(struct ClaimsPage { claims <= ClaimsPage::LENGTH, next });
+
+impl ClaimsPage {
+    /// The most claims in a page. A shorter page is the last.
+    pub const LENGTH: usize = 256;
+}
+
+impl Claims {
+    /// The first open claims whose number is at least `first`.
+    pub fn page(&self, first: u64) -> ClaimsPage {
+        let claims = self.open.range(first..).take(ClaimsPage::LENGTH);
+        let claims = claims.map(|(number, claim)| (*number, claim.clone())).collect();
+        ClaimsPage { claims, next: self.next }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.open.len() >= MAX_CLAIMS
+    }
+
+    /// Checks that claim `number` has been made, whether or not it is still open.
+    pub(super) fn check_made(&self, number: u64) -> Result<(), VerifyError> {
+        (number < self.next).then_some(()).ok_or(VerifyError::UnknownClaim { claim: number })
+    }
+
+    /// The open claim with this `number`.
+    pub(super) fn get(&self, number: u64) -> Result<&Claim, VerifyError> {
+        self.check_made(number)?;
+        self.open.get(&number).ok_or(VerifyError::ClaimSettled { claim: number })
+    }
+
+    /// Adds `claim`, unless it is for nothing.
+    pub(super) fn push(&mut self, claim: Claim) {
+        if claim.amount > 0 {
+            Arc::make_mut(&mut self.open).insert(self.next, claim);
+            self.next += 1;
+        }
+    }
+
+    /// Drops the open claims among `numbers`.
+    pub(super) fn settle(&mut self, numbers: Range<u64>) {
+        Arc::make_mut(&mut self.open).retain(|number, _| !numbers.contains(number));
+    }
+}
