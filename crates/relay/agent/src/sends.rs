@@ -10,7 +10,7 @@ use tidewater_host::{
     AccountId, BlockExecution, Host, InvalidSend, Payload, SendError, SendRequest, budget::Cost,
     send_costs,
 };
-use tidewater_protocol::{AccountAddress, LedgerId, Register, canonical};
+use tidewater_protocol::{AccountAddress, AssetId, LedgerId, Register, canonical};
 
 use crate::effects::NoEvent;
 
@@ -193,7 +193,9 @@ fn parse(
     let payload = if send.asset.is_empty() && send.amount.is_empty() {
         Payload::Notice { text: send.data }
     } else {
-        let asset = host.register().find_asset(&send.asset);
+        // The connector has debited the asset of exactly this name, so no alias may stand for another.
+        let mut assets = (0..).map(AssetId).zip(host.register().assets());
+        let asset = assets.find(|(_, it)| it.name == send.asset).map(|(id, _)| id);
         let asset = asset.ok_or_else(|| unknown("unknown_asset", "asset", &send.asset))?;
         let amount = send.amount.parse().map_err(|_| {
             ("invalid", format!("{:?} is not a whole number of minor units", send.amount))
