@@ -40,7 +40,7 @@ pub struct Config {
     /// may have to abstain on this ledger until the next epoch.
     pub proof_retention_s: Option<u64>,
     /// A file for the last header that this agent signed. It reveals a store that has lost or changed
-    /// a header that no validator saw. The agent can start without the file.
+    /// a header that no validator saw. The default is beside the key, as `.last-signed`.
     pub last_signed: Option<PathBuf>,
     /// A file that gets a line for each block: its height, and twice the time of its commit.
     pub timings: Option<PathBuf>,

@@ -19,6 +19,12 @@ pub enum AgentError {
     Key(#[from] keyfile::KeyError),
     #[error("the network file does not list this key as the only key of ledger {0}")]
     ForeignKey(LedgerId),
+    #[error(
+        "{path} is damaged, so the agent cannot tell what it last signed. Make sure that the store has \
+         not been restored to an earlier time, and then run `rm {path}`",
+        path = .0.display()
+    )]
+    LastSignedDamaged(PathBuf),
     /// A failure to listen, or to start a thread.
     #[error(transparent)]
     System(#[from] io::Error),

@@ -17,6 +17,7 @@ mod config;
 mod effects;
 mod error;
 mod history;
+mod last_signed;
 mod ledger;
 mod metrics;
 mod outbox;

@@ -33,10 +33,11 @@ use tidewater_server::{
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::history::HistoryService;
+use crate::last_signed::LastSigned;
 use crate::ledger::{Agent, AgentLedger};
 use crate::metrics::AgentMetrics;
 use crate::records::{Records, with_timeout};
-use crate::restore::{LastSigned, RestoreGate};
+use crate::restore::RestoreGate;
 use crate::sequencer::Sequencer;
 use crate::state::State;
 use crate::{AgentError, Config};
@@ -66,7 +67,9 @@ pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infal
         _ = tokio::task::spawn_blocking(move || drop(threads)).await;
         was_fenced = match &error {
             AgentError::Connector(ConnectorError::Fenced(_)) => true,
-            AgentError::Connector(ConnectorError::Unavailable(_)) | AgentError::System(_) => false,
+            AgentError::Connector(ConnectorError::Unavailable(_))
+            | AgentError::System(_)
+            | AgentError::LastSignedDamaged(_) => false,
             _ => return Err(error),
         };
         if std::mem::replace(&mut last_error, error.to_string()) != last_error || was_active {
@@ -129,7 +132,8 @@ impl<'a> Process<'a> {
             limits: LimitsConfig { cap: rules.limits.cap.into(), budget: rules.limits.budget() },
             max_local_cost: Cost::LARGEST,
         });
-        let last_signed = LastSigned::open(config.last_signed.as_deref())?;
+        let beside_key = || config.key.with_extension("last-signed");
+        let last_signed = LastSigned::new(config.last_signed.clone().unwrap_or_else(beside_key));
         let append = |path| {
             File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
         };
@@ -177,6 +181,8 @@ impl<'a> Process<'a> {
             run_on(threads.handshakes.runtime(), async move { listen(address) }).await??;
         let (agent, lease) = (self.agent.clone(), rand::random_range(1..1 << 63));
         let Agent { host_config, records, certificates, .. } = &*agent;
+        // Nor must one that cannot sign.
+        self.last_signed.read(&host_config.genesis, host_config.ledger)?;
         let name = host_config.genesis.register.ledgers()[self.config.ledger.index()].name.clone();
         let open = OpenRequest { version: api::VERSION, lease, ledger: name };
         let last = with_timeout(records.connector.open(open)).await?;

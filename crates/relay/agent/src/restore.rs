@@ -5,10 +5,6 @@
 //! only a governance recovery that begins a later era lets the ledger go on.
 
 use std::collections::HashMap;
-use std::fs::File;
-use std::io::{Read, Seek};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -17,62 +13,13 @@ use tidewater_connector::LedgerError;
 use tidewater_connector::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::{
-    Digest, Encode, Era, Genesis, Height, LedgerId, Reader, SignedHeader, Submission,
-    VerifiedHeader,
-};
+use tidewater_protocol::{Digest, Encode, Era, Height, Submission, VerifiedHeader};
 use tidewater_server::restore_check::{self, HeaderId, Report, RestoreCheck};
 use tidewater_server::{FinalChain, LiveState, PollListener};
 use tokio::sync::watch;
 
-use crate::AgentError;
 use crate::effects;
 use crate::ledger::AgentLedger;
-
-/// The last header that this agent signed, with an optional copy in a file. The file is not synced,
-/// so it may be older or unreadable after a power loss. It is then of less use, but does no harm.
-pub struct LastSigned {
-    header: Option<VerifiedHeader>,
-    file: Option<(File, PathBuf)>,
-}
-
-impl LastSigned {
-    pub fn open(path: Option<&Path>) -> Result<Self, AgentError> {
-        let open = |path: &Path| {
-            let file =
-                File::options().read(true).write(true).create(true).truncate(false).open(path);
-            file.map(|file| (file, path.into())).map_err(AgentError::file(path))
-        };
-        Ok(Self { header: None, file: path.map(open).transpose()? })
-    }
-
-    /// Returns the later of this agent's header and the file's, which another agent may have written.
-    pub fn read(
-        &mut self,
-        genesis: &Genesis,
-        ledger: LedgerId,
-    ) -> Result<Option<VerifiedHeader>, AgentError> {
-        let mut bytes = Vec::new();
-        if let Some((file, path)) = &mut self.file {
-            file.rewind()
-                .and_then(|()| file.read_to_end(&mut bytes))
-                .map_err(AgentError::file(path))?;
-        }
-        let stored = Reader::new(bytes.into()).read::<SignedHeader>().ok();
-        let stored = stored.and_then(|it| it.verify(genesis).ok());
-        let known = stored.filter(|it| it.header().ledger == ledger).into_iter();
-        self.header =
-            known.chain(self.header.take()).max_by_key(|it| (it.header().era, it.header().height));
-        Ok(self.header.clone())
-    }
-
-    /// Records a header before anybody sees its signature, or any record that builds on it.
-    pub fn set(&mut self, header: &VerifiedHeader) -> Result<(), AgentError> {
-        self.header = Some(header.clone());
-        let Some((file, path)) = &self.file else { return Ok(()) };
-        file.write_all_at(&header.proof().to_bytes(), 0).map_err(AgentError::file(path))
-    }
-}
 
 #[derive(Default)]
 struct Findings {

@@ -18,9 +18,9 @@ use tidewater_protocol::{
 use tidewater_server::{LiveState, Runtime};
 use tokio::time::Instant;
 
+use crate::last_signed::LastSigned;
 use crate::ledger::AgentLedger;
 use crate::records::with_timeout;
-use crate::restore::LastSigned;
 use crate::sends::{self, Takes};
 use crate::state::{State, StepInput};
 use crate::{AgentError, Config};
