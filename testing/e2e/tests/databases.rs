@@ -70,7 +70,11 @@ const TAMPERINGS: [(&str, &str); 12] = [
     ("update tidewater_private.outcomes set status = 'delivered'", "receipts"),
     ("delete from tidewater_private.outcomes", "receipts"),
     ("update tidewater_private.received set sender = 'mallory' where kind = 'notice'", "intact"),
-    ("update tidewater_private.received set step = step + 1000000", "order"),
+    (
+        "update tidewater_private.received set step = step + 1000000;
+         insert into tidewater_private.watermark values (2000000)",
+        "order",
+    ),
     ("delete from tidewater_private.received where kind = 'notice'", "delivered"),
     ("update tidewater_private.received set sequence = sequence / 2", "exactly_once"),
     ("update tidewater_private.received set sequence = sequence + 1000000", "nothing_else"),

@@ -10,7 +10,7 @@ use serde_json::json;
 use tidewater_agent::Config;
 use tidewater_cli::{Output, block_on};
 use tidewater_postgres::{
-    DEFAULT_ROLE_PREFIX, Database, InstallOptions, PostgresConnector, SCHEMA_VERSION,
+    Database, InstallOptions, Installation, PostgresConnector, SCHEMA_VERSION,
 };
 
 #[derive(clap::Args)]
@@ -36,9 +36,10 @@ enum Subcommand {
         #[arg(long)]
         confine_apps: bool,
 
-        /// The start of the three roles' names. Each ledger on one server needs its own
-        #[arg(long, value_name = "PREFIX", default_value = DEFAULT_ROLE_PREFIX)]
-        role_prefix: String,
+        /// The start of the three roles' names. Each ledger on one server needs its own. The
+        /// default is the prefix of the first installation, or else `tidewater`
+        #[arg(long, value_name = "PREFIX")]
+        role_prefix: Option<String>,
     },
     /// Run the agent of a PostgreSQL ledger
     Agent {
@@ -54,7 +55,7 @@ enum Subcommand {
         #[arg(long, value_name = "FILE")]
         ca_file: Option<PathBuf>,
     },
-    /// Delete old sends that have ended, with their keys and proofs, and old receipts
+    /// Delete old sends that have ended, with their proofs, and old receipts. Their keys stay used
     Prune {
         #[command(flatten)]
         database: DatabaseArgs,
@@ -92,9 +93,13 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         match args.subcommand {
             Subcommand::Install { database, example_ledger, confine_apps, role_prefix } => {
                 let database = database.parse()?;
-                let options =
-                    InstallOptions { role_prefix: &role_prefix, example_ledger, confine_apps };
-                let found = tidewater_postgres::install(&database, options).await?;
+                let options = InstallOptions {
+                    role_prefix: role_prefix.as_deref(),
+                    example_ledger,
+                    confine_apps,
+                };
+                let Installation { previous_version: found, role_prefix } =
+                    tidewater_postgres::install(&database, options).await?;
                 let verb = if found == SCHEMA_VERSION { "Found" } else { "Installed" };
                 out.result(
                     &json!({ "previous_version": found, "version": SCHEMA_VERSION }),

@@ -3,6 +3,7 @@
 -- Each entry moves an amount from one account to another, so the books balance by construction. A credit
 -- is only an insert, and has no foreign key, so no lock that an application holds can delay one.
 -- Value that leaves for another ledger, or arrives from it, goes through the account `clearing:NAME`.
+-- Applications read it through the views of example_views.sql.
 
 create schema ledger;
 create schema ledger_private;
@@ -13,7 +14,7 @@ create table ledger_private.accounts (
     login text collate "C" not null,  -- the only login that may send from this account
     bytes_per_s integer check (bytes_per_s > 0)  -- its rate limit, or null for none
 );
--- A new account belongs to the applications' role itself, and to none of its members.
+-- A new account has the applications' role, which never logs in, so nobody can send from it.
 do $$ begin
     execute format('alter table ledger_private.accounts alter login set default %L',
                    current_setting('tidewater.role_prefix') || '_app');
@@ -46,15 +47,6 @@ create table ledger_private.totals (
     credited numeric not null default 0,
     primary key (account, asset)
 ) with (fillfactor = 80);
-
-create view ledger.accounts as select * from ledger_private.accounts;
-create view ledger.entries as select * from ledger_private.entries;
-create view ledger.balances as
-select e.credit as account, e.asset, sum(e.amount) - coalesce(
-           (select t.debited from ledger_private.totals t where t.account = e.credit and t.asset = e.asset), 0) as balance
-from ledger_private.entries e
-where e.credit not like 'clearing:%'
-group by e.credit, e.asset;
 
 -- Opens the accounts that do not exist, and gives each account `amount`. Only the owner may call it.
 create function ledger.deposit(addresses text[], asset text, amount numeric) returns void

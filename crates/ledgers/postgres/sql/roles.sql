@@ -1,42 +1,60 @@
--- The roles and their privileges. The installer runs this file every time, after the migrations, with
--- the roles' prefix in `tidewater.role_prefix`. The roles cannot log in until the owner lets them.
+-- The roles and their privileges. The installer runs this file every time, after the migrations.
+--
+-- It sets the privileges only of the objects and the roles that this run has created, so the owner's own
+-- grants, revocations and functions stay as they are.
 do $$
 declare
     prefix text := current_setting('tidewater.role_prefix');
     app text := prefix || '_app';        -- reads outcomes, and pays through the owner's functions
     sender text := prefix || '_sender';  -- also calls tidewater.send, and so is trusted to debit
-    agent text := prefix || '_agent';    -- makes the connector's four calls, and reads no table
-    schemas text := 'tidewater, tidewater_private';
+    agent text := prefix || '_agent';    -- makes the connector's calls, and reads no table
+    existing oid[] := current_setting('tidewater.existing_objects');
     has_example boolean := to_regprocedure('ledger_private.debit(text, text, numeric)') is not null;
+    new_roles text[] := '{}';
     name text;
+    object record;
 begin
     foreach name in array array[app, sender, agent] loop
-        if not exists (select from pg_roles where rolname = name) then
+        -- Any member of a role can set its password, and could then log in as it.
+        if exists (select from pg_roles where rolname = name and rolcanlogin) then
+            raise sqlstate 'TW002' using message = format(
+                'the role %1$I can log in, so any of its members can take it over: give its user a login of its own '
+                'in that role, and run ALTER ROLE %1$I NOLOGIN', name);
+        elsif not exists (select from pg_roles where rolname = name) then
             execute format('create role %I', name);
+            new_roles := new_roles || name;
         end if;
     end loop;
 
-    -- New objects get privileges for PUBLIC, and for the roles in ALTER DEFAULT PRIVILEGES.
-    schemas := schemas || case when has_example then ', ledger, ledger_private' else '' end;
-    for name in
-        select 'public' union
-        select a.grantee::regrole::text from pg_default_acl d, aclexplode(d.defaclacl) a
-        where d.defaclnamespace = 0 and pg_get_userbyid(d.defaclrole) = current_user and a.grantee not in (0, d.defaclrole)
+    for object in
+        select o.*, case when o.name in ('tidewater', 'tidewater.ledgers', 'tidewater.assets', 'tidewater.sends',
+                                         'tidewater.outcomes', 'tidewater.received') then array[app, sender]
+                         when o.name = 'tidewater.send' then array[sender]
+                         when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load))?$' then array[agent]
+                         when o.name ~ '^ledger(\.(accounts|entries|balances|pay|notify))?$' then array[app]
+                         else '{}' end as grantees
+        from pg_namespace n, lateral (
+            select n.oid, nspname::text, format('schema %I', nspname), 'usage', nspowner, nspacl
+            union all
+            select oid, nspname || '.' || relname, 'table ' || oid::regclass, 'select', relowner, relacl
+            from pg_class where relnamespace = n.oid
+            union all
+            select oid, nspname || '.' || proname, 'function ' || oid::regprocedure, 'execute', proowner,
+                   coalesce(proacl, acldefault('f', proowner))
+            from pg_proc where pronamespace = n.oid) o (oid, name, target, privilege, owner, acl)
+        where nspname in ('tidewater', 'tidewater_private') or has_example and nspname in ('ledger', 'ledger_private')
     loop
-        execute format('revoke all on schema %1$s from %2$s; revoke all on all tables in schema %1$s from %2$s;
-                        revoke all on all sequences in schema %1$s from %2$s;
-                        revoke all on all functions in schema %1$s from %2$s', schemas, name);
+        -- New objects get privileges for PUBLIC, and for the roles in ALTER DEFAULT PRIVILEGES.
+        for name in
+            select distinct case grantee when 0 then 'public' else grantee::regrole::text end
+            from aclexplode(object.acl) where grantee <> object.owner and object.oid <> all (existing)
+        loop
+            execute format('revoke all on %s from %s', object.target, name);
+        end loop;
+        foreach name in array object.grantees loop
+            if object.oid <> all (existing) or name = any (new_roles) then
+                execute format('grant %s on %s to %I', object.privilege, object.target, name);
+            end if;
+        end loop;
     end loop;
-
-    execute format('grant usage on schema tidewater to %1$I, %2$I;
-                    grant select on all tables in schema tidewater to %1$I, %2$I;
-                    grant execute on function tidewater.send to %2$I;
-                    grant usage on schema tidewater_private to %3$I;
-                    grant execute on function tidewater_private.schema_version, tidewater_private.open,
-                        tidewater_private.commit, tidewater_private.poll, tidewater_private.load to %3$I',
-                   app, sender, agent);
-    if has_example then
-        execute format('grant usage on schema ledger to %1$I; grant select on all tables in schema ledger to %1$I;
-                        grant execute on function ledger.pay, ledger.notify to %1$I', app);
-    end if;
 end $$;

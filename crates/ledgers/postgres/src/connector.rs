@@ -1,4 +1,5 @@
-//! The [`Connector`] for PostgreSQL. Each call is one statement, and so one transaction.
+//! The [`Connector`] for PostgreSQL. Each call is one statement, and so one transaction. After
+//! `Open` and `Commit`, a second one raises the watermark up to which applications see the steps.
 //!
 //! Only `Open` makes a connection usable for `Commit` and `Poll`. So the agent learns of every new
 //! connection, which may lead to a promoted standby or to a restored backup.
@@ -77,12 +78,17 @@ impl PostgresConnector {
                 Err(Error::Contended(_)) if attempts.next().is_some() => {
                     session.writer.batch_execute(END_LEASE_HOLDERS).await?;
                 }
+                Ok(row) if row.try_get::<_, Option<i64>>("step")?.is_none() => {
+                    tracing::info!(
+                        "the database is a copy, so its waiting sends are being reordered"
+                    );
+                }
                 result => break result?,
             }
         };
         let result = step_result(&row)?;
-        // The last agent may have stopped between a commit and its notification.
-        session.announced.send_replace(result.step);
+        // The last agent may have stopped between a commit and its confirmation.
+        session.confirm(result.step, true).await?;
         *self.opened.lock() = Some(Arc::new(session));
         if let Ok(mut unopened) = self.unopened.try_lock() {
             *unopened = None;
@@ -108,10 +114,9 @@ impl PostgresConnector {
                 result => break result?,
             }
         };
-        let CommitRequest { effects, returned, refused, settled, .. } = &request;
-        if effects.len() + returned.len() + refused.len() + settled.len() > 0 {
-            session.announced.send_replace(request.step);
-        }
+        let CommitRequest { numbered, effects, returned, refused, settled, .. } = &request;
+        let rows = numbered.len() + effects.len() + returned.len() + refused.len() + settled.len();
+        session.confirm(request.step, rows > 0).await?;
         step_result(&row)
     }
 }

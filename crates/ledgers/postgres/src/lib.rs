@@ -16,6 +16,6 @@ pub use connector::PostgresConnector;
 pub use database::Database;
 pub use error::Error;
 pub use local_server::{LocalServer, Login, RunningServer};
-pub use schema::{DEFAULT_ROLE_PREFIX, InstallOptions, SCHEMA_VERSION, install, prune};
+pub use schema::{InstallOptions, Installation, SCHEMA_VERSION, install, prune};
 pub use server_programs::ServerPrograms;
 pub use tokio_postgres;

@@ -35,15 +35,15 @@ pub enum Login {
     Superuser,
     /// `ledger_owner`, which owns the database and is no superuser, as in a managed database.
     Owner,
-    /// `tidewater_agent`.
+    /// `ledger_agent`, in the role `tidewater_agent`.
     Agent,
-    /// `tidewater_app`, an application with the least privileges.
+    /// `ledger_app`, an application in the role `tidewater_app`. New accounts are assigned to it.
     App,
 }
 
 impl Login {
     fn role(self) -> &'static str {
-        ["postgres", "ledger_owner", "tidewater_agent", "tidewater_app"][self as usize]
+        ["postgres", "ledger_owner", "ledger_agent", "ledger_app"][self as usize]
     }
 }
 
@@ -159,7 +159,7 @@ impl LocalServer {
     }
 
     /// Waits for the started server, and creates the database `ledger`, with Tidewater's schema, the
-    /// example ledger and every [`Login`]. It is safe to repeat.
+    /// example ledger and every [`Login`]. It is safe to repeat, and upgrades an earlier release's.
     pub async fn set_up(&self) -> Result<(), Error> {
         let superuser = self.connect(Login::Superuser).await?;
         // The connection limit keeps an application from using up the slots that the agent needs.
@@ -181,8 +181,17 @@ impl LocalServer {
         superuser
             .batch_execute("revoke connect on database postgres, template1 from public")
             .await?;
+        // An earlier release made the roles themselves the logins.
+        let revoke_logins = "do $$ begin alter role tidewater_agent nologin password null;
+                                         alter role tidewater_app nologin password null;
+                             exception when undefined_object then end $$";
+        superuser.batch_execute(revoke_logins).await?;
         let options = InstallOptions { example_ledger: true, ..Default::default() };
         install(&self.database(Login::Owner)?, options).await?;
+        let assign = "grant tidewater_agent to ledger_agent; grant tidewater_app to ledger_app;
+                      alter table ledger_private.accounts alter login set default 'ledger_app';
+                      update ledger_private.accounts set login = 'ledger_app' where login = 'tidewater_app'";
+        self.connect(Login::Owner).await?.batch_execute(assign).await?;
         let options = InstallOptions { confine_apps: true, ..Default::default() };
         let as_superuser = Database::new(&self.url_of(Login::Superuser, "ledger"))?;
         install(&as_superuser, options).await.map(drop)

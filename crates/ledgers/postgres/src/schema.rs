@@ -6,42 +6,53 @@ use tokio_postgres::{GenericClient, error::SqlState};
 
 use crate::{database::Database, error::Error};
 
-/// The migrations, in order. A released migration never changes.
-const MIGRATIONS: [&str; 6] = [
+/// The migrations, in order. A released migration never changes, so a function's last definition
+/// is the current one.
+const MIGRATIONS: [&str; 11] = [
     include_str!("../sql/migrations/001_tables.sql"),
     include_str!("../sql/migrations/002_send.sql"),
     include_str!("../sql/migrations/003_sequencer.sql"),
     include_str!("../sql/migrations/004_effects.sql"),
     include_str!("../sql/migrations/005_connector.sql"),
     include_str!("../sql/migrations/006_prune.sql"),
+    include_str!("../sql/migrations/007_watermark.sql"),
+    include_str!("../sql/migrations/008_keys.sql"),
+    include_str!("../sql/migrations/009_copies.sql"),
+    include_str!("../sql/migrations/010_effects.sql"),
+    include_str!("../sql/migrations/011_roles.sql"),
 ];
 
 /// The version of the schema that this program installs and needs.
 pub const SCHEMA_VERSION: i32 = MIGRATIONS.len() as i32;
-/// The default for [`InstallOptions::role_prefix`].
-pub const DEFAULT_ROLE_PREFIX: &str = "tidewater";
 
 /// The choices for [`install`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct InstallOptions<'a> {
     /// The start of the roles' names. All databases of a server share its roles, so two ledgers on
-    /// one server need different prefixes.
-    pub role_prefix: &'a str,
+    /// one server need different prefixes. The first installation stores it, by default as
+    /// `tidewater`, and a later one refuses any other.
+    pub role_prefix: Option<&'a str>,
     /// Whether to create the example double-entry ledger too.
     pub example_ledger: bool,
     /// Whether to keep applications from blocking or filling the database. It needs a superuser.
     pub confine_apps: bool,
 }
 
-impl Default for InstallOptions<'_> {
-    fn default() -> Self {
-        Self { role_prefix: DEFAULT_ROLE_PREFIX, example_ledger: false, confine_apps: false }
-    }
+/// What [`install`] found.
+#[derive(Clone, Debug)]
+pub struct Installation {
+    /// The schema's version before the call, which is 0 in a new database.
+    pub previous_version: i32,
+    /// The start of the roles' names.
+    pub role_prefix: String,
 }
 
-/// Installs or upgrades the schema in one transaction, and returns the version that it found, which
-/// is 0 in a new database. It is safe to repeat, and to run beside a working agent.
-pub async fn install(database: &Database, options: InstallOptions<'_>) -> Result<i32, Error> {
+/// Installs or upgrades the schema in one transaction. It is safe to repeat, and to run beside a
+/// working agent, though an upgrade stops an agent of the earlier release.
+pub async fn install(
+    database: &Database,
+    options: InstallOptions<'_>,
+) -> Result<Installation, Error> {
     let mut client = database.connect().await?;
     let transaction = client.transaction().await?;
     // The advisory lock excludes other installers. Its key is "tidewatr" in ASCII.
@@ -51,16 +62,23 @@ pub async fn install(database: &Database, options: InstallOptions<'_>) -> Result
     let inspect = "select current_setting('server_version_num')::int >= 140000
                           and current_setting('server_encoding') = 'UTF8',
                           to_regnamespace('tidewater_private') is not null,
-                          to_regnamespace('ledger_private') is not null,
+                          exists (select from pg_proc where proname = 'own_account'
+                                  and pronamespace = to_regnamespace('ledger_private')),
                           set_config('tidewater.role_prefix', $1, true)";
-    let facts = transaction.query_one(inspect, &[&options.role_prefix]).await?;
+    let facts = transaction.query_one(inspect, &[&options.role_prefix.unwrap_or_default()]).await?;
     let (is_supported, has_schema, has_example): (bool, bool, bool) =
         (facts.try_get(0)?, facts.try_get(1)?, facts.try_get(2)?);
     if !is_supported {
         let needs = "Tidewater needs PostgreSQL 14 or later, and a database whose encoding is UTF8";
         return Err(Error::Misconfigured(needs.into()));
     }
-    if !has_schema {
+    transaction.batch_execute(include_str!("../sql/before_install.sql")).await?;
+    if has_schema {
+        // New objects must belong to the schema's owner, even if a superuser runs this.
+        let as_owner = "select set_config('role', pg_get_userbyid(nspowner), true)
+                        from pg_namespace where nspname = 'tidewater_private'";
+        transaction.batch_execute(as_owner).await?;
+    } else {
         transaction.batch_execute(include_str!("../sql/bootstrap.sql")).await?;
     }
     let found = installed_version(&transaction).await?;
@@ -70,19 +88,26 @@ pub async fn install(database: &Database, options: InstallOptions<'_>) -> Result
         transaction.execute(record, &[&version]).await?;
     }
     check_version(&transaction).await?;
-    if options.example_ledger && !has_example {
+    let creates_example = options.example_ledger && !has_example;
+    if creates_example {
         transaction.batch_execute(include_str!("../sql/example_ledger.sql")).await?;
     }
+    if creates_example || (has_example && found < SCHEMA_VERSION) {
+        transaction.batch_execute(include_str!("../sql/example_views.sql")).await?;
+    }
+    transaction.batch_execute("reset role").await?;
     transaction.batch_execute(include_str!("../sql/roles.sql")).await?;
     if options.confine_apps {
         transaction.batch_execute(include_str!("../sql/confine_apps.sql")).await?;
     }
+    let prefix = transaction.query_one("select current_setting('tidewater.role_prefix')", &[]);
+    let role_prefix = prefix.await?.try_get(0)?;
     transaction.commit().await?;
-    Ok(found)
+    Ok(Installation { previous_version: found, role_prefix })
 }
 
 /// Deletes the history that is older than `keep`, in small transactions, and returns how many sends,
-/// effects and records it deleted. The idempotency keys of deleted sends can be used again.
+/// effects and records it deleted. A hash of each idempotency key stays, so a repeat still pays nothing.
 pub async fn prune(database: &Database, keep: Duration) -> Result<u64, Error> {
     let client = database.connect().await?;
     check_version(&client).await?;

@@ -6,7 +6,7 @@ use tokio::{sync::watch, task::AbortHandle};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Statement};
 
-use crate::{database::Database, error::Error, schema::check_version};
+use crate::{database::Database, encoding::signed, error::Error, schema::check_version};
 
 /// Settings that the connector relies on, whatever the database's defaults are. The lock timeout
 /// makes a blocked step release its own locks. The agent puts a time limit on each call.
@@ -35,10 +35,11 @@ pub(crate) struct Session {
     /// The connection for `Load`, so that reads do not delay a step.
     pub reader: Client,
     pub commit: Statement,
+    confirm: Statement,
     pub poll: Statement,
     pub load: Statement,
     /// The newest durable step that applications should hear of.
-    pub announced: watch::Sender<u64>,
+    announced: watch::Sender<u64>,
     _tasks: Tasks,
 }
 
@@ -65,6 +66,7 @@ impl Session {
         tasks.0.push(tokio::spawn(background).abort_handle());
         Ok(Self {
             commit: writer.prepare(commit).await?,
+            confirm: writer.prepare("select tidewater_private.confirm($1, $2)").await?,
             poll: writer.prepare("select tidewater_private.poll($1)").await?,
             load: reader.prepare("select * from tidewater_private.load($1, $2, $3, $4)").await?,
             writer,
@@ -72,6 +74,16 @@ impl Session {
             announced,
             _tasks: tasks,
         })
+    }
+
+    /// Lets the views show a step that is known to be durable, and then notifies applications.
+    pub async fn confirm(&self, step: u64, has_changed_views: bool) -> Result<(), Error> {
+        let sql_step: i64 = signed(step)?;
+        let row = self.writer.query_one(&self.confirm, &[&sql_step, &has_changed_views]).await?;
+        if has_changed_views || row.try_get(0)? {
+            self.announced.send_replace(step);
+        }
+        Ok(())
     }
 }
 

@@ -110,8 +110,7 @@ async fn a_step_that_is_visible_on_the_primary_alone_is_never_reported() {
 
     // Cancelling the wait for the standby makes PostgreSQL report the commit as a success.
     let superuser = ledger.connect(Login::Superuser).await;
-    let waiting =
-        "from pg_stat_activity where wait_event = 'SyncRep' and usename = 'tidewater_agent'";
+    let waiting = "from pg_stat_activity where wait_event = 'SyncRep' and usename = 'ledger_agent'";
     let is_waiting = format!("select exists (select {waiting})");
     let cancel = async {
         wait_until(&superuser, &is_waiting).await;

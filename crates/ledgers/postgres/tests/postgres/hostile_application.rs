@@ -50,7 +50,7 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         ("public", ""),
         ("tidewater_app", "notify pay"),
         ("tidewater_sender", "send"),
-        ("tidewater_agent", "commit end_blocking_sessions load open poll schema_version"),
+        ("tidewater_agent", "commit confirm end_blocking_sessions load open poll schema_version"),
     ] {
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
         assert_eq!(run(&ledger.owner, &may_call).await, expected, "{role}");
@@ -216,7 +216,7 @@ async fn an_application_can_neither_spend_nor_lock_the_account_of_another() {
     for attack in [&pay("k", "alice", "1000"), notice] {
         assert_fails(&mallory, attack, "not assigned to mallory").await;
     }
-    assert_fails(&ledger.app, &pay("k", "bob", "1"), "not assigned to tidewater_app").await;
+    assert_fails(&ledger.app, &pay("k", "bob", "1"), "not assigned to ledger_app").await;
 
     // A failed attempt in an open transaction holds neither her key nor her row of totals.
     run(&mallory, &format!("begin; {}; savepoint s", pay("own", "bob", "1"))).await;

@@ -8,3 +8,4 @@ mod operations;
 mod receiving;
 mod sending;
 mod standby;
+mod upgrade;

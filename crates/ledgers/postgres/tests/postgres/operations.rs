@@ -24,7 +24,7 @@ async fn assert_misconfigured(url: &str, expected: &str) {
 }
 
 #[tokio::test]
-async fn install_works_in_an_existing_database_upgrades_it_and_is_safe_to_repeat() {
+async fn install_works_in_an_existing_database_and_is_safe_to_repeat() {
     let ledger = Ledger::start().await;
     let superuser = ledger.connect(Login::Superuser).await;
     run(&superuser, "create database bank owner ledger_owner").await;
@@ -38,9 +38,9 @@ async fn install_works_in_an_existing_database_upgrades_it_and_is_safe_to_repeat
     assert_misconfigured(&url(Login::Agent), "not installed in this database: run `tidewater")
         .await;
 
-    let options = InstallOptions { role_prefix: "bank", ..Default::default() };
+    let options = InstallOptions { role_prefix: Some("bank"), ..Default::default() };
     let (first, second) = tokio::join!(install(&bank, options), install(&bank, options));
-    assert_eq!(first.unwrap() + second.unwrap(), SCHEMA_VERSION);
+    assert_eq!(first.unwrap().previous_version + second.unwrap().previous_version, SCHEMA_VERSION);
     assert_eq!(run(&owner, "select * from accounts").await, "7");
     let app = Database::new(&url(Login::App)).unwrap().connect().await.unwrap();
     assert_fails(&app, "delete from tidewater_private.queue", "permission denied").await;
@@ -50,14 +50,8 @@ async fn install_works_in_an_existing_database_upgrades_it_and_is_safe_to_repeat
     let send = "select tidewater.send('k', 'a', 'paris', 'b', 'EUR', 1)";
     assert_fails(&app, send, "the agent has not yet run on this database").await;
 
-    let undo_last_migration = "drop function tidewater_private.prune;
-                               delete from tidewater_private.migrations where version = 6";
-    run(&owner, undo_last_migration).await;
-    assert_misconfigured(&url(Login::Agent), "schema version 5, and this program needs 6").await;
-    assert_eq!(
-        install(&bank, InstallOptions { example_ledger: true, ..options }).await.unwrap(),
-        5
-    );
+    let with_example = InstallOptions { example_ledger: true, ..options };
+    assert_eq!(install(&bank, with_example).await.unwrap().previous_version, SCHEMA_VERSION);
     Agent::new(Database::new(&url(Login::Agent)).unwrap()).open().await.unwrap();
 
     run(&owner, "insert into tidewater_private.migrations values (99)").await;

@@ -1,0 +1,135 @@
+//! Upgrading a database that has schema version 6, and installing again.
+
+use tidewater_connector::api::ConnectorError;
+use tidewater_postgres::{
+    Database, InstallOptions, Login, SCHEMA_VERSION, install, tokio_postgres::Client,
+};
+
+use crate::fixture::{Agent, Ledger, applying, pay, references, run, transfer};
+
+/// What version 6 installed under the prefix `bank`, with a credit and an agent's lease.
+const VERSION_6: &str = concat!(
+    "set tidewater.role_prefix = 'bank'; set search_path = pg_catalog;",
+    include_str!("../../sql/bootstrap.sql"),
+    include_str!("../../sql/migrations/001_tables.sql"),
+    include_str!("../../sql/migrations/002_send.sql"),
+    include_str!("../../sql/migrations/003_sequencer.sql"),
+    include_str!("../../sql/migrations/004_effects.sql"),
+    include_str!("../../sql/migrations/005_connector.sql"),
+    include_str!("../../sql/migrations/006_prune.sql"),
+    include_str!("../../sql/example_ledger.sql"),
+    r#"
+    create view ledger.accounts as select * from ledger_private.accounts;
+    create view ledger.entries as select * from ledger_private.entries;
+    create view ledger.balances as select credit as account, asset, 0::numeric as balance from ledger_private.entries;
+    insert into tidewater_private.migrations select generate_series(1, 6);
+    create role bank_app; create role bank_sender; create role bank_agent;
+    revoke all on all functions in schema tidewater, tidewater_private from public;
+    grant usage on schema tidewater, ledger to bank_app;
+    grant select on all tables in schema tidewater, ledger to bank_app;
+    grant execute on function tidewater.send to bank_sender;
+    grant usage on schema tidewater_private to bank_agent;
+    grant execute on function tidewater_private.schema_version, tidewater_private.open,
+        tidewater_private.commit, tidewater_private.poll, tidewater_private.load to bank_agent;
+
+    grant bank_agent to ledger_agent; grant bank_app to ledger_app;
+    select ledger.deposit('{alice}', 'EUR', 100), ledger.assign('{alice}', 'ledger_app', null);
+    select tidewater_private.open(7, 'london');
+    select tidewater_private.commit(7, 1, '{"releases": {}, "ledgers": [{"name": "paris", "max_data": 99}],
+        "assets": [{"name": "EUR", "decimals": 2, "home": "paris"}],
+        "effects": [{"index": 0, "kind": "transfer", "source": "paris", "recipient": "alice", "asset": "EUR", "amount": "500"}]}',
+        '{}', '{}', '{}')"#,
+);
+
+fn bank(ledger: &Ledger, login: Login) -> Database {
+    let url = ledger.server.url(login);
+    Database::new(&url.replace("/ledger?", "/bank?").replace("/postgres?", "/bank?")).unwrap()
+}
+
+/// Creates the database `bank` with version 6, and returns its owner's connection.
+async fn install_version_6(ledger: &Ledger) -> Client {
+    run(&ledger.connect(Login::Superuser).await, "create database bank owner ledger_owner").await;
+    let owner = bank(ledger, Login::Owner).connect().await.unwrap();
+    run(&owner, VERSION_6).await;
+    owner
+}
+
+#[tokio::test]
+async fn an_upgrade_by_a_superuser_keeps_the_rows_the_prefix_the_owner_and_the_privileges() {
+    let ledger = Ledger::start().await;
+    let owner = install_version_6(&ledger).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    let id = run(&app, &pay("rent", "alice", "10")).await;
+    let invalid_key = "do $$ begin perform to_date('aé', 'MM'); exception when others then
+                       perform ledger.notify(sqlerrm, 'alice', 'paris', 'carol', 'bad'); end $$";
+    run(&app, invalid_key).await;
+    let changes = "revoke execute on function tidewater.send from bank_sender;
+                   grant execute on function tidewater.send to tidewater_sender;
+                   create publication changes for table tidewater_private.lease";
+    run(&owner, changes).await;
+    let mut agent = Agent::new(bank(&ledger, Login::Agent));
+    let expected = format!("schema version 6, and this program needs {SCHEMA_VERSION}");
+    let result = agent.open().await;
+    assert!(matches!(result, Err(ConnectorError::Misconfigured(it)) if it.contains(&expected)));
+
+    let found = install(&bank(&ledger, Login::Superuser), InstallOptions::default()).await.unwrap();
+    assert_eq!((found.previous_version, &*found.role_prefix), (6, "bank"));
+    assert_eq!(run(&app, "select amount from tidewater.received").await, "5.00");
+    assert_eq!(run(&app, &pay("rent", "alice", "10")).await, id);
+    for row in app.query("select key from tidewater.sends", &[]).await.unwrap() {
+        row.get::<_, &str>(0);
+    }
+    assert_eq!(agent.open().await.unwrap().step, 1);
+    assert_eq!(references(&agent.take(9).await), ["rent", "bad"]);
+    agent.step(applying([transfer(1, "alice", 100)])).await;
+    assert_eq!(run(&app, "select balance from ledger.balances").await, "96.00");
+    let owners = "select distinct proowner::regrole from pg_proc
+                  where pronamespace::regnamespace::text ~ '^(tidewater|ledger)'";
+    assert_eq!(run(&owner, owners).await, "ledger_owner");
+    let senders = "select grantee::regrole from pg_proc, aclexplode(proacl)
+                   where oid = 'tidewater.send'::regproc order by grantee::regrole::text";
+    assert_eq!(run(&owner, senders).await, "ledger_owner\ntidewater_sender");
+}
+
+#[tokio::test]
+async fn an_upgrade_takes_back_what_a_second_prefix_was_given() {
+    let ledger = Ledger::start().await;
+    let owner = install_version_6(&ledger).await;
+    run(&owner, "grant execute on function tidewater_private.commit to tidewater_agent").await;
+    let database = bank(&ledger, Login::Owner);
+    let error = install(&database, InstallOptions::default()).await.unwrap_err().to_string();
+    assert!(error.contains("give that prefix"), "{error}");
+    let with_prefix = |it| InstallOptions { role_prefix: Some(it), ..Default::default() };
+    install(&database, with_prefix("bank")).await.unwrap();
+    let may_commit = "select has_function_privilege('tidewater_agent',
+                      'tidewater_private.commit'::regproc::oid, 'execute')";
+    assert_eq!(run(&owner, may_commit).await, "f");
+    install(&database, with_prefix("tidewater")).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn install_refuses_a_role_that_can_log_in_or_that_another_ledger_has() {
+    let ledger = Ledger::start().await;
+    let superuser = ledger.connect(Login::Superuser).await;
+    run(&superuser, "create database bank owner ledger_owner").await;
+    let error = install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap_err();
+    assert!(error.to_string().contains("its own --role-prefix"), "{error}");
+    run(&superuser, "alter role tidewater_app login").await;
+    let database = ledger.server.database(Login::Owner).unwrap();
+    let error = install(&database, InstallOptions::default()).await.unwrap_err();
+    assert!(error.to_string().contains("ALTER ROLE tidewater_app NOLOGIN"), "{error}");
+}
+
+#[tokio::test]
+async fn installing_again_keeps_a_function_of_another_role_and_a_view_that_was_revoked() {
+    let mut ledger = Ledger::start().await;
+    let url = ledger.server.url(Login::Superuser).replace("/postgres?", "/ledger?");
+    let database = Database::new(&url).unwrap();
+    let changes = "alter function tidewater_private.apply owner to postgres;
+                   grant execute on function tidewater_private.apply to public;
+                   revoke select on ledger.balances from tidewater_app";
+    run(&database.connect().await.unwrap(), changes).await;
+    install(&database, InstallOptions { confine_apps: true, ..Default::default() }).await.unwrap();
+    assert_eq!(ledger.agent.step(applying([transfer(0, "bob", 1)])).await.refusals, []);
+    crate::fixture::assert_fails(&ledger.app, "table ledger.balances", "permission denied").await;
+}
