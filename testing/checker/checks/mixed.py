@@ -251,10 +251,13 @@ def proofs_from_before_and_after_a_join_verify_offline(history, tally):
         tally.expect(False, f"the source gave no proof of {name} {when}:", error[-200:])
     for _, when, name, is_from_source, code, out, altered in history.notes["proof"]:
         message, shown, what = history.messages[name], json.loads(out), f"the proof of {name} from {when}"
-        if tally.expect(code == (0 if message.reason is None else 3), what, "gave", code, out[:300]):
+        is_hearsay = shown.get("from_source")
+        if tally.expect(code == (0 if message.reason is None and not is_hearsay else 3), what, "gave", code, out[:300]):
             contents = shown["contents"]["message"], shown["contents"]["body"]["data"]
             tally.expect(contents == ("{}/{}/{}".format(*name), message.body.data.hex()), what, "shows", contents)
             outcome = "delivered" if message.reason is None else "failed"
+            if is_hearsay:
+                outcome = f"applied, and {'delivered' if message.reason is None else 'refused'} on its source's word"
             tally.expect(shown["outcome"].startswith(outcome), what, "says", shown["outcome"])
             tally.expect(shown["from_source"] or not is_from_source, what, "is not the source's")
         tally.expect(altered == 1, what, "gave", altered, "with an altered message")

@@ -99,7 +99,7 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
     workspace.run(&format!("proof {outward} --out outward.proof"));
     for (message, file) in [(&inward, "inward-source"), (&outward, "outward-source")] {
         let line = format!("proof {message} --from-source --out {file}.proof");
-        workspace.wait_for(&line, "/outcome", "delivered");
+        workspace.wait_for(&line, "/outcome", "applied, and delivered on its source's word");
     }
     workspace.run(&format!("proof {outward} --aggregate --out aggregate.proof"));
     eventually(|| Gateway::of(&up).send("GET /v1/ledgers/2/accounts/99", "", "").status == 200);
@@ -108,8 +108,13 @@ fn a_ledger_and_an_asset_are_added_under_load_and_all_proofs_verify_from_the_ori
 
     drop(up);
     std::fs::remove_dir_all(workspace.path(".tidewater")).unwrap();
-    for proof in ["early", "inward", "outward", "inward-source", "outward-source"] {
+    for proof in ["early", "inward", "outward"] {
         workspace.run(&format!("verify {proof}.proof --network original.toml"));
+    }
+    for proof in ["inward-source", "outward-source"] {
+        let line = format!("verify {proof}.proof --network original.toml");
+        assert!(!workspace.attempt(&line).0);
+        workspace.run(&format!("{line} --accept source-says-delivered"));
     }
     workspace.run("verify aggregate.proof --accept sent --network original.toml");
 }

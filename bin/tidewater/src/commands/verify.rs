@@ -1,6 +1,6 @@
 //! `tidewater verify`: verifies a proof of a message and its outcome, using only the network file.
 //!
-//! By default it succeeds only if the message was delivered; `--accept` selects other outcomes. A
+//! By default it succeeds only if the destination attests the delivery; `--accept` selects other outcomes. A
 //! transaction's receipt proves no delivery, so it never succeeds by default. Any ledger can sign a
 //! receipt for any hash, so a receipt is accepted only for the transaction id, and thus the ledger,
 //! that `--transaction` names.
@@ -53,6 +53,10 @@ enum Accept {
     Refunded,
     /// The destination refused the message, with or without a refund
     Refused,
+    /// The source says that the message was delivered. Accept this only if you trust the payer's ledger
+    SourceSaysDelivered,
+    /// The source says that the message was refused
+    SourceSaysRefused,
     /// The message was sent, whatever its outcome
     Sent,
     /// The transaction took effect on its own ledger
@@ -66,7 +70,9 @@ impl Accept {
         match self {
             Self::Delivered => outcome == ProvenOutcome::Delivered,
             Self::Refunded => matches!(outcome, ProvenOutcome::Refunded(_)),
-            Self::Refused => outcome.reason().is_some(),
+            Self::Refused => outcome.reason().is_some() && !Self::SourceSaysRefused.covers(outcome),
+            Self::SourceSaysDelivered => outcome == ProvenOutcome::SourceSaysDelivered,
+            Self::SourceSaysRefused => matches!(outcome, ProvenOutcome::SourceSaysRefused(_)),
             Self::Sent => true,
             Self::Accepted | Self::Failed => false,
         }
@@ -131,7 +137,10 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         checkpoint.network,
     );
     if from_source {
-        text += "\nThe source's own signed header attests whether a refusal came back.";
+        text += &format!(
+            "\nOnly ledger {}, which sent it, attests whether a refusal came back. A proof with the destination's receipt does not rest on that.",
+            names::ledger(message.id.lane.source)
+        );
     }
     if rests_on_governors {
         text += &format!(

@@ -5,8 +5,8 @@
 use std::ops::Range;
 
 use tidewater_protocol::{
-    ConsistencyProof, Delivery, Digest, Encode, Epoch, Frontier, Height, Lane, LedgerId,
-    LimitChange, MessageId, Sequence, TreeHead, canonical, leaf_hash,
+    ConsistencyProof, Decode, DecodeError, Delivery, Digest, Encode, Epoch, Frontier, Height, Lane,
+    LedgerId, LimitChange, MessageId, Reader, Sequence, TreeHead, canonical, leaf_hash,
 };
 
 use crate::MessageError;
@@ -144,7 +144,23 @@ pub struct Applied {
     pub burned: Vec<(Sequence, u32)>,
 }
 
-canonical!(struct Applied { source, sequences, certified, head, failures, replies, burned });
+impl Encode for Applied {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { source, sequences, certified, head, failures, replies, burned } = self;
+        ((source, sequences, certified, head), failures, replies, burned).encode(out);
+    }
+}
+
+impl Decode for Applied {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let ((source, sequences, certified, head), failures, replies, burned) = reader.read()?;
+        let applied = Self { source, sequences, certified, head, failures, replies, burned };
+        // ledger.md, "Outcome proofs": a captured ledger must not make two readers find different outcomes.
+        let is_sound = applied.failures.is_sorted_by(|a, b| a.sequence < b.sequence)
+            && applied.failures.iter().all(|it| it.refusal.is_some() || !it.is_refunded);
+        is_sound.then_some(applied).ok_or(DecodeError::Invalid("list of failures"))
+    }
+}
 
 impl Applied {
     /// Whether `delivery` holds these messages to `destination`, given that its range proof is

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .encoding import decode
 from .genesis import Genesis
-from .outcome import read_proof_file
+from .outcome import FromSource, read_proof_file
 from .units import Units
 from .verify_error import VerifyError
 
@@ -17,6 +17,8 @@ ACCEPTS = {
     "delivered": "delivered",
     "refunded": "failed and refunded",
     "refused": "failed",
+    "source-says-delivered": "applied, and delivered on its source's word",
+    "source-says-refused": "applied, and refused on its source's word",
     "sent": "",
 }
 """For each value of `--accept`, how the outcomes begin that it covers."""
@@ -40,12 +42,13 @@ def main() -> int:
         print(f"error: {args.file} proves nothing: {error}", file=sys.stderr)
         return 1
     reason = f" ({proven.reason})" if proven.reason else ""
-    units = Units(genesis)
+    units = Units(proof.with_added(genesis))
     print(f"Message {units.message_name(proven.message.id)}: {proven.outcome}{reason}.")
     print(f"It is {units.describe(proven.message)}")
     if proof.rests_on_governors:
-        source = units.ledger_name(proven.message.id.source)
-        print(f"This rests on the word of ledger {source}'s governors.")
+        name = proven.message.id
+        certified = name.destination if isinstance(proof.shown, FromSource) else name.source
+        print(f"This rests on the word of ledger {units.ledger_name(certified)}'s governors.")
     return 0 if proven.outcome.startswith(tuple(ACCEPTS[name] for name in accepted)) else 3
 
 

@@ -25,6 +25,8 @@ Proven = Literal[
     "failed, refund in suspense",
     "failed, refund not shown",
     "failed, nothing to refund",
+    "applied, and delivered on its source's word",
+    "applied, and refused on its source's word",
     "sent, outcome not shown",
 ]
 
@@ -170,11 +172,10 @@ class FromSource:
 
         self.inclusion.verify(learnt.head, name.sequence, [message.leaf()])
         Receipt(self.signed_header, self.index, learnt, self.path).verify(genesis, name.source)
+        # The source is the payer's ledger, and only it attests whether a refusal came back.
         if reason is None:
-            return Verified(message, "delivered")
-        if isinstance(content, Transfer):
-            return Verified(message, "failed, refund not shown", reason)
-        return Verified(message, "failed, nothing to refund", reason)
+            return Verified(message, "applied, and delivered on its source's word")
+        return Verified(message, "applied, and refused on its source's word", reason)
 
 
 def _content(message: Message) -> object:
@@ -207,6 +208,20 @@ class OutcomeProof:
 
     def verify(self, genesis: Genesis) -> Verified:
         return self.shown.verify(genesis)
+
+    def with_added(self, genesis: Genesis) -> Genesis:
+        """`genesis` with the ledgers and assets of a verified proof's committee, to name them.
+
+        A committee that one ledger's governors installed is not believed.
+        """
+        if isinstance(self.shown, Sent) or self.rests_on_governors:
+            return genesis
+        shown = self.shown
+        chain = shown.chain if isinstance(shown, FromSource) else shown.certified.chain
+        if not chain.handovers:
+            return genesis
+        certified = genesis.at(chain.handovers[-1].next)
+        return max(genesis, certified, key=lambda it: len(it.ledgers) + len(it.assets))
 
     @property
     def rests_on_governors(self) -> bool:

@@ -5,6 +5,7 @@ A receipt does not show that no other exists.
 """
 
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import Annotated
 
 from .delivery import MessageId
@@ -124,6 +125,7 @@ class Refused:
 
     def __post_init__(self) -> None:
         require(self.reason < len(REASONS), "Malformed", f"the reason {self.reason}")
+        require(self.refusal is not None or not self.is_refunded, "Malformed", "a refund's number")
 
     @property
     def refund(self) -> int | None:
@@ -152,6 +154,10 @@ class Applied:
     refusals: Annotated[tuple[Refused, ...], AtMost()]
     replies: Annotated[tuple[Replied, ...], AtMost()]
     burned: Annotated[tuple[Burned, ...], AtMost()]
+
+    def __post_init__(self) -> None:
+        ascend = all(a.sequence < b.sequence for a, b in pairwise(self.refusals))
+        require(ascend, "Malformed", "refusals that are repeated or out of order")
 
 
 @dataclass(frozen=True)

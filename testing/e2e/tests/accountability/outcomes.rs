@@ -13,6 +13,8 @@ use crate::{THREE_LEDGERS, pay};
 
 const DELIVERED: &str = "/source_outcome/delivered";
 
+const SAID_DELIVERED: &str = "applied, and delivered on its source's word";
+
 /// Checks that the source gives no outcome for `message`, through `status` and through `proof`.
 #[track_caller]
 fn assert_cannot_tell(workspace: &Workspace, message: &str) {
@@ -75,7 +77,7 @@ fn a_source_cannot_tell_while_a_refusal_is_on_its_way_and_then_needs_no_destinat
     let refused = proven(workspace, "0/1/1");
     assert_eq!(refused["reason"], "the recipient is unknown", "{refused}");
     for message in ["0/1/0", "0/1/2"] {
-        assert_eq!(proven(workspace, message)["outcome"], "delivered");
+        assert_eq!(proven(workspace, message)["outcome"], SAID_DELIVERED);
     }
 }
 
@@ -101,7 +103,7 @@ fn a_source_never_calls_delivered_what_a_forgery_displaced_until_a_recovery_appl
     assert_cannot_tell(workspace, "0/1/1");
     recover(workspace);
     // The count is two again, and only the root has changed.
-    assert_eq!(proven(workspace, "0/1/1")["outcome"], "delivered");
+    assert_eq!(proven(workspace, "0/1/1")["outcome"], SAID_DELIVERED);
     assert_eq!(workspace.run("status 0/1/1")["stage"], "applied");
 }
 
@@ -144,7 +146,7 @@ fn a_source_never_calls_delivered_what_a_restored_destination_has_lost() {
     assert_cannot_tell(workspace, "0/1/1");
 
     workspace.run(&format!("limits resume 0/1 {keys}"));
-    assert_eq!(proven(workspace, "0/1/1")["outcome"], "delivered");
+    assert_eq!(proven(workspace, "0/1/1")["outcome"], SAID_DELIVERED);
 }
 
 /// Follows the runbook in docs/limits.md.
@@ -190,7 +192,7 @@ fn positions_show_what_is_owed_and_in_flight_and_a_transfer_back_settles_them() 
     workspace.wait_for("positions", "/positions/0/owed", "95.00");
 
     workspace.send(&format!("{} --reference SETTLE-1", euros("frankfurt", "london", "95")));
-    assert_eq!(proven(workspace, "1/0/2")["outcome"], "delivered");
+    assert_eq!(proven(workspace, "1/0/2")["outcome"], SAID_DELIVERED);
     workspace.wait_for("positions", "/positions/0/owed", "0.00");
     workspace.wait_for("positions", "/positions/0/room", "100.00");
 }

@@ -24,5 +24,7 @@ fn a_payment_from_psql_arrives_as_the_readme_shows_and_has_a_proof() {
     rows(&london.url(Login::Owner), "select tidewater_private.prune(now() - interval '1 hour')");
     // The agent stores what a proof needs one step after the outcome.
     eventually(|| workspace.attempt("proof 0/1/0 --from-source --out payment.proof").0);
-    workspace.run("verify payment.proof --network .tidewater/network.toml");
+    workspace.run(
+        "verify payment.proof --accept source-says-delivered --network .tidewater/network.toml",
+    );
 }

@@ -82,6 +82,11 @@ pub enum ProvenOutcome {
     RefundNotShown(MessageError),
     /// The message failed, and carried no value.
     Failed(MessageError),
+    /// The destination applied the message, and its source says that no refusal came back. The source
+    /// is the payer's ledger, so a payee must not take this for a delivery.
+    SourceSaysDelivered,
+    /// The destination applied the message, and its source says that it was refused.
+    SourceSaysRefused(MessageError),
     /// The message was sent. The proof shows nothing more.
     Sent,
 }
@@ -94,6 +99,8 @@ impl std::fmt::Display for ProvenOutcome {
             Self::RefundSuspended(_) => "failed, refund in suspense",
             Self::RefundNotShown(_) => "failed, refund not shown",
             Self::Failed(_) => "failed, nothing to refund",
+            Self::SourceSaysDelivered => "applied, and delivered on its source's word",
+            Self::SourceSaysRefused(_) => "applied, and refused on its source's word",
             Self::Sent => "sent, outcome not shown",
         })
     }
@@ -106,7 +113,8 @@ impl ProvenOutcome {
             Self::Refunded(why)
             | Self::RefundSuspended(why)
             | Self::RefundNotShown(why)
-            | Self::Failed(why) => Some(why),
+            | Self::Failed(why)
+            | Self::SourceSaysRefused(why) => Some(why),
             _ => None,
         }
     }
@@ -186,13 +194,8 @@ impl OutcomeProof {
                 })?;
                 let (message, attester) =
                     (verified.message, Attester::Committee(verified.certified));
-                let has_value =
-                    Body::parse(&message.body).is_some_and(|it| it.content.value().is_some());
-                let outcome = match verified.refusal {
-                    None => ProvenOutcome::Delivered,
-                    Some(reason) if has_value => ProvenOutcome::RefundNotShown(reason),
-                    Some(reason) => ProvenOutcome::Failed(reason),
-                };
+                let outcome = (verified.refusal)
+                    .map_or(ProvenOutcome::SourceSaysDelivered, ProvenOutcome::SourceSaysRefused);
                 Ok(VerifiedOutcome { message, outcome, attester })
             }
             Self::Settled { certified, receipt, refund } => {

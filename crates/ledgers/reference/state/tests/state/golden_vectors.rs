@@ -174,12 +174,20 @@ fn outcome_proofs_keep_their_bytes_and_results() {
         ),
         ("another transfer's refund", settled(&astray, applied, Some(anothers)), "WrongRefund"),
         ("a refund of what was delivered", settled(&paid, applied, Some(refund)), "WrongRefund"),
-        ("the source's receipt of a delivery", OutcomeProof::FromSource(known_paid), "delivered"),
-        ("the source's receipt of a refused transfer", changed(|_| {}), "failed, refund not shown"),
+        (
+            "the source's receipt of a delivery",
+            OutcomeProof::FromSource(known_paid),
+            "applied, and delivered on its source's word",
+        ),
+        (
+            "the source's receipt of a refused transfer",
+            changed(|_| {}),
+            "applied, and refused on its source's word",
+        ),
         (
             "the source's receipt of a refused notice",
             OutcomeProof::FromSource(known_lost),
-            "failed, nothing to refund",
+            "applied, and refused on its source's word",
         ),
         (
             "the source's entry for later messages",
@@ -264,6 +272,21 @@ fn outcome_proofs_keep_their_bytes_and_results() {
             "a refund that went to a third ledger",
             settled(&astray, applied, Some(&misdirected)),
             "WrongRefund",
+        ),
+        (
+            "failures out of order",
+            settled(&astray, &fabricated(applied, |_, it| it.failures.reverse()), None),
+            "Malformed",
+        ),
+        (
+            "one failure twice",
+            settled(&astray, &fabricated(applied, |_, it| it.failures[1] = it.failures[0]), None),
+            "Malformed",
+        ),
+        (
+            "a refund without a number",
+            settled(&astray, &fabricated(applied, |_, it| it.failures[0].refusal = None), None),
+            "Malformed",
         ),
     ];
     let newer = [&[4], &sent(&paid).to_bytes()[1..]].concat();
