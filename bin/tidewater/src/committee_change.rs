@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_deploy::Names;
 use tidewater_net::{ValidatorEntry, versioned_toml};
-use tidewater_protocol::{ValidatorInfo, faults, quorum};
+use tidewater_protocol::{Digest, Encode, faults, quorum};
 
 use crate::table::Table;
 
@@ -53,6 +53,22 @@ impl ChangeArgs {
     }
 }
 
+/// A digest of a member's name, address and all of its keys, for a signer to compare with what the
+/// member's own operator was shown.
+pub fn fingerprint(ValidatorEntry { name, member, address }: &ValidatorEntry) -> String {
+    let entry = (name.to_string(), member, address).to_bytes();
+    format!("{:.32}", Digest::tagged("tidewater/member-fingerprint/1", &entry))
+}
+
+/// The heading of a table of [`member_row`]s.
+pub const MEMBER_COLUMNS: [&str; 5] = ["", "name", "address", "fingerprint", "key"];
+
+/// A member's row, which begins with what becomes of it.
+pub fn member_row(verb: &str, it: &ValidatorEntry) -> [String; 5] {
+    let key = format!("{:.16}", it.member.key);
+    [verb.into(), it.name.to_string(), it.address.clone(), fingerprint(it), key]
+}
+
 /// The difference between two committees. A member whose key or address changes both leaves and
 /// joins.
 #[derive(Serialize)]
@@ -83,12 +99,9 @@ impl CommitteeDiff {
 impl fmt::Display for CommitteeDiff {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { leave, join, members, quorum, faults: [before, after] } = self;
-        let mut table = Table::new(["", "name", "address", "key"]).left_aligned();
-        for (verb, members) in [("leaves", leave), ("joins", join)] {
-            for ValidatorEntry { name, member: ValidatorInfo { key, .. }, address } in members {
-                table.row([verb, &name.to_string(), address, &key.to_string()]);
-            }
-        }
+        let mut table = Table::new(MEMBER_COLUMNS).left_aligned();
+        leave.iter().for_each(|it| table.row(member_row("leaves", it)));
+        join.iter().for_each(|it| table.row(member_row("joins", it)));
         if !leave.is_empty() || !join.is_empty() {
             writeln!(f, "{table}")?;
         }

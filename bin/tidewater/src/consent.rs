@@ -15,11 +15,11 @@ pub fn ask_to_sign(contents: &str, out: Output) -> Result<()> {
         eprintln!("{}", contents.trim_end());
     }
     if is_attended {
-        eprint!("Sign this? [y/N] ");
+        eprint!("Do you agree to this? [y/N] ");
         let mut answer = String::new();
         stdin().read_line(&mut answer)?;
         let is_yes = ["y", "yes"].contains(&answer.trim().to_lowercase().as_str());
-        ensure!(is_yes, "nothing was signed");
+        ensure!(is_yes, "nothing was signed or changed");
     }
     Ok(())
 }

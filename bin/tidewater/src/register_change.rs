@@ -87,6 +87,24 @@ impl RegisterDiff {
         }
     }
 
+    /// All of the `ledgers` and `assets` that follow those of `genesis`.
+    pub fn since_genesis(ledgers: &[LedgerEntry], assets: &[AssetInfo], genesis: &Genesis) -> Self {
+        let numbers = (genesis.founding_ledgers() as u16..=u16::MAX).map(LedgerId);
+        let candidate = |(number, ledger)| LedgerCandidate { number, ledger };
+        let ledgers = numbers.zip(ledgers.iter().cloned()).map(candidate).collect();
+        Self { ledgers, assets: assets.into() }
+    }
+
+    /// A note for those who sign an addition, unless there is none.
+    pub fn note(&self) -> &'static str {
+        match self.is_empty() {
+            true => "",
+            false => {
+                "New lanes start paused and new caps are zero, until each ledger's governors set them.\n\n"
+            }
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.ledgers.is_empty() && self.assets.is_empty()
     }
@@ -114,12 +132,6 @@ impl fmt::Display for RegisterDiff {
             writeln!(
                 f,
                 "Asset {name} is added. Its home is ledger {home}, and it has {decimals} decimals."
-            )?;
-        }
-        if !self.is_empty() {
-            writeln!(
-                f,
-                "New lanes start paused and new caps are zero, until each ledger's governors set them.\n"
             )?;
         }
         Ok(())

@@ -59,8 +59,9 @@ fn an_off_chain_committee_is_never_dialled_or_followed_and_its_ledger_is_served_
     listener.set_nonblocking(true).unwrap();
     assert!(listener.accept().is_err(), "somebody dialled a puppet");
 
-    workspace.run("recovery propose plan.toml");
-    govern(workspace, "order", 0);
+    workspace.assert_fails("recovery propose plan.toml", "which this folder does not know");
+    workspace.run("recovery propose plan.toml --override");
+    govern(workspace, "order --override", 0);
     eventually(|| govern(workspace, "adopt", 1)["lanes"][0]["stage"] == "adopted");
     workspace.wait_for("balance 1/5", "/balances/EUR", eur(OPENING_BALANCE + 1));
 }

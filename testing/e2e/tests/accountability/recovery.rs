@@ -55,11 +55,7 @@ pub fn recover(workspace: &Workspace) {
     (4..7).for_each(|number| _ = workspace.run(&format!("committee candidate validator/{number}")));
     let add = "--add validator-4.member validator-5.member validator-6.member";
     let too_few = format!("recovery propose plan.toml {add} --remove validator/0");
-    let result = workspace.definite(&too_few, |it| {
-        let has_warned = it["silent"].as_array().is_some_and(|silent| !silent.is_empty());
-        has_warned && std::fs::remove_file(workspace.path("plan.toml")).is_ok()
-    });
-    assert!(result["error"].to_string().contains("evidence names"), "{result}");
+    workspace.assert_fails(&too_few, "evidence names");
     workspace.run(&format!("recovery propose plan.toml {add} --remove validator/0..2"));
     workspace
         .run(&format!("recovery trust plan.toml --key {}", [3, 4, 5, 6].map(vote_key).join(" ")));

@@ -9,6 +9,7 @@ use tidewater_cli::Output;
 use tidewater_deploy::{NetworkDir, Placement};
 use tidewater_net::{NodeName, versioned_toml};
 
+use crate::committee_change::fingerprint;
 use crate::placement::placement;
 
 #[derive(clap::Args)]
@@ -43,11 +44,15 @@ pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
         true => "`tidewater up` starts it in a moment.".to_owned(),
         false => format!("Start it now with `tidewater validator --config {}`.", config.display()),
     };
+    let fingerprint = fingerprint(&member);
     let text = format!(
         "Created {}. Its secret keys are in {}. Keep them on this host.\n{start} It stays idle until it is a member of the committee.\n\
-         Give {file} to whoever proposes the change, for `--add`.",
+         Give {file} to whoever proposes the change, for `--add`. Tell those who sign it your fingerprint, {fingerprint}.",
         args.name,
         host.folder().join("keys").display(),
     );
-    out.result(&json!({ "member": member, "file": path, "config": config }), text)
+    out.result(
+        &json!({ "member": member, "fingerprint": fingerprint, "file": path, "config": config }),
+        text,
+    )
 }

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::{seconds, with_client};
+use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
 use crate::register_change::{RegisterArgs, RegisterDiff};
@@ -92,7 +93,14 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
                 proposal.proposal(genesis, chain.current())?;
-                print_pending(&proposal, &file, &chain, &dir_arg, out)
+                print_pending(
+                    &summary(&proposal, &file, &chain)?,
+                    &proposal,
+                    &file,
+                    &chain,
+                    &dir_arg,
+                    out,
+                )
             }
             Subcommand::Propose { proposal: file, change_args, register_args, expires_in } => {
                 ensure!(!file.exists(), "{} exists: name a new file", file.display());
@@ -112,16 +120,23 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 );
                 proposal.proposal(genesis, chain.current())?;
                 proposal.save(&file)?;
-                print_pending(&proposal, &file, &chain, &dir_arg, out)
+                print_pending(
+                    &summary(&proposal, &file, &chain)?,
+                    &proposal,
+                    &file,
+                    &chain,
+                    &dir_arg,
+                    out,
+                )
             }
             Subcommand::Approve { proposal: file, key, timeout } => {
                 let chain = chain.await?;
-                let proposal = approve(&file, &key, genesis, &chain)?;
+                let proposal = approve(&file, &key, genesis, &chain, out)?;
                 let is_over = chain.epoch() > proposal.epoch;
                 if is_over || proposal.approvers().len() >= chain.current().quorum() {
                     submit_and_wait(&proposal, &key, genesis, chain, timeout, &dir_arg, out).await
                 } else {
-                    print_pending(&proposal, &file, &chain, &dir_arg, out)
+                    print_pending("", &proposal, &file, &chain, &dir_arg, out)
                 }
             }
         }
@@ -135,11 +150,13 @@ fn approve(
     keys: &[PathBuf],
     genesis: &Genesis,
     chain: &CommitteeChain,
+    out: Output,
 ) -> Result<ProposalFile> {
     let mut proposal = ProposalFile::load(file)?;
     proposal.check(genesis.network, chain.epoch().min(proposal.epoch))?;
     if proposal.epoch == chain.epoch() {
-        time_until_expiry(&proposal)?;
+        proposal.proposal(genesis, chain.current())?;
+        ask_to_sign(&summary(&proposal, file, chain)?, out)?;
         for key in keys {
             let approved =
                 proposal.approve(genesis, chain.current(), &keyfile::read_vote_key(key)?);
@@ -162,7 +179,21 @@ fn time_until_expiry(proposal: &ProposalFile) -> Result<Duration> {
     Ok(Duration::from_millis(left))
 }
 
+/// Everything that an approval covers and that differs from the sitting committee.
+fn summary(proposal: &ProposalFile, file: &Path, chain: &CommitteeChain) -> Result<String> {
+    let change = CommitteeDiff::between(&chain.validators(chain.epoch()), &proposal.members);
+    let added = RegisterDiff::of(proposal, chain, chain.epoch());
+    let (file, epoch, left) = (file.display(), proposal.epoch, time_until_expiry(proposal)?);
+    Ok(format!(
+        "{file} would end epoch {epoch}:\n\n{added}{}{change}\nIts approvals expire in {}.\n",
+        added.note(),
+        HumanDuration(left)
+    ))
+}
+
+/// Prints the `summary`, and how many approvals the proposal lacks.
 fn print_pending(
+    summary: &str,
     proposal: &ProposalFile,
     file: &Path,
     chain: &CommitteeChain,
@@ -176,11 +207,8 @@ fn print_pending(
     let approvers = proposal.approvers().filter_map(|index| Some(members.get(index.index())?.name));
     let (approvers, needed) = (Vec::from_iter(approvers), sitting.quorum());
     let text = format!(
-        "{} would end epoch {}:\n\n{added}{change}\nIt has {} of the {needed} approvals that it needs, and they expire in {}. A member adds one with\n  {}",
-        file.display(),
-        proposal.epoch,
+        "{summary}It has {} of the {needed} approvals that it needs. A member adds one with\n  {}",
         approvers.len(),
-        HumanDuration(time_until_expiry(proposal)?),
         dir_arg.suggest(&format!("committee approve {} --key VOTE_KEY", file.display())),
     );
     let result = json!({
@@ -232,16 +260,22 @@ async fn submit_and_wait(
             sleep(POLL_INTERVAL).await;
         }
     }
-    let proposed = chain.committee(ended).map(|it| proposal.proposal(genesis, it)).transpose()?;
+    let (sitting, decided) = chain.committee(ended).zip(chain.change(ended)).with_context(|| {
+        format!(
+            "a recovery has replaced the committee of epoch {ended}, and this folder cannot tell what that had decided. See `{}`",
+            dir_arg.suggest("committee show")
+        )
+    })?;
     ensure!(
-        chain.change(ended).map(|change| &change.proposal) == proposed.as_ref(),
+        decided.proposal == proposal.proposal(genesis, sitting)?,
         "another proposal ended epoch {ended} first, so this one cannot take effect: make a new one"
     );
     let change = CommitteeDiff::between(&chain.validators(ended), &proposal.members);
     let added = RegisterDiff::of(proposal, &chain, ended);
     let text = format!(
-        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{added}{change}\n\
+        "Decided: this is the committee of epoch {epoch}, and each ledger hands over to it automatically.\n\n{added}{}{change}\n\
          Removed validators must keep running until every ledger has handed over. To check:\n  {}",
+        added.note(),
         dir_arg.suggest("committee show"),
     );
     out.result(

@@ -4,19 +4,22 @@
 //! The signed bytes include the point at which the lane resumes, as this governor computed it. Two
 //! governors' signatures therefore count together only if both saw the same state.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use serde_json::json;
+use tidewater_aggregator::CommitteeHistory;
 use tidewater_cli::Output;
 use tidewater_connector::SubmitResult;
 use tidewater_ledger_client::Client;
-use tidewater_protocol::{Adoption, Lane, LedgerId, Resumption, Submission};
+use tidewater_protocol::{Adoption, Committee, Lane, LedgerId, Recovery, Resumption, Submission};
 
 use super::plan::Plan;
 use super::report::Report;
+use super::survey::Survey;
 use super::{REPEAT_ADVICE, SigningArgs};
+use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
 
@@ -34,9 +37,17 @@ struct Outcome {
 #[derive(Serialize)]
 #[serde(tag = "stage", rename_all = "lowercase")]
 enum Stage {
-    Unanswered { why: String },
+    Unanswered {
+        why: String,
+    },
     Unrecovered,
-    Signed { signed: usize, needed: usize },
+    /// The source's last recovery is adopted, but is older than the plan.
+    #[serde(rename = "adopted_earlier")]
+    AdoptedEarlier,
+    Signed {
+        signed: usize,
+        needed: usize,
+    },
     Adopted,
 }
 
@@ -49,6 +60,7 @@ pub async fn run(
 ) -> Result<()> {
     let (mut plan, governor) = signing.open(&governance.genesis)?;
     let destination = governor.ledger;
+    let (committee, _) = plan.committee()?;
     let (mut outcomes, mut open) = (Vec::new(), Vec::new());
     ensure!(
         from != [destination],
@@ -56,19 +68,35 @@ pub async fn run(
     );
     for &source in from.iter().filter(|source| **source != destination) {
         let lane = Lane { source, destination };
-        match to_adopt(lane, &plan, governance, client).await {
+        match to_adopt(lane, &plan, &committee, governance, client).await {
             Ok(adoption) => open.push(adoption),
             Err(stage) => outcomes.push(Outcome { lane, stage, report: None, unlisted: 0 }),
         }
     }
-    let sources = Vec::from_iter(open.iter().map(|adoption| adoption.proof.recovery.source));
+    let sources = Vec::from_iter(open.iter().map(|(_, history)| history.source()));
+    // The first question also shows the plan.
+    let mut contents = String::new();
+    if !open.is_empty() {
+        let survey = Survey::take(governance, client).await?;
+        let objections =
+            open.iter().flat_map(|(_, it)| survey.objections(it.epoch(), it.current()));
+        let overridden =
+            signing.overriding.allow(&Vec::from_iter(BTreeSet::from_iter(objections)))?;
+        contents = plan.describe(Some(&survey.sitting(Some(destination))), &governance.genesis)?
+            + &overridden;
+    }
     let examinations =
         if open.is_empty() { Vec::new() } else { client.diff_lanes(destination, &sources).await? };
-    for (mut adoption, examination) in open.into_iter().zip(examinations) {
+    for ((mut adoption, _), examination) in open.into_iter().zip(examinations) {
         let sent = adoption.proof.signed_header.header.lane_head(destination);
         let pages = client.resumption(&examination, sent).await?;
         adoption.resumption = pages[0].clone();
         let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
+        let report = Report::of(&examination);
+        ask_to_sign(
+            &(std::mem::take(&mut contents) + &describe(&adoption, &report, unlisted)),
+            out,
+        )?;
         adoption.approvals = plan.sign(&governor, adoption.digest());
         plan.save(&signing.plan)?;
         let (signed, needed) = (adoption.approvals.len(), governor.quorum);
@@ -83,12 +111,7 @@ pub async fn run(
             }
             Stage::Adopted
         };
-        outcomes.push(Outcome {
-            lane: examination.lane,
-            stage,
-            report: Some(Report::of(&examination)),
-            unlisted,
-        });
+        outcomes.push(Outcome { lane: examination.lane, stage, report: Some(report), unlisted });
     }
     outcomes.sort_by_key(|outcome| outcome.lane);
     let text = Vec::from_iter(outcomes.iter().map(Outcome::to_string)).join("\n");
@@ -96,46 +119,70 @@ pub async fn run(
     out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
 }
 
-/// Returns the unsigned adoption that `lane` needs, or the reason why there is nothing to sign.
+/// All that an adoption's signature covers, and what the lane's examination found.
+fn describe(adoption: &Adoption, report: &Report, unlisted: u64) -> String {
+    let Recovery { source, era, epoch, ref committee, .. } = adoption.proof.recovery;
+    let [source, destination] = [source, adoption.destination].map(names::ledger);
+    let mut text = format!(
+        "{report}Ledger {source} began era {era} with committee {:.16}, of epoch {epoch}. Its lane to ledger {destination} resumes at message {}.\n",
+        committee.digest(),
+        adoption.resumption.from.size
+    );
+    if unlisted > 0 {
+        text += &format!(
+            "Ledger {destination} has pruned what it applied under {unlisted} sequence numbers that now reopen. \
+             If ledger {source} sends one of those same messages again, it will be applied a second time."
+        );
+    }
+    text
+}
+
+/// Returns the unsigned adoption that `lane` needs with its source's history, or the reason why
+/// there is nothing to sign. `committee` is the plan's.
 async fn to_adopt(
     lane: Lane,
     plan: &Plan,
+    committee: &Committee,
     governance: &GovernanceClient,
     client: &Client,
-) -> Result<Adoption, Stage> {
-    let history = governance.history(lane.source).await;
+) -> Result<(Adoption, CommitteeHistory), Stage> {
+    let (source, name) = (lane.source, names::ledger(lane.source));
+    let unanswered = |why: String| Stage::Unanswered { why: format!("ledger {name}: {why}") };
+    let history = governance.history(source).await;
     let history = history.map_err(|error| Stage::Unanswered { why: error.to_string() })?;
-    let Some(proof) = plan.recovery_in(&history) else {
-        // The history may come from stale replicas. Only a quorum can say that no later era began.
-        let why = match client.newest(lane.source).await {
-            Ok(newest) if newest.header().era <= history.era() => return Err(Stage::Unrecovered),
-            Ok(_) => "its latest recovery could not be read yet".into(),
-            Err(error) => error.to_string(),
-        };
-        let why = format!("ledger {}: {why}", names::ledger(lane.source));
-        return Err(Stage::Unanswered { why });
+    let scheduled =
+        client.scheduled_recovery(source).await.map_err(|it| unanswered(it.to_string()))?;
+    // The history may come from stale replicas. Only a quorum can say that no later era began.
+    let newest = client.newest(source).await.map_err(|it| unanswered(it.to_string()))?;
+    if newest.header().era > history.era() {
+        return Err(unanswered("its latest recovery could not be read yet".into()));
+    }
+    // A copy of a plan may lack the era, and an earlier recovery may have had the same committee.
+    let is_awaited = match plan.era(source) {
+        Some(era) => history.era() < era,
+        None => {
+            scheduled.is_some_and(|it| it.era > history.era() && it.committee == committee.digest())
+        }
     };
+    // The era began with the plan's committee, or has reached it by handovers.
+    let has_committee = history.committee(plan.epoch) == Some(committee);
+    let proof =
+        history.recovery().filter(|_| has_committee && !is_awaited).ok_or(Stage::Unrecovered)?;
     let adoption = Adoption::new(lane.destination, proof.clone(), Resumption::default());
     // A ledger that has already adopted the recovery answers `Redundant` before it checks
     // signatures.
     match governance.submit(lane.destination, Submission::Adoption(adoption.clone())).await {
+        SubmitResult::Redundant if plan.postdates(source, history.era()) => {
+            Err(Stage::AdoptedEarlier)
+        }
         SubmitResult::Redundant => Err(Stage::Adopted),
-        _ => Ok(adoption),
+        _ => Ok((adoption, history)),
     }
 }
 
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [source, destination] = [self.lane.source, self.lane.destination].map(names::ledger);
-        self.report.iter().try_for_each(|report| report.fmt(f))?;
-        if self.unlisted > 0 {
-            writeln!(
-                f,
-                "Ledger {destination} has pruned what it applied under {} sequence numbers that now reopen. \
-                 If ledger {source} sends one of those same messages again, it will be applied a second time.",
-                self.unlisted
-            )?;
-        }
         match &self.stage {
             Stage::Unanswered { why } => writeln!(f, "Nothing was signed about {why}"),
             Stage::Unrecovered => {
@@ -144,6 +191,10 @@ impl fmt::Display for Outcome {
                     "Ledger {source} has not begun this plan's era. Repeat this command when it has."
                 )
             }
+            Stage::AdoptedEarlier => writeln!(
+                f,
+                "Ledger {source} has begun no era since this plan was written, and its earlier recovery is adopted. Repeat this command if it begins one."
+            ),
             Stage::Signed { signed, needed } => writeln!(
                 f,
                 "Adopting ledger {source}'s recovery has {signed} of the {needed} signatures that it needs. \

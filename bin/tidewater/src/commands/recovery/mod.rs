@@ -9,10 +9,12 @@ mod adopt;
 mod order;
 mod plan;
 mod report;
+mod survey;
 mod trust;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -21,12 +23,13 @@ use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::Client;
 use tidewater_net::ValidatorEntry;
-use tidewater_protocol::{Genesis, LedgerId};
+use tidewater_protocol::{Era, Genesis, LedgerId};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
+use self::survey::{OverrideArg, Survey};
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
-use crate::connection::with_client;
+use crate::connection::{retry, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -34,6 +37,8 @@ use crate::table::comma_separated;
 
 /// A plan names the era that it begins, and each ledger begins or adopts an era once.
 const REPEAT_ADVICE: &str = "Repeating this command with the same plan is safe";
+/// How long `propose` goes on reading evidence that it could not read or verify.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,6 +66,13 @@ enum Subcommand {
         plan: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
+        #[command(flatten)]
+        overriding: OverrideArg,
+    },
+    /// Show all that a plan names, and where the ledgers disagree with it
+    Show {
+        /// The plan file
+        plan: PathBuf,
     },
     /// As a governor, sign the order that starts a new era on your ledger with the plan's committee
     Order(SigningArgs),
@@ -90,6 +102,8 @@ struct SigningArgs {
     ledger: Option<String>,
     #[command(flatten)]
     wait: TimeoutArg,
+    #[command(flatten)]
+    overriding: OverrideArg,
 }
 
 impl SigningArgs {
@@ -109,9 +123,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let ledger = dir.network().register().parse_ledger(&ledger)?;
                 examine(ledger, &sources(dir, &from)?, client, out).await
             }
-            Subcommand::Propose { plan, change_args } => {
-                propose(&plan, &change_args, governance, &dir_arg, out).await
+            Subcommand::Propose { plan, change_args, overriding } => {
+                propose(&plan, &change_args, overriding, governance, client, &dir_arg, out).await
             }
+            Subcommand::Show { plan } => show(&plan, governance, client, out).await,
             Subcommand::Trust(args) => trust::run(&args, dir, out),
             Subcommand::Order(signing) => {
                 order::run(&signing, governance, client, &dir_arg, out).await
@@ -144,60 +159,97 @@ async fn examine(
     out.result(&json!({ "lanes": reports }), text)
 }
 
+async fn show(
+    file: &Path,
+    governance: &GovernanceClient,
+    client: &Client,
+    out: Output,
+) -> Result<()> {
+    let (plan, survey) =
+        (Plan::load(file, &governance.genesis)?, Survey::take(governance, client).await?);
+    let objections = survey.objections(plan.epoch, &plan.committee()?.0);
+    let mut text = plan.describe(Some(&survey.sitting(None)), &governance.genesis)?;
+    for (ledger, era) in governance.genesis.ledger_ids().filter_map(|it| Some((it, plan.era(it)?)))
+    {
+        text += &format!("It begins era {era} of ledger {}.\n", names::ledger(ledger));
+    }
+    text.extend(objections.iter().map(|it| format!("- {it}\n")));
+    out.result(&json!({ "plan": plan, "objections": objections }), text)
+}
+
 async fn propose(
     file: &Path,
     change_args: &ChangeArgs,
+    overriding: OverrideArg,
     governance: &GovernanceClient,
+    client: &Client,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    governance.histories().await;
-    let chain = governance.chain().await?;
+    let survey = Survey::take(governance, client).await?;
+    let chain = &survey.chain;
     let sitting = chain.validators(chain.epoch());
     let next = change_args.apply_to(&sitting)?;
-    let mut plan = Plan::new(&chain, next.clone());
+    let mut plan = Plan::new(chain, next.clone());
     let (committee, _) = plan.committee()?;
     committee.check_size(governance.genesis.min_committee)?;
-    let (unchecked, silent) = check_not_convicted(&next, governance).await?;
+    let silent = check_not_convicted(&next, &survey, overriding, governance).await?;
     // An epoch has exactly one committee, so a different committee needs the next epoch.
     let epoch = if committee == *chain.current() { chain.epoch() } else { chain.epoch().next() };
-    plan.epoch = epoch;
+    let mut objections = survey.objections(epoch, &committee);
+    if !silent.is_empty() {
+        let ledgers = comma_separated(silent.iter().copied().map(names::ledger));
+        objections.push(format!(
+            "The evidence of ledger {ledgers} could not all be read and verified in time, and may name these members. See `{}`.",
+            dir_arg.suggest("evidence list")
+        ));
+    }
+    let overridden = overriding.allow(&objections)?;
+    let eras = survey.holdings.iter().map(|it| (it.ledger, it.era));
+    (plan.epoch, plan.earlier_eras) = (epoch, eras.filter(|(_, era)| *era > Era(0)).collect());
     plan.save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
+    let contents = plan.describe(Some(chain.current()), &governance.genesis)?;
     let mut text = format!(
-        "{change}\nThe governors of each ledger that is to be recovered now sign, one after another:\n  {order}"
+        "{contents}{overridden}The governors of each ledger that is to be recovered now sign, one after another:\n  {order}"
     );
     if epoch != chain.epoch() {
         let trust = dir_arg.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
         text += &format!("\nEach member's operator must also make it the trust anchor:\n  {trust}");
     }
-    if !silent.is_empty() {
-        let ledgers = comma_separated(silent.iter().copied().map(names::ledger));
-        let list = dir_arg.suggest("evidence list");
-        text += &format!(
-            "\nThe evidence of ledger {ledgers} could not all be read and verified in time, and may name these members. Check it first:\n  {list}"
-        );
-    }
-    let result = json!({ "file": file, "epoch": epoch, "change": change, "unchecked_evidence": unchecked, "silent": silent });
+    let result = json!({ "file": file, "epoch": epoch, "change": change, "overridden": objections, "silent": silent });
     out.result(&result, text)
 }
 
-/// Fails if evidence names one of `members`. Returns the number of pieces of evidence that could
-/// not be verified in time, and the ledgers whose evidence is incomplete for any reason.
+/// Fails if evidence names one of `members`. Returns the ledgers whose evidence is incomplete. A
+/// ledger that has lost blocks is left out, because it serves nothing until it is recovered.
 async fn check_not_convicted(
     members: &[ValidatorEntry],
+    survey: &Survey,
+    overriding: OverrideArg,
     governance: &GovernanceClient,
-) -> Result<(usize, Vec<LedgerId>)> {
-    let record = Observer::new(&governance.network, &governance.dialer).evidence().await?;
-    let offenders = || record.summaries.iter().flat_map(|summary| &summary.validators);
-    let offender_names =
-        members.iter().filter(|it| offenders().any(|named| named.key == it.member.key.to_string()));
-    let offender_names = comma_separated(offender_names.map(|member| &member.name));
-    ensure!(
-        offender_names.is_empty(),
-        "evidence names {offender_names}: a recovery must `--remove` them"
-    );
-    Ok((record.unchecked.len(), record.silent.clone()))
+) -> Result<Vec<LedgerId>> {
+    let observer = Observer::new(&governance.network, &governance.dialer);
+    let is_lost = |ledger| survey.holdings.iter().any(|it| it.ledger == ledger && it.is_lost);
+    let read = async || {
+        let record = observer.evidence().await.ok();
+        let offenders = || record.iter().flat_map(|it| &it.summaries).flat_map(|it| &it.validators);
+        let is_named =
+            |it: &&ValidatorEntry| offenders().any(|named| named.key == it.member.key.to_string());
+        let named = comma_separated(members.iter().filter(is_named).map(|it| &it.name));
+        let is_silent = |it: &LedgerId| {
+            !is_lost(*it) && record.as_ref().is_none_or(|record| record.silent.contains(it))
+        };
+        let silent = Vec::from_iter(governance.genesis.ledger_ids().filter(is_silent));
+        if silent.is_empty() || !named.is_empty() { Ok(named) } else { Err(silent) }
+    };
+    match retry(EVIDENCE_TIMEOUT, |_| !overriding.is_given, read).await {
+        Ok(named) => {
+            ensure!(named.is_empty(), "evidence names {named}: a recovery must `--remove` them");
+            Ok(Vec::new())
+        }
+        Err(silent) => Ok(silent),
+    }
 }

@@ -1,7 +1,7 @@
 //! `tidewater recovery order`: signs, as one governor, the order that starts a new era on its
 //! ledger (protocol.md, section 6).
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_gateway::Observer;
@@ -9,9 +9,10 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::ScheduledRecovery;
 use tidewater_protocol::{Recovery, Submission};
 
+use super::survey::Survey;
 use super::{REPEAT_ADVICE, SigningArgs};
-use crate::committee_change::CommitteeDiff;
 use crate::connection::retry;
+use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -27,33 +28,45 @@ pub async fn run(
     let (mut plan, governor) = signing.open(genesis)?;
     let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
     let name = names::ledger(source);
-    committee.check_size(genesis.min_committee)?;
 
     // A ledger that has lost blocks serves only the signed header that proves the loss. With that
     // proof, the recovery takes effect without the delay.
-    let (current, scheduled, lost, mut text) = match governance.history(source).await {
+    let (current, scheduled, lost) = match governance.history(source).await {
         Ok(history) => {
-            let change = CommitteeDiff::between(&history.current_validators(), &plan.members);
-            (history.era(), client.scheduled_recovery(source).await?, None, format!("{change}\n"))
+            let scheduled = client.scheduled_recovery(source).await?;
+            // The history may come from stale replicas, and an era must not look as if it skipped one.
+            let newest = client.newest(source).await.map_or(history.era(), |it| it.header().era);
+            (newest.max(history.era()), scheduled, None)
         }
         Err(error) => {
             let lost =
                 Observer::new(&governance.network, &governance.dialer).lost_header(source).await;
             let lost = lost.ok_or(error)?.proof().clone();
-            let text = format!(
-                "Ledger {name} has lost its blocks up to height {}. This recovery abandons them permanently.\n",
-                lost.header.height
-            );
-            (lost.header.era, None, Some(lost), text)
+            (lost.header.era, None, Some(lost))
         }
     };
-    let era = plan.era(source, scheduled.map_or(current, |it| it.era).next());
-    let (epoch, approvals) = (plan.epoch, Vec::new());
+    let next = scheduled.map_or(current, |it| it.era.max(current)).next();
+    let (era, epoch, approvals) = (plan.fix_era(source, next), plan.epoch, Vec::new());
+    // An era only rises, so one that skips could leave none for a later recovery.
+    ensure!(
+        era <= next,
+        "the plan names era {era}, but ledger {name}'s next is {next}: propose a new plan"
+    );
     let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
+    let mut text = String::new();
     if current >= era {
         ensure!(lost.is_none(), "ledger {name} has used this plan's era: propose a new plan");
-        text.clear();
-    } else {
+    } else if scheduled.is_none_or(|it| it.era < era) {
+        let survey = Survey::take(governance, client).await?;
+        let overridden =
+            signing.overriding.allow(&survey.objections(epoch, &recovery.committee))?;
+        let mut contents = plan.describe(Some(&survey.sitting(Some(source))), genesis)?;
+        contents += &format!("{overridden}The order begins era {era} of ledger {name}.\n");
+        contents.extend(lost.iter().map(|it| format!(
+            "Ledger {name} has lost its blocks up to height {}. This recovery abandons them permanently.",
+            it.header.height
+        )));
+        ask_to_sign(&contents, out)?;
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
         plan.save(file)?;
         let (signed, needed) = (recovery.approvals.len(), governor.quorum);
@@ -71,8 +84,17 @@ pub async fn run(
         submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
     }
 
-    let outcome = async || due_ms(&recovery, client).await;
-    let due_ms = retry(signing.wait.timeout, |_| true, outcome).await?;
+    let outcome = async || outcome(&recovery, governance, client).await;
+    let outcome = retry(signing.wait.timeout, |_| true, outcome).await;
+    let due_ms = match outcome
+        .with_context(|| format!("cannot tell how the order ends. {REPEAT_ADVICE}"))?
+    {
+        Outcome::Pending { due_ms } => Some(due_ms),
+        Outcome::InEffect => None,
+        Outcome::Replaced => {
+            bail!("another order has replaced this one on ledger {name}: propose a new plan")
+        }
+    };
     text += &match due_ms {
         Some(due_ms) => format!(
             "The order is pending, and `tidewater health` shows when era {era} begins: at {due_ms} ms of Unix time, or as soon as evidence freezes ledger {name}. Then"
@@ -91,18 +113,41 @@ pub async fn run(
     )
 }
 
-/// The time at which an accepted recovery takes effect, or `None` if it already has.
-async fn due_ms(recovery: &Recovery, client: &Client) -> Result<Option<u64>> {
-    let Recovery { source, era, .. } = *recovery;
-    let is_ours =
-        |it: &ScheduledRecovery| (it.era, it.committee) == (era, recovery.committee.digest());
-    if let Some(scheduled) = client.scheduled_recovery(source).await?.filter(is_ours) {
-        return Ok(Some(scheduled.due_ms));
+/// What has become of an order whose era a ledger has accepted.
+enum Outcome {
+    Pending {
+        due_ms: u64,
+    },
+    InEffect,
+    /// Another order has taken its era, or a later one.
+    Replaced,
+}
+
+/// An error means that the ledger's answers do not tell yet.
+async fn outcome(
+    order: &Recovery,
+    governance: &GovernanceClient,
+    client: &Client,
+) -> Result<Outcome> {
+    let Recovery { source, era, epoch, .. } = *order;
+    let (ours, name) = ((era, epoch, order.committee.digest()), names::ledger(source));
+    let (scheduled, newest) =
+        (client.scheduled_recovery(source).await?, client.newest(source).await?);
+    let header = newest.header();
+    if header.era < era {
+        let scheduled = scheduled.filter(|it| it.era >= era);
+        let ScheduledRecovery { era, epoch, committee, due_ms } =
+            scheduled.with_context(|| format!("ledger {name} does not show the order"))?;
+        let is_ours = (era, epoch, committee) == ours;
+        return Ok(if is_ours { Outcome::Pending { due_ms } } else { Outcome::Replaced });
     }
-    let (name, current) = (names::ledger(source), client.tip(source).await?.header().era);
-    ensure!(
-        current == era,
-        "ledger {name} is in era {current}: another order has replaced this one"
-    );
-    Ok(None)
+    let mut began = (header.era, header.epoch, header.committee);
+    // The ledger may have handed over since, so only the recovery itself shows how its era began.
+    if header.era == era && header.epoch > epoch {
+        let history = governance.history(source).await?;
+        let found = history.recovery().map(|it| &it.recovery).filter(|it| it.era >= era);
+        let found = found.with_context(|| format!("ledger {name} does not show its recovery"))?;
+        began = (found.era, found.epoch, found.committee.digest());
+    }
+    Ok(if began == ours { Outcome::InEffect } else { Outcome::Replaced })
 }

@@ -9,15 +9,19 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
+use tidewater_aggregator::CommitteeChain;
 use tidewater_net::{
     LedgerEntry, ValidatorEntry, committee_of, durable_file, keyfile, versioned_toml,
 };
 use tidewater_protocol::{
-    Addresses, AssetInfo, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId,
-    RecoveryProof, Signature, SigningKey, VerifyingKey,
+    Addresses, AssetInfo, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, Signature,
+    SigningKey, VerifyingKey,
 };
 use tidewater_validator::ProposalFile;
+
+use crate::committee_change::{MEMBER_COLUMNS, member_row};
+use crate::register_change::RegisterDiff;
+use crate::table::Table;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +34,9 @@ pub struct Plan {
     ledgers: Vec<LedgerEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     assets: Vec<AssetInfo>,
+    /// The era that each ledger had reached when the plan was written, unless that was era 0.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_eras: Vec<(LedgerId, Era)>,
     /// The era that each ledger's governors are signing for.
     #[serde(default)]
     eras: Vec<(LedgerId, Era)>,
@@ -77,7 +84,8 @@ impl Plan {
     pub fn new(chain: &CommitteeChain, members: Vec<ValidatorEntry>) -> Self {
         let ProposalFile { network, epoch, ledgers, assets, .. } =
             ProposalFile::unchanged(chain, chain.epoch(), 0);
-        Self { network, epoch, members, ledgers, assets, eras: Vec::new(), signatures: Vec::new() }
+        let (earlier_eras, eras, signatures) = Default::default();
+        Self { network, epoch, members, ledgers, assets, earlier_eras, eras, signatures }
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
@@ -88,6 +96,11 @@ impl Plan {
             "the plan is for another network, {}",
             plan.network
         );
+        // Nothing is shown of a plan whose text could disguise what follows it.
+        let (committee, addresses) = plan.committee()?;
+        committee.check_size(genesis.min_committee)?;
+        addresses.check(&committee)?;
+        genesis.at(&committee).register.check()?;
         Ok(plan)
     }
 
@@ -101,20 +114,49 @@ impl Plan {
             .context("the plan's members are not a valid committee")
     }
 
+    /// The era that this plan starts on `ledger`, once one of its governors has signed.
+    pub fn era(&self, ledger: LedgerId) -> Option<Era> {
+        self.eras.iter().find(|(of, _)| *of == ledger).map(|(_, era)| *era)
+    }
+
     /// The era that this plan starts on `ledger`. The first governor to sign fixes it at `next`, so
     /// that a plan can be used only once.
-    pub fn era(&mut self, ledger: LedgerId, next: Era) -> Era {
-        let known = self.eras.iter().find(|(of, _)| *of == ledger).map(|(_, era)| *era);
+    pub fn fix_era(&mut self, ledger: LedgerId, next: Era) -> Era {
+        let known = self.era(ledger);
         self.eras.extend(known.is_none().then_some((ledger, next)));
         known.unwrap_or(next)
     }
 
-    /// A ledger's latest recovery, if it installed this plan's committee.
-    pub fn recovery_in<'a>(&self, history: &'a CommitteeHistory) -> Option<&'a RecoveryProof> {
-        history.recovery().filter(|RecoveryProof { recovery, .. }| {
-            let members = self.members.iter().map(|it| &it.member);
-            recovery.epoch == self.epoch && recovery.committee.members().iter().eq(members)
-        })
+    /// Whether `ledger` had already begun `era` when this plan was written.
+    pub fn postdates(&self, ledger: LedgerId, era: Era) -> bool {
+        self.earlier_eras.iter().any(|&(of, reached)| of == ledger && era <= reached)
+    }
+
+    /// All that the plan names: each member, compared with the `sitting` ones if those are known, and each entry that
+    /// was added to the register since genesis.
+    pub fn describe(&self, sitting: Option<&Committee>, genesis: &Genesis) -> Result<String> {
+        let (committee, _) = self.committee()?;
+        let mut table = Table::new(MEMBER_COLUMNS).left_aligned();
+        for it in sitting
+            .iter()
+            .flat_map(|it| it.members())
+            .filter(|it| !committee.members().contains(it))
+        {
+            table.row(["leaves", &genesis.name_of(&it.key), "", "", &format!("{:.16}", it.key)]);
+        }
+        for it in &self.members {
+            let stays = sitting.map(|sitting| sitting.members().contains(&it.member));
+            let verb = stays.map_or("", |stays| if stays { "stays" } else { "joins" });
+            table.row(member_row(verb, it));
+        }
+        Ok(format!(
+            "The plan names committee {:.16}, of epoch {}. Of its {} members, {} must sign.\n\n{table}\n{}",
+            committee.digest(),
+            self.epoch,
+            committee.len(),
+            committee.quorum(),
+            RegisterDiff::since_genesis(&self.ledgers, &self.assets, genesis),
+        ))
     }
 
     /// Signs `order`, and returns all the approvals that the governor's ledger has given it.

@@ -15,6 +15,7 @@ use tidewater_deploy::NetworkDir;
 use tidewater_net::keyfile;
 
 use super::plan::Plan;
+use crate::consent::ask_to_sign;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +31,7 @@ pub fn run(Args { plan, key: keys }: &Args, dir: &NetworkDir, out: Output) -> Re
     let genesis = dir.network().genesis();
     let plan = Plan::load(plan, genesis)?;
     let (committee, addresses) = plan.committee()?;
-    committee.check_size(genesis.min_committee)?;
+    ask_to_sign(&plan.describe(None, genesis)?, out)?;
     let anchor = TrustAnchor { epoch: plan.epoch, committee, addresses };
     keys.iter().try_for_each(|key| keyfile::read_vote_key(key).map(drop))?;
     // A local network's relayers read the network file in their host's directory.

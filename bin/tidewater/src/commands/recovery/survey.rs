@@ -1,0 +1,150 @@
+//! Checks a plan against the committees that the ledgers hold.
+//!
+//! A folder knows only the chain from its own trust anchor, and anybody can write a plan. So either
+//! may name a committee that a recovery has replaced, whose keys could then forge. Any one ledger may
+//! be captured, restored or silent, so governors can override every objection.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
+use tidewater_gateway::Observer;
+use tidewater_ledger_client::Client;
+use tidewater_protocol::{Committee, Digest, Epoch, Era, LedgerId, VerifiedHeader};
+
+use crate::connection::retry;
+use crate::governance::GovernanceClient;
+use crate::names;
+use crate::table::comma_separated;
+
+/// How long a ledger that does not answer is asked again.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct OverrideArg {
+    /// Go on although a ledger disagrees with the plan, or cannot be read
+    #[arg(long = "override")]
+    pub is_given: bool,
+}
+
+impl OverrideArg {
+    /// Fails if there are `objections`, unless they are overridden. Returns them as text to show.
+    pub fn allow(self, objections: &[String]) -> Result<String> {
+        let text = String::from_iter(objections.iter().map(|it| format!("- {it}\n")));
+        ensure!(
+            self.is_given || objections.is_empty(),
+            "nothing was signed or written, because:\n{text}If you know why, and the plan's members are the right ones, add --override"
+        );
+        Ok(if text.is_empty() { text } else { format!("Overridden:\n{text}") })
+    }
+}
+
+/// What one ledger's newest signed header says.
+pub struct Holding {
+    pub ledger: LedgerId,
+    pub era: Era,
+    /// Whether the ledger has lost the block of that header.
+    pub is_lost: bool,
+    epoch: Epoch,
+    committee: Digest,
+}
+
+/// The folder's chain of committees, and what the ledgers hold.
+pub struct Survey {
+    pub chain: CommitteeChain,
+    /// The ledgers that answered.
+    pub holdings: Vec<Holding>,
+    histories: Vec<Option<CommitteeHistory>>,
+}
+
+impl Survey {
+    pub async fn take(governance: &GovernanceClient, client: &Client) -> Result<Self> {
+        let observer = Observer::new(&governance.network, &governance.dialer);
+        let holding = async |ledger| {
+            let ask = async || match client.newest(ledger).await {
+                Ok(newest) => Ok(Holding::of(&newest, false)),
+                Err(_) => {
+                    observer.lost_header(ledger).await.map(|it| Holding::of(&it, true)).ok_or(())
+                }
+            };
+            retry(SILENCE_TIMEOUT, |()| true, ask).await.ok()
+        };
+        // The headers are read first, so that the chain is at least as new as they are.
+        let holdings = join_all(governance.genesis.ledger_ids().map(holding)).await;
+        let histories = governance.histories().await;
+        let holdings = holdings.into_iter().flatten().collect();
+        Ok(Self { chain: governance.chain().await?, holdings, histories })
+    }
+
+    /// The committee that `ledger` has, or else the one that most others have, or else the chain's.
+    pub fn sitting(&self, ledger: Option<LedgerId>) -> Committee {
+        let all = Vec::from_iter(self.histories.iter().flatten().cloned());
+        let own = all.iter().find(|it| Some(it.source()) == ledger);
+        let history = own.or_else(|| CommitteeHistory::majority_view(&all));
+        history.map_or(self.chain.current(), CommitteeHistory::current).clone()
+    }
+
+    /// The reasons not to trust `committee` in `epoch`.
+    pub fn objections(&self, epoch: Epoch, committee: &Committee) -> Vec<String> {
+        let (chain, mut objections) = (&self.chain, Vec::new());
+        let holds_it = |it: &Holding| (it.epoch, it.committee) == (epoch, committee.digest());
+        for it in self.holdings.iter().filter(|it| !holds_it(it)) {
+            // A ledger below the trust anchor has yet to be recovered to it.
+            if it.epoch >= chain.anchor().epoch && !chain.contains(it.epoch, it.committee) {
+                objections.push(format!(
+                    "Ledger {} has committee {:.16}, of epoch {}, which this folder does not know. If a recovery installed it, run `tidewater recovery trust` with that recovery's plan, and write a new plan.",
+                    names::ledger(it.ledger), it.committee, it.epoch
+                ));
+            }
+        }
+        let answered = |ledger: &LedgerId| self.holdings.iter().any(|it| it.ledger == *ledger);
+        let silent = Vec::from_iter(chain.genesis().ledger_ids().filter(|it| !answered(it)));
+        if self.holdings.len() < 2 && !silent.is_empty() {
+            let silent = comma_separated(silent.into_iter().map(names::ledger));
+            objections.push(format!(
+                "Too few ledgers answer to confirm the committee: ledger {silent} does not."
+            ));
+        }
+
+        let is_common = |test: &dyn Fn(&Holding) -> bool| {
+            2 * self.holdings.iter().filter(|it| test(it)).count() >= self.holdings.len().max(1)
+        };
+        let is_rival = epoch == chain.epoch() && committee != chain.current();
+        if epoch < chain.epoch() || (is_rival && !is_common(&holds_it)) {
+            objections.push(format!(
+                "The committee of epoch {epoch} is out of date: the network has another, of epoch {}.",
+                chain.epoch()
+            ));
+        }
+        // After `recovery trust`, the chain only repeats the plan.
+        let is_anchor = chain.changes().is_empty() && committee == chain.current();
+        let reached = self.holdings.iter().map(|it| it.epoch);
+        let reached = reached.chain((!is_anchor).then(|| chain.epoch())).max().unwrap_or_default();
+        if epoch > reached.next() {
+            objections.push(format!(
+                "Epoch {epoch} skips some: the network has reached epoch {reached}."
+            ));
+        }
+        let has_entries = |it: &Committee| it.added().check_extends(committee.added()).is_ok();
+        let holds_entries = |it: &Holding| {
+            let history = self.histories.get(it.ledger.index()).and_then(Option::as_ref);
+            holds_it(it) || history.is_some_and(|history| has_entries(history.current()))
+        };
+        let is_admitted = committee.added().is_empty()
+            || (!is_anchor && has_entries(chain.current()))
+            || is_common(&holds_entries);
+        if !is_admitted {
+            objections.push("It has a ledger or an asset that the validators are not known to have admitted. An entry can never be removed.".into());
+        }
+        objections
+    }
+}
+
+impl Holding {
+    fn of(signed: &VerifiedHeader, is_lost: bool) -> Self {
+        let header = signed.header();
+        let (epoch, committee) = (header.next_epoch(), header.next.unwrap_or(header.committee));
+        Self { ledger: header.ledger, era: header.era, is_lost, epoch, committee }
+    }
+}
