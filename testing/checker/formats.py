@@ -243,7 +243,7 @@ class Reader:
             self.handover,
             self.evidence,
             self.committee_change,
-            lambda: (self.recovery(), self.maybe(self.finality)),
+            lambda: (self.recovery(), self.maybe(lambda: (self.finality(), self.approvals()))),
             lambda: Adoption(self.u16(), self.recovery_proof(), self.resumption(), self.approvals()),
             self.finality,
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
@@ -257,7 +257,7 @@ class Reader:
         return head.size, range(first, first + len(leaves))
 
     def limit_change(self):
-        """Its kind, and its details: an asset and its cap; two rates; shares; a claim, asset, account and amount; or claims."""
+        """Its kind, and its details. Those of a pay-out are its claim, asset, account and amount."""
         cap, payment = self.value, lambda: (self.number(4), self.address(), self.number(16))
         budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
         shares, pay_out = lambda: self.many(share), lambda: (self.u64(), *payment())

@@ -1,4 +1,4 @@
-"""`committee approve` never reports a proposal as decided that the validators did not decide. Library: repro/governors.
+"""`committee approve` never reports a proposal as decided that the validators did not decide.
 
 Two of four validators are gone for good, so `approve` times out and says that repeating it is safe. The governors
 replace them by a recovery. The member then repeats the command. --control: the validators come back instead, and decide it."""

@@ -86,7 +86,7 @@ pub use limit_order::{
 };
 pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
-pub use recovery::{Adoption, Recovery, RecoveryProof};
+pub use recovery::{Abandonment, Adoption, Recovery, RecoveryProof};
 pub use register::{
     AssetInfo, LedgerInfo, LedgerKind, MAX_ADDED_BYTES, MAX_ASSETS, MAX_DECIMALS, MAX_LEDGERS,
     MAX_NAME, Register, RegisterEntries,

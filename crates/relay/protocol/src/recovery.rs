@@ -76,6 +76,32 @@ impl Recovery {
     }
 }
 
+/// The governors' consent that a recovery abandon the blocks that their ledger has lost. The recovery
+/// then takes effect without its delay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Abandonment {
+    /// A header that the ledger has signed and no longer has.
+    pub header: SignedHeader,
+    /// The source's governors' indices, ascending, and their signatures.
+    pub approvals: Vec<(u16, Signature)>,
+}
+
+canonical!(struct Abandonment { header, approvals <= MAX_MEMBERS });
+
+impl Abandonment {
+    /// The digest that a governor signs. It leaves out the header, since each may be shown another.
+    pub fn digest(recovery: &Recovery, network: NetworkId) -> Digest {
+        Digest::tagged("tidewater/abandonment/1", &recovery.digest(network).0)
+    }
+
+    /// Checks the header's signatures, and that enough governors let `recovery` abandon blocks.
+    pub fn verify(&self, recovery: &Recovery, genesis: &Genesis) -> Result<(), VerifyError> {
+        let digest = Self::digest(recovery, genesis.network);
+        verify_governors(genesis, recovery.source, &digest, &self.approvals)?;
+        self.header.verify(genesis).map(drop)
+    }
+}
+
 /// An unverified proof that a recovery has taken effect on its source. The order alone does not
 /// show that, because honest replicas sign a header of the new era only after the order's delay.
 #[derive(Clone, Debug, PartialEq, Eq)]

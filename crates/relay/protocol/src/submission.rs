@@ -2,8 +2,8 @@
 //! section 7). Each kind carries its own proof, so the sender need not be trusted.
 
 use crate::{
-    Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence, Genesis, Handover,
-    LimitOrder, Recovery, RecoveryProof, SignedHeader, VerifyError, canonical,
+    Abandonment, Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence,
+    Genesis, Handover, LimitOrder, Recovery, RecoveryProof, SignedHeader, VerifyError, canonical,
 };
 
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
@@ -29,7 +29,7 @@ pub enum Submission {
         recovery: Recovery,
         /// A header that this ledger once finalized, beyond its current height. It proves that
         /// history was lost, and the order then takes effect at once.
-        lost: Option<SignedHeader>,
+        lost: Option<Abandonment>,
     },
     /// This ledger's governors accept another's recovery.
     Adoption(Adoption),

@@ -7,7 +7,7 @@ use tidewater_cli::Output;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::ScheduledRecovery;
-use tidewater_protocol::{Recovery, Submission};
+use tidewater_protocol::{Abandonment, Recovery, Submission};
 
 use super::survey::Survey;
 use super::{REPEAT_ADVICE, SigningArgs};
@@ -68,8 +68,14 @@ pub async fn run(
         )));
         ask_to_sign(&contents, out)?;
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
+        let lost = lost.map(|header| {
+            let approvals = plan.sign(&governor, Abandonment::digest(&recovery, genesis.network));
+            Abandonment { header, approvals }
+        });
         plan.save(file)?;
-        let (signed, needed) = (recovery.approvals.len(), governor.quorum);
+        // A signature that was given before the loss does not consent to it.
+        let approvals = lost.as_ref().map_or(&recovery.approvals, |it| &it.approvals);
+        let (signed, needed) = (approvals.len().min(recovery.approvals.len()), governor.quorum);
         if signed < needed {
             text += &format!(
                 "Ledger {name}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",

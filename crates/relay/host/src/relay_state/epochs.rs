@@ -4,9 +4,9 @@
 //! because the proof cannot be made again.
 
 use tidewater_protocol::{
-    Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Encode, Epoch, Era,
-    Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof, SignedHeader,
-    VerifiedEvidence, VerifyError, canonical,
+    Abandonment, Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Encode,
+    Epoch, Era, Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof,
+    SignedHeader, VerifiedEvidence, VerifyError, canonical,
 };
 
 use crate::{HostConfig, Verifier};
@@ -244,17 +244,19 @@ impl Epochs {
     }
 
     /// Makes `recovery` the pending one, and returns whether that changed anything. A recovery for
-    /// a later era replaces the pending one, and starts a new delay.
+    /// a later era replaces the pending one, and starts a new delay. One that abandons lost blocks
+    /// replaces any, since a ledger that has lost blocks can neither show nor await its pending one.
     pub fn recover(
         &mut self,
         recovery: &Recovery,
-        lost: Option<&SignedHeader>,
+        lost: Option<&Abandonment>,
         config: &HostConfig,
     ) -> Result<bool, VerifyError> {
-        let pending = self.pending.as_ref().map(|pending| pending.recovery.era);
-        let is_waiting = pending == Some(recovery.era) && lost.is_none();
+        // Section 6, "Recovery": an order with `lost` ranks above any without, and then the later era.
+        let rank = |it: &PendingRecovery| (it.due_ms == Some(0), it.recovery.era);
+        let is_outranked = self.pending.as_ref().map(rank) >= Some((lost.is_some(), recovery.era));
         // Section 6, "Recovery": the era must rise, so no recovery can be replayed.
-        if recovery.era <= self.era() || Some(recovery.era) < pending || is_waiting {
+        if recovery.era <= self.era() || is_outranked {
             return Ok(false);
         }
         // Section 6: a quorum of the governors, and at least two, approved the recovery.
@@ -263,14 +265,15 @@ impl Epochs {
         let decided = self.decided.as_ref().map(|change| &change.proposal.next);
         let newest = decided.unwrap_or(self.committee(self.epoch(config), config));
         recovery.committee.added().check_extends(newest.added())?;
-        if let Some(lost @ SignedHeader { header, .. }) = lost {
+        if let Some(lost @ Abandonment { header: SignedHeader { header, .. }, .. }) = lost {
             // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
             // only if history was lost.
             let is_ahead = (header.era, header.height) > (self.era(), self.height);
             if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
                 return Err(VerifyError::NothingLost { found: header.height });
             }
-            lost.verify(&config.genesis)?;
+            // Section 6, "Recovery": the governors agreed to the loss, and not only to the recovery.
+            lost.verify(recovery, &config.genesis)?;
         }
         let due_ms = lost.map(|_| 0);
         self.pending = Some(PendingRecovery { recovery: recovery.clone(), due_ms });

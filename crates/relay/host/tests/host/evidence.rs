@@ -334,8 +334,8 @@ fn a_pending_recovery_gives_way_to_no_lower_era_and_is_hastened_by_a_lost_header
         net.would_apply(A, &Submission::Recovery { recovery: lower, lost: None }),
         Ok(false)
     );
-    let header =
-        net.execute(A, Submission::Recovery { recovery: pending, lost: Some(lost) }).header;
+    let lost = Some(testing::abandonment(&pending, lost));
+    let header = net.execute(A, Submission::Recovery { recovery: pending, lost }).header;
     assert_eq!((header.era, &net.of(A).relay_state().recoveries()[0].header), (Era(2), &header));
     // The handover of the earlier era does not count towards this one's epochs.
     assert_eq!(net.execute_block(A, true, Vec::new()).header.epoch, Epoch(7));

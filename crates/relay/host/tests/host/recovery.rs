@@ -82,13 +82,42 @@ fn only_a_header_that_the_ledger_has_not_reached_shows_lost_history() {
     let reached = net.send(A, [transfer(B, BOB, 1)]).header;
     let ahead = Header { height: reached.height.next(), ..reached.clone() };
     let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
-    let with = |lost| Submission::Recovery { recovery: recovery.clone(), lost: Some(lost) };
+    let with = |lost| Submission::Recovery {
+        recovery: recovery.clone(),
+        lost: Some(testing::abandonment(&recovery, lost)),
+    };
     let mut unfinal = finalize(&ahead);
     unfinal.signatures.pop();
     for lost in [finalize(&reached), finalize(&Header { ledger: B, ..ahead.clone() }), unfinal] {
         assert!(net.would_apply(A, &with(lost)).is_err());
     }
     assert_eq!(net.execute(A, with(finalize(&ahead))).header.era, Era(1));
+}
+
+#[test]
+fn approvals_of_an_ordinary_recovery_abandon_no_block() {
+    let net = Network::new();
+    let header = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
+    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
+    let mut alone = testing::abandonment(&recovery, header.clone());
+    alone.approvals.pop();
+    let reused = Abandonment { header, approvals: recovery.approvals.clone() };
+    let too_few = VerifyError::TooFewSigners { found: 1, needed: 2 };
+    for (lost, error) in [(reused, VerifyError::BadSignature), (alone, too_few)] {
+        let order = Submission::Recovery { recovery: recovery.clone(), lost: Some(lost) };
+        assert_eq!(net.would_apply(A, &order), Err(error));
+    }
+}
+
+#[test]
+fn an_order_that_abandons_blocks_outranks_every_ordinary_one() {
+    let mut net = Network::new();
+    net.execute(A, order(&net, 2, 4..8));
+    let header = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
+    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
+    let lost = Some(testing::abandonment(&recovery, header));
+    let orders = [Submission::Recovery { recovery, lost }, order(&net, 3, 4..8)];
+    assert_eq!(net.execute_block(A, true, orders.map(Input::from).into()).header.era, Era(1));
 }
 
 #[test]

@@ -311,6 +311,13 @@ impl Testnet {
     }
 }
 
+/// The consent of two of its source's governors that `recovery` abandon the block of `header`.
+pub fn abandonment(recovery: &Recovery, header: SignedHeader) -> crate::Abandonment {
+    let digest = crate::Abandonment::digest(recovery, header.header.network);
+    let approve = |index| (index, governor_key(recovery.source, index).sign_digest(&digest));
+    crate::Abandonment { header, approvals: (0..2).map(approve).collect() }
+}
+
 fn recovery(
     network: NetworkId,
     source: LedgerId,

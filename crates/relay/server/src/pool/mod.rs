@@ -92,9 +92,10 @@ impl SubmissionPool {
         (batch.end() >= range.end).then(|| batch.skip_to(range.start).split_at(range.end).0)
     }
 
-    /// Returns the waiting governance recoveries.
+    /// Returns the waiting governance recoveries that abandon lost blocks. No other may let a ledger go
+    /// on without those, even if it would take effect at once.
     pub fn recoveries(&self) -> impl Iterator<Item = &Submission> {
-        self.control.iter().filter(|it| matches!(it, Submission::Recovery { .. }))
+        self.control.iter().filter(|it| matches!(it, Submission::Recovery { lost: Some(_), .. }))
     }
 
     /// Adds a verified submission other than a delivery. Returns false if there is no room for it.
