@@ -4,11 +4,13 @@
 mod driver;
 
 use std::fs;
+use std::net::Ipv4Addr;
 use std::process::{Child, Command, Stdio};
 use std::time::SystemTime;
 
 use driver::{OPENING_BALANCE, SMALL, Workspace, eur, eventually, play};
 use serde_json::Value;
+use tidewater_deploy::{Shape, Topology};
 use tidewater_net::{NodeName, checksummed_file};
 use tidewater_protocol::SignedHeader;
 
@@ -169,4 +171,56 @@ fn a_replica_that_was_down_for_longer_than_the_retention_serves_its_blocks_witho
          do = 'kill'
          who = ['ledger/0/0', 'ledger/1/1']",
     );
+}
+
+/// Replica 3 is gone for good, and replica 1 loses its disk.
+#[test]
+fn a_replica_that_lost_its_disk_waits_until_its_operator_types_what_health_says() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(SMALL);
+    pay(workspace, 1);
+    eventually(|| workspace.attempt("health").1["ledgers"][0]["margin"] == 1);
+    let host = workspace.host();
+    let in_host_folder =
+        |line: &str| workspace.command(line).current_dir(host.folder()).output().unwrap().status;
+    // A word to a replica that does not wait is refused, and is not kept for later.
+    assert!(!in_host_folder("replica --config ledger-0-1.toml --vote-without-log").success());
+
+    workspace.run("nodes stop ledger/0/1 ledger/0/3");
+    fs::remove_dir_all(host.data(name("ledger/0/1"))).unwrap();
+    workspace.attempt("nodes start ledger/0/1");
+    let mut advice = None;
+    eventually(|| {
+        let is_advice = |line: &&str| line.starts_with("ledger/0/1 has lost its log of votes");
+        advice = health(workspace).lines().find(is_advice).map(str::to_owned);
+        advice.is_some()
+    });
+    eventually(|| workspace.attempt("health").1["ledgers"][0]["live"] == false);
+
+    let advice = advice.unwrap();
+    let command = advice.split('`').nth(1).unwrap().strip_prefix("tidewater ").unwrap();
+    assert!(in_host_folder(command).success(), "{command}");
+    pay(workspace, 10);
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 11));
+    eventually(|| !health(workspace).contains("lost its log"));
+}
+
+/// Three replicas start for the first time. Only their markers tell them from three lost disks.
+#[test]
+fn a_new_ledger_starts_without_its_fourth_replica() {
+    let workspace = &Workspace::new();
+    let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
+    let topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
+    tidewater_deploy::init(&topology, &workspace.path(".tidewater")).unwrap();
+    let host = workspace.host();
+    let validators = ["validator/0", "validator/1", "validator/2"].map(|it| ("validator", it));
+    let nodes = REPLICAS[..3].iter().map(|it| ("replica", *it)).chain(validators);
+    let _nodes = Vec::from_iter(nodes.map(|(role, node)| {
+        let mut command = workspace.command(&format!("{role} --config"));
+        Killed(command.arg(host.config(name(node))).stderr(Stdio::null()).spawn().unwrap())
+    }));
+    eventually(|| workspace.metric(REPLICAS[0], "ledger_height") > Some(0));
+    let marker =
+        |index| host.folder().join(format!("keys/ledger-0-{index}.identity.key.first-start"));
+    assert_eq!([0, 1, 2, 3].map(|index| marker(index).exists()), [false, false, false, true]);
 }

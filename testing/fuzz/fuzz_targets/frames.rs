@@ -53,11 +53,13 @@ async fn play(context: Context, edits: &[[u8; 4]]) {
     let start = |(me, inbox)| {
         let edits = if me == GARBLER { edits.to_vec() } else { Vec::new() };
         let options = Options::new(CONFIG.genesis.network, LEDGER, 2);
+        let wal = ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap();
+        wal.record_first_start().unwrap();
         let setup = Setup {
             config: CONFIG.clone(),
             key: replica_key(LEDGER, me),
             store: Store::open(Arc::new(MemoryDisk::new()), options).unwrap(),
-            wal: ConsensusWal::with_laps_of(64 << 10, &MemoryDisk::new()).unwrap(),
+            wal,
             links: Arc::new(Wires { me, inboxes: inboxes.clone(), edits, sent: 0.into() }),
             inbox,
             validators: None,

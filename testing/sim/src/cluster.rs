@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -73,6 +74,7 @@ impl Cluster {
     /// Adds a machine with an empty disk, which starts at once.
     pub fn add(&mut self, name: Name) {
         let (power, drive) = (Power::OffUntil(Duration::ZERO), Drive::empty(self.next_drive()));
+        drive.is_first_start.store(true, Relaxed);
         self.machines.insert(name, Machine { power, drive, backup: None });
     }
 
@@ -132,7 +134,19 @@ impl Cluster {
         let backup = self.machine(name).backup.take_if(|_| is_stale);
         self.world.note(if backup.is_some() { "stale disks" } else { "empty disks" }, name);
         let drive = backup.unwrap_or_else(|| Drive::empty(self.next_drive()));
+        if let Name::Replica { ledger, index, .. } = name {
+            self.world.invariants.lock().consensus_votes.on_disk_lost((ledger, index));
+        }
         self.machine(name).drive = drive;
+    }
+
+    /// Keeps a copy of a node's disk as it is now, for [`Self::lose_disk`].
+    pub fn back_up(&mut self, name: Name) {
+        let id = self.next_drive();
+        if let Name::Replica { ledger, .. } = name {
+            self.world.invariants.lock().consensus_votes.on_copied(ledger, id);
+        }
+        self.machine(name).backup = Some(self.machines[&name].drive.copy(id));
     }
 
     /// Lets time pass.
@@ -194,8 +208,7 @@ impl Cluster {
         if drive.disk.operations() > 0 {
             world.note("restarts", name);
             if self.machines[&name].backup.is_none() {
-                let id = self.next_drive();
-                self.machine(name).backup = Some(drive.copy(id));
+                self.back_up(name);
             }
         }
         let life = self.context.child("node").spawn(move |it| nodes::live(it, world, name, drive));

@@ -77,3 +77,16 @@ fn a_ledger_joins_under_random_faults_and_its_lanes_lose_no_message() {
 fn a_captured_ledger_costs_the_other_no_more_than_its_cap_and_frames_no_validator() {
     assert_eq!(pass(Scenario::CAPTURE_SEEDS.take(8)).of("captures"), 8);
 }
+
+#[test]
+fn several_lost_disks_or_one_beside_a_byzantine_replica_fork_no_ledger() {
+    let counters = pass(Scenario::LOST_DISK_SEEDS.take(24));
+    for event in [
+        "two lost disks",
+        "three lost disks",
+        "lost disks beside a Byzantine replica",
+        "words of an operator",
+    ] {
+        assert!(counters.of(event) > 0, "there were no {event}");
+    }
+}

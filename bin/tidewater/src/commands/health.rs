@@ -195,6 +195,16 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
              the newer data. If there is none, its governors must order a recovery: see `tidewater recovery --help`."
         ))
     });
+    let without_votes = conditions.iter().filter(|it| it.awaits_operator).map(|it| {
+        format!(
+            "{} has lost its log of votes, and waits for the other replicas to decide a block without it. \
+             Start those that are down. Only if one is gone for good or faulty, run \
+             `tidewater replica --config {}.toml --vote-without-log` in its host's directory: blocks that \
+             only the missing replica holds may then be lost.",
+            it.name,
+            it.name.replace('/', "-")
+        )
+    });
     let clocks = conditions.iter().filter(|it| it.clock_error_ms != 0).map(|it| {
         let direction = if it.clock_error_ms > 0 { "fast" } else { "slow" };
         format!(
@@ -211,7 +221,7 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         line("Wrong clocks, for which the validators' time is used", comma_separated(clocks)),
         line("Rebuilding a damaged store", names(|it| it.repairing)),
     ];
-    restored.chain(lines.into_iter().flatten()).collect()
+    restored.chain(without_votes).chain(lines.into_iter().flatten()).collect()
 }
 
 fn line(heading: &str, list: String) -> Option<String> {

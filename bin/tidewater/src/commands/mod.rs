@@ -129,7 +129,7 @@ impl Command {
             Self::Init(args) => init::run(args, out),
             Self::Postgres(args) => postgres::run(args, out),
             Self::Connector(args) => connector::run(args, out),
-            Self::Replica(args) => replica::run(args),
+            Self::Replica(args) => replica::run(args, out),
             Self::Agent(args) => agent::run(args),
             Self::Validator(args) => validator::run(args),
             Self::Relayer(args) => relayer::run(args),

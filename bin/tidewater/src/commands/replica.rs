@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use tidewater_cli::Output;
 use tidewater_ledger_node::Config;
 
 #[derive(clap::Args)]
@@ -10,8 +11,24 @@ pub struct Args {
     /// The node's configuration file, as `tidewater init` writes it
     #[arg(long, short, value_name = "FILE")]
     config: PathBuf,
+
+    /// Start nothing, but tell the running replica, which has lost its log of votes, to stop waiting
+    /// for the replicas that do not answer. Blocks that only they hold may be lost
+    #[arg(long)]
+    vote_without_log: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    Err(tidewater_ledger_node::run(&Config::load(&args.config)?).into())
+pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
+    let config = Config::load(&args.config)?;
+    if !args.vote_without_log {
+        return Err(tidewater_ledger_node::run(&config).into());
+    }
+    anyhow::ensure!(
+        config.tell_to_vote_without_log()?,
+        "this replica is not running, or is not waiting for its operator, so nothing was changed. \
+         See `tidewater health`"
+    );
+    let text = "The replica will vote as soon as it has caught up with a quorum of replicas.";
+    out.result(&serde_json::json!({ "accepted": true }), text)?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -36,6 +36,9 @@ impl PublicKeys {
         for name in names.into_iter().filter(|name| !matches!(name, NodeName::Database(_))) {
             let identity = SigningKey::from_seed(rand::random());
             keyfile::write_signing_key(&host.join(identity_file(name)), &identity)?;
+            if matches!(name, NodeName::Replica(..)) {
+                keyfile::write_first_start_marker(&host.join(identity_file(name)))?;
+            }
             let votes = matches!(name, NodeName::Validator(_));
             let vote = votes.then(|| VoteKey::from_seed(rand::random()));
             if let Some(vote) = &vote {

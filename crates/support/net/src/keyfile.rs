@@ -42,6 +42,18 @@ pub fn read_signing_key(path: &Path) -> Result<SigningKey, KeyError> {
     read(path, SIGNING).map(SigningKey::from_seed)
 }
 
+/// Writes the marker that says that a replica's key has never voted. The replica's first start
+/// removes it, so that an empty data directory later counts as a lost disk.
+pub fn write_first_start_marker(key: &Path) -> Result<(), KeyError> {
+    let text = "tidewater first start 1: this key has never voted. Never restore this file.\n";
+    create(&first_start_marker_path(key), text)
+}
+
+/// Where [`write_first_start_marker`] writes.
+pub fn first_start_marker_path(key: &Path) -> PathBuf {
+    key.with_added_extension("first-start")
+}
+
 /// Writes the key that a validator votes with, and beside it a rotation record that holds no vote yet.
 pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
     write(path, VOTE, key.scalar())?;

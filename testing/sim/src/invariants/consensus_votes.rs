@@ -1,10 +1,15 @@
 //! Checks that no honest replica casts conflicting consensus votes, even across restarts.
 //!
-//! There is one exception, which counts as the ledger's one fault: the replica lost the disk that
-//! held its first vote, and the ledger could not make progress without it. Signing two headers at
-//! one height is never allowed.
+//! There are two exceptions, both after a lost disk:
+//!
+//! - The replica runs on an old copy that no peer has proved old, and the ledger could not make
+//!   progress without it. That counts as the ledger's one fault.
+//! - It votes to skip a view that every honest replica which never lost its disk has voted to skip.
+//!   Its forgotten finalize vote can then be part of no decision.
+//!
+//! Signing two headers at one height is never allowed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -20,6 +25,18 @@ use crate::storage::DriveId;
 
 /// The shortest time that a restarted replica waits for its recovery nonce to become final.
 const REJOIN_WAIT: Duration = Duration::from_millis(900);
+
+/// A replica ignores a response that is late or out of order, but not so many in a row.
+const PROOFS_TO_NOTICE: u32 = 10;
+
+/// A copy of a replica's disk.
+struct Backup {
+    /// The newest view in which any replica of its ledger had voted when it was made.
+    newest_view: u64,
+    /// How often a peer has shown it a later vote of its own, before it first voted.
+    proofs: u32,
+    has_voted: bool,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Voter {
@@ -44,10 +61,43 @@ type Ballot = ((LedgerId, u16), u64, Question);
 pub struct ConsensusVotes {
     answers: BTreeMap<Ballot, (Option<sha256::Digest>, DriveId)>,
     headers: BTreeMap<((LedgerId, u16), Height), Signature>,
+    /// The replicas that are Byzantine or have ever lost a disk.
+    unreliable: BTreeSet<(LedgerId, u16)>,
+    newest_views: BTreeMap<LedgerId, u64>,
+    backups: BTreeMap<DriveId, Backup>,
     pub excused: u64,
 }
 
 impl ConsensusVotes {
+    pub fn new(byzantine: BTreeSet<(LedgerId, u16)>) -> Self {
+        Self { unreliable: byzantine, ..Self::default() }
+    }
+
+    pub fn on_disk_lost(&mut self, seat: (LedgerId, u16)) {
+        self.unreliable.insert(seat);
+    }
+
+    pub fn on_copied(&mut self, ledger: LedgerId, copy: DriveId) {
+        let newest_view = self.newest_views.get(&ledger).copied().unwrap_or(0);
+        self.backups.insert(copy, Backup { newest_view, proofs: 0, has_voted: false });
+    }
+
+    /// Records that a peer has shown the replica on `drive` one of that replica's own votes.
+    pub fn on_shown_own_vote(&mut self, drive: DriveId, vote: Bytes) {
+        if let Some(backup) = self.backups.get_mut(&drive).filter(|it| !it.has_voted)
+            && let Ok(vote) = Vote::<Scheme, sha256::Digest>::decode(vote)
+        {
+            // A log can hold the view after the newest vote, and a vote can be one view beyond it.
+            backup.proofs += u32::from(vote.view().get() > backup.newest_view + 2);
+        }
+    }
+
+    fn is_skipped_by_all_intact(&self, ledger: LedgerId, view: u64) -> bool {
+        let mut intact = (0..4).map(|it| (ledger, it)).filter(|it| !self.unreliable.contains(it));
+        intact
+            .all(|it| matches!(self.answers.get(&(it, view, Question::HowItEnds)), Some((None, _))))
+    }
+
     /// Ed25519 is deterministic, so another signature means another header.
     pub fn on_header(
         &mut self,
@@ -68,13 +118,22 @@ impl ConsensusVotes {
             Vote::Nullify(_) => (Question::HowItEnds, None),
         };
         let view = vote.view().get();
+        let newest = self.newest_views.entry(voter.seat.0).or_default();
+        *newest = view.max(*newest);
+        let passes_for_intact = self.backups.get_mut(&voter.drive).is_some_and(|backup| {
+            backup.has_voted = true;
+            backup.proofs < PROOFS_TO_NOTICE
+        });
         let before = self.answers.insert((voter.seat, view, question), (answer, voter.drive));
         if let Some((earlier, drive)) = before.filter(|(earlier, _)| *earlier != answer) {
+            let is_harmless = answer.is_none() && self.is_skipped_by_all_intact(voter.seat.0, view);
             ensure!(
-                drive != voter.drive && voter.waited >= REJOIN_WAIT,
+                drive != voter.drive
+                    && voter.waited >= REJOIN_WAIT
+                    && (passes_for_intact || is_harmless),
                 "a replica contradicted itself in view {view}: {voter:?} said {earlier:?} with {drive:?}, and now {answer:?}"
             );
-            self.excused += 1;
+            self.excused += u64::from(!is_harmless);
         }
         Ok(())
     }

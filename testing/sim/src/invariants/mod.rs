@@ -65,7 +65,7 @@ impl Invariants {
                 .into_iter()
                 .map(|ledger| Chain::new(setup.charter(ledger)))
                 .collect(),
-            consensus_votes: ConsensusVotes::default(),
+            consensus_votes: ConsensusVotes::new(setup.byzantine_replicas.clone()),
             votes: Votes::default(),
             voted: BTreeMap::new(),
             byzantine_validators: setup

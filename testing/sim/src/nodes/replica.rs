@@ -2,6 +2,7 @@
 //! message that it sends to its peers.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use parking_lot::Mutex;
 use tidewater_ledger_node::Replica;
-use tidewater_ledger_node::hooks::message::Frame;
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_node::hooks::{Channel, ConsensusWal, Links, Setup};
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_store::Store;
@@ -51,11 +52,15 @@ pub async fn live(
             .then(|| ByzantineReplica::new(&world.setup.charter(ledger), index)),
     };
     let (inlet, inbox) = mpsc::channel(1024);
+    let wal = ConsensusWal::with_laps_of(64 << 10, &drive.votes)?;
+    if drive.is_first_start.swap(false, Relaxed) {
+        wal.record_first_start()?;
+    }
     let setup = Setup {
         config: world.setup.charter(ledger),
         key: replica_key(ledger, index),
         store,
-        wal: ConsensusWal::with_laps_of(64 << 10, &drive.votes)?,
+        wal,
         links: Arc::new(wires),
         inbox,
         validators: (!world.setup.byzantine_replicas.contains(&seat))
@@ -68,6 +73,15 @@ pub async fn live(
     let receiving = async {
         while let Some((from, packet)) = mailbox.recv().await {
             if let (Packet::Frame(frame), Name::Replica { index, .. }) = (&*packet, from) {
+                if let Ok(Frame::Response(_, PeerResponse::Status(it))) =
+                    Frame::from_bytes(frame.clone())
+                {
+                    world
+                        .invariants
+                        .lock()
+                        .consensus_votes
+                        .on_shown_own_vote(drive.id, it.your_vote);
+                }
                 _ = inlet.try_send((index, frame.clone()));
             } else {
                 let replica = replica.clone();

@@ -4,6 +4,7 @@ mod captured_ledger;
 mod far_handover;
 mod fork;
 mod join;
+mod lost_disks;
 mod random_faults;
 
 use anyhow::Result;
@@ -35,6 +36,8 @@ pub enum Scenario {
     FarHandover,
     /// An attacker holds every replica key of one ledger.
     Capture,
+    /// Two or three replicas of a ledger lose their disks, or one does beside a Byzantine replica.
+    LostDisks,
 }
 
 impl Scenario {
@@ -51,6 +54,9 @@ impl Scenario {
     /// The seeds of [`Scenario::Join`].
     pub const JOIN_SEEDS: std::ops::Range<u64> = 3_000_000..4_000_000;
 
+    /// The seeds of [`Scenario::LostDisks`].
+    pub const LOST_DISK_SEEDS: std::ops::Range<u64> = 4_000_000..5_000_000;
+
     /// Other seeds that end in 8 or 9 fork a source.
     /// Those of [`Self::RECOVERY_SEEDS`] recover one.
     pub fn of(seed: u64) -> Self {
@@ -59,6 +65,7 @@ impl Scenario {
             _ if Self::FAR_HANDOVER_SEEDS.contains(&seed) => Self::FarHandover,
             _ if Self::CAPTURE_SEEDS.contains(&seed) => Self::Capture,
             _ if Self::JOIN_SEEDS.contains(&seed) => Self::Join,
+            _ if Self::LOST_DISK_SEEDS.contains(&seed) => Self::LostDisks,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
             _ => Self::RandomFaults,
@@ -73,6 +80,7 @@ impl Scenario {
             Self::Join => random_faults::play(context, rng, Some(Governance::Join)).await?,
             Self::Fork { twins } => fork::play(context, rng, twins).await?,
             Self::Capture => captured_ledger::play(context, rng).await?,
+            Self::LostDisks => lost_disks::play(context, rng).await?,
             Self::FarHandover => far_handover::play(context, rng).await?,
         };
         let (mut counters, invariants) =

@@ -4,6 +4,7 @@
 //!
 //! It stays within the fault model: at most 13 Byzantine validators, and in each ledger either one
 //! Byzantine replica or one lost disk at a time. Any number of nodes may be down or cut off.
+//! [`super::lost_disks`] goes beyond that.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -239,7 +240,7 @@ fn is_adopted(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn is_delivered(cluster: &Cluster, epoch: Epoch) -> Result<()> {
+pub(super) fn is_delivered(cluster: &Cluster, epoch: Epoch) -> Result<()> {
     let chains = &cluster.world.invariants.lock().chains;
     for (ledger, source) in (0..).map(LedgerId).zip(chains) {
         ensure!(
@@ -268,7 +269,7 @@ fn is_delivered(cluster: &Cluster, epoch: Epoch) -> Result<()> {
 
 /// Checks that every replica has caught up, every message is acknowledged, and no value was created
 /// or lost.
-fn is_at_rest(cluster: &Cluster, heights: &[Height]) -> Result<()> {
+pub(super) fn is_at_rest(cluster: &Cluster, heights: &[Height]) -> Result<()> {
     let (replicas, chains) =
         (cluster.world.replicas.lock(), &cluster.world.invariants.lock().chains);
     for name in cluster.names().into_iter().filter(|name| cluster.is_up(*name)) {

@@ -30,6 +30,9 @@ pub struct ReplicaCondition {
     /// Whether the replica is waiting for a quorum of validators to confirm that its data is
     /// current.
     pub awaits_validators: bool,
+    /// Whether the replica has lost its log of votes, and waits for the other replicas to decide a
+    /// block without it, or for its operator.
+    pub awaits_operator: bool,
     /// How far the replica's clock is ahead of the validators' clocks, or 0 if it is within the
     /// allowed skew.
     pub clock_error_ms: i64,
@@ -87,6 +90,7 @@ impl ReplicaDiagnostics {
         let pb::ConditionReply {
             lost,
             awaits_validators,
+            awaits_operator,
             height,
             clock_error_ms,
             repairing,
@@ -99,14 +103,19 @@ impl ReplicaDiagnostics {
         let lost = lost
             .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(self.network.genesis()).ok());
         let lost = lost.filter(|proof| proof.header().ledger == ledger);
-        let has_problem =
-            lost.is_some() || awaits_validators || clock_error_ms != 0 || repairing || overloaded;
+        let has_problem = lost.is_some()
+            || awaits_validators
+            || awaits_operator
+            || clock_error_ms != 0
+            || repairing
+            || overloaded;
         has_problem.then(|| ReplicaCondition {
             name: channel.contact().name.clone(),
             ledger: ledger.0,
             height,
             lost_height: lost.as_ref().map(|proof| proof.header().height.0),
             awaits_validators,
+            awaits_operator,
             clock_error_ms,
             repairing,
             overloaded,

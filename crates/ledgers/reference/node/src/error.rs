@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tidewater_net::NetworkError;
 use tidewater_net::keyfile::KeyError;
-use tidewater_protocol::{DecodeError, Height, LedgerId, VerifyError};
+use tidewater_protocol::{DecodeError, Height, LedgerId, SignedHeader, VerifyError};
 
 /// The reason why a replica cannot start or cannot continue.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +36,18 @@ pub enum FatalError {
     MissingBlock(Height),
     #[error("executing block {0} produced a header that differs from the one that a quorum signed")]
     Diverged(Height),
+    #[error(
+        "this ledger has forked: the peers' final header at height {} contradicts a block that this \
+         replica made final. Its data is unchanged, and may be the last copy of that branch",
+        .0.header.height
+    )]
+    Forked(Box<SignedHeader>),
+    #[error(
+        "this replica holds another branch of its ledger than its peers, as {} shows. Keep its data \
+         folder as evidence. To join the peers' branch, move the folder away",
+        .0.display()
+    )]
+    ForkRecorded(PathBuf),
     #[error("a task of the replica has stopped; see the log above")]
     Stopped,
 }

@@ -18,6 +18,7 @@ pub mod hooks;
 mod ledger;
 mod ledger_time;
 mod maintenance;
+mod markers;
 mod mempool;
 mod metrics;
 mod p2p;

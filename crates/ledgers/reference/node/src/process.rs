@@ -169,6 +169,7 @@ struct Process<'a> {
 
 impl<'a> Process<'a> {
     fn prepare(config: &'a Config) -> Result<Self, FatalError> {
+        config.check_no_fork()?;
         let network = config.await_admission()?;
         let key = keyfile::read_signing_key(&config.key)?;
         let ledger_config = config.ledger_config(&network)?;
@@ -183,7 +184,9 @@ impl<'a> Process<'a> {
                 Ok(threads) => threads.peers.block_on(self.serve(hooks, &threads)),
                 Err(error) => return FatalError::Threads(error),
             };
-            if !failure.is_damage() {
+            if let FatalError::Forked(header) = &failure {
+                return self.config.record_fork(header).err().unwrap_or(failure);
+            } else if !failure.is_damage() {
                 return failure;
             }
             checksummed_file::DAMAGE.inc();
@@ -224,10 +227,14 @@ impl<'a> Process<'a> {
         if wal.was_damaged() {
             checksummed_file::DAMAGE.inc();
             tracing::error!(
-                "the consensus write-ahead log is damaged; rejoining as with an older copy"
+                "the consensus write-ahead log is damaged; rejoining as with a lost one"
             );
         }
         let store = Store::open(disk.clone(), options)?;
+        // The marker goes first. A crash in between then leaves a log that counts as lost.
+        if config.take_first_start_marker() && store.committed().0 == 0 {
+            wal.record_first_start().map_err(FatalError::Wal)?;
+        }
         let dialer = Dialer::new(key).through(config.proxy.clone());
         let (mesh, inbox, peer_service) = Mesh::start(&dialer, contacts, me);
         let runtimes = Runtimes {
@@ -259,7 +266,7 @@ impl<'a> Process<'a> {
         }
         let routes = hooks.routes(replica.clone()).add_service(peer_service);
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
-        let (network, key) = (network.clone(), key.clone());
+        let (network, key, waiting) = (network.clone(), key.clone(), replica.clone());
         let listing = move |identity: &_| {
             let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
             // A validator that has left must still sign its handover, and see it final before it
@@ -278,6 +285,7 @@ impl<'a> Process<'a> {
         drop(there);
         tokio::select! {
             failure = failure => Err(failure),
+            failure = config.await_operators_word(&waiting) => Err(failure),
             Ok(Err(error)) = serving => Err(FatalError::Listen(config.listen, error)),
         }
     }

@@ -61,6 +61,9 @@ pub enum RestartRefusal {
     AwaitsValidators,
     /// The ledger once finalized this header, and no running replica has it.
     Restored(VerifiedHeader),
+    /// The replica has lost its log of votes, and the others decide no block without it. See
+    /// [`Replica::vote_without_log`](crate::Replica::vote_without_log).
+    LostVotes,
 }
 
 /// Notifications that wake the consensus driver.
@@ -107,6 +110,7 @@ struct State {
     joined_at: (View, Height),
     limits: VotingLimits,
     refusal: Option<RestartRefusal>,
+    has_operators_word: bool,
     is_ledger_stalled: bool,
 }
 
@@ -197,6 +201,15 @@ impl Progress {
     /// Records why this replica refuses to restart the ledger, and returns the previous reason.
     pub fn replace_refusal(&self, refusal: Option<RestartRefusal>) -> Option<RestartRefusal> {
         std::mem::replace(&mut self.state.lock().refusal, refusal)
+    }
+
+    pub fn give_operators_word(&self) {
+        self.state.lock().has_operators_word = true;
+    }
+
+    /// Whether the operator has told this replica to vote without its log since the last call.
+    pub fn take_operators_word(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_operators_word)
     }
 
     /// Whether this replica has no tip yet, but has all that its peers have, and nothing has been

@@ -142,6 +142,13 @@ impl Replica {
         self.progress.refusal()
     }
 
+    /// Lets a replica that has lost its log of votes go on with the peers that answer. This is its
+    /// operator's word that no other replica holds a newer block, and it counts for this run only.
+    pub fn vote_without_log(&self) {
+        tracing::warn!("the operator has told this replica to vote without its log");
+        self.progress.give_operators_word();
+    }
+
     /// How far this machine's clock is ahead of the validators', or zero if it is within the skew.
     pub fn clock_error_ms(&self) -> i64 {
         self.clock.correction_ms().saturating_neg()

@@ -83,8 +83,8 @@ pub struct Timers {
     /// How long a rejoining replica waits before it helps to restart the ledger. A ledger that does
     /// not need it decides a block in this time, even if this replica was the leader.
     pub restart_wait: Duration,
-    /// The same wait for a replica whose write-ahead log has lost votes.
-    pub restart_wait_in_doubt: Duration,
+    /// The longest that a replica with an intact log waits for a block with its recovery nonce.
+    pub nonce_wait: Duration,
     /// The time without a decision after which the ledger counts as stalled. By then relayers have
     /// reached every replica that restarted together with this one.
     pub stalled_ledger_wait: Duration,
@@ -110,7 +110,7 @@ pub const TIMERS: Timers = Timers {
     maintenance_interval: Duration::from_secs(1),
     join_poll: Duration::from_millis(10),
     restart_wait: Duration::from_millis(900),
-    restart_wait_in_doubt: Duration::from_secs(3),
+    nonce_wait: Duration::from_secs(3),
     stalled_ledger_wait: Duration::from_millis(200),
     metrics_interval: Duration::from_millis(250),
     compact_block_retry: Duration::from_millis(2),

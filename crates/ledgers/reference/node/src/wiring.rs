@@ -202,6 +202,7 @@ impl Pipeline {
                 ledger: ledger.clone(),
                 progress: progress.clone(),
                 clock: clock.clone(),
+                wal: wal.clone(),
                 decisions: decisions.subscribe(),
                 votes: Mutex::default(),
             },
@@ -296,8 +297,19 @@ impl Pipeline {
         let handle = replica.clone();
         context.child("catch_up").spawn(|context| {
             let Replica { ledger, mempool, progress, peers, workers, .. } = handle;
-            let (driver, executor) = (from_catch_up, to_executor);
-            CatchUp { context, ledger, mempool, progress, peers, workers, driver, executor }.run()
+            let (driver, executor, has_failed) = (from_catch_up, to_executor, false.into());
+            CatchUp {
+                context,
+                ledger,
+                mempool,
+                progress,
+                peers,
+                workers,
+                driver,
+                executor,
+                has_failed,
+            }
+            .run()
         });
         let maintenance = Maintenance {
             ledger: ledger.clone(),

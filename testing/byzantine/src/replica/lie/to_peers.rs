@@ -36,6 +36,7 @@ impl Falsify for Status {
         self.snapshot = Height(inflated(self.snapshot.0));
         self.clock_ms = either(inflated(self.clock_ms), 0);
         self.is_new = rand::random();
+        self.logged_view = either(None, self.logged_view.map(inflated));
         self.decision.falsify(falsifier);
         self.your_vote.falsify(falsifier);
     }

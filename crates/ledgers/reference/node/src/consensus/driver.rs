@@ -319,8 +319,8 @@ impl<R: Runtime> ConsensusDriver<R> {
             }
             // Dropping the reply makes the engine skip the view.
             Request::Propose { view, .. } if view <= abstains_through || self.is_skipped() => None,
-            // A `Certify` request is still answered while abstaining: only one block of a view can
-            // be notarized, so a second finalize vote can only repeat the first.
+            // A `Certify` request is still answered while abstaining, because the engine cannot
+            // leave the view otherwise. In a doubtful view, the vote filter drops the finalize vote.
             Request::Verify { view, .. } if view <= abstains_through => Some(request),
             _ if self.is_behind() => Some(request),
             Request::Propose { view, parent, reply } => match self.propose(view, parent, now_ms) {

@@ -9,6 +9,7 @@ use tidewater_ledger_store::state_sync;
 use tidewater_protocol::{Digest, Height, Signature, SignedHeader, canonical};
 
 pub use crate::p2p::compact_block::CompactBlock;
+use crate::view::View;
 
 /// One message between two replicas.
 #[derive(Debug)]
@@ -79,6 +80,8 @@ pub struct Status {
     pub is_running: bool,
     /// Whether its disk has no executed block yet.
     pub is_new: bool,
+    /// The newest view in its write-ahead log, or `None` if that log has lost votes.
+    pub logged_view: Option<View>,
     /// Its newest decision, or empty. It is sent only to a replica that is rejoining.
     pub decision: Bytes,
     /// The newest vote that it has from the requester, or empty. It is sent only to a replica that
@@ -87,7 +90,7 @@ pub struct Status {
 }
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
-canonical!(struct Status { sealed, snapshot, clock_ms, is_running, is_new, decision, your_vote });
+canonical!(struct Status { sealed, snapshot, clock_ms, is_running, is_new, logged_view, decision, your_vote });
 canonical!(enum PeerRequest { 0 => Status(nonce), 1 => StateSync(request) });
 canonical!(enum PeerResponse { 0 => Status(status), 1 => StateSync(response) });
 canonical!(enum Frame {

@@ -19,6 +19,7 @@ impl Diagnostics for Replica {
         let failed_views = self.pacemaker.lock().failed_views;
         Ok(Response::new(pb::ConditionReply {
             awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators),
+            awaits_operator: refusal == Some(RestartRefusal::LostVotes),
             lost: match refusal {
                 Some(RestartRefusal::Restored(proof)) => Some(proof.proof().to_bytes()),
                 _ => None,

@@ -2,24 +2,27 @@
 //! peers.
 //!
 //! No peer is trusted. A block is accepted only with its finality proof, and a snapshot only if f +
-//! 1 peers offer it. A peer that claims more than it can prove costs an occasional request.
+//! 1 peers offer it. A peer that claims more than it can prove costs an occasional request. A
+//! finality proof that contradicts this replica's own sealed chain stops the replica.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tidewater_ledger_state::events_head;
-
+use tidewater_ledger_store::Lookup;
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
-use tidewater_protocol::{Height, VerifyError};
+use tidewater_protocol::{Height, VerifiedHeader, VerifyError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::download::Download;
 use crate::consensus::driver::Fetched;
+use crate::error::FatalError;
 use crate::execution::candidate::Candidate;
 use crate::execution::executor::ExecutorJob;
 use crate::ledger::Ledger;
@@ -61,6 +64,8 @@ pub struct CatchUp<R> {
     pub workers: Workers,
     pub driver: mpsc::Sender<Fetched>,
     pub executor: mpsc::Sender<ExecutorJob>,
+    /// Whether this task has told the replica to stop, so that no state sync may begin.
+    pub has_failed: AtomicBool,
 }
 
 impl<R: Runtime> CatchUp<R> {
@@ -76,6 +81,9 @@ impl<R: Runtime> CatchUp<R> {
             // The download stops short of the snapshot if the blocks before it are too many or are
             // pruned.
             if is_behind && self.download(true, timeouts).await < self.snapshot() {
+                if self.has_other_branch(timeouts).await {
+                    return;
+                }
                 self.restore().await;
                 self.download(false, timeouts).await;
             }
@@ -104,6 +112,18 @@ impl<R: Runtime> CatchUp<R> {
     fn snapshot(&self) -> Height {
         let vouched = self.peers.vouched(|status| status.snapshot).unwrap_or_default();
         vouched.max(self.ledger.store.salvageable().unwrap_or_default().snapshot)
+    }
+
+    /// Compares this replica's newest sealed header with the peers', before a state sync replaces
+    /// it. A silent peer must not delay that, so f answers are not awaited.
+    async fn has_other_branch(&self, timeouts: &Timeouts) -> bool {
+        let (height, peers) = (self.progress.sealed_height().0, &self.peers);
+        if height > 0 {
+            let ask = |peer| self.fetch(peer, height..height + 1, timeouts);
+            let answers = FuturesUnordered::from_iter(peers.others().map(ask));
+            answers.take(peers.others().count() - peers.faults()).count().await;
+        }
+        self.has_failed.load(Ordering::Relaxed)
     }
 
     async fn restore(&self) {
@@ -181,8 +201,32 @@ impl<R: Runtime> CatchUp<R> {
                 .map(|(height, it)| check(&ledger, &mempool, Height(height), it));
             checked.map_while(|it| it.inspect_err(rejected).ok()).collect()
         };
-        workers.run(verify).await
+        let blocks: Vec<(Fetched, usize)> = workers.run(verify).await;
+        if let Some(((_, first), _)) = blocks.first()
+            && let Err(error) = check_same_branch(&self.ledger, first)
+        {
+            self.has_failed.store(true, Ordering::Relaxed);
+            self.ledger.fail(error);
+            return Vec::new();
+        }
+        blocks
     }
+}
+
+/// Fails if a final header, or its parent, differs from the one that this replica has sealed at that
+/// height. A header of an earlier era belongs to a history that the governors have given up.
+fn check_same_branch(ledger: &Ledger, other: &VerifiedHeader) -> Result<(), FatalError> {
+    let header = other.header();
+    let below = Height(header.height.0.saturating_sub(1));
+    for (height, digest) in [(header.height, header.digest()), (below, header.parent)] {
+        if let Lookup::Found(own) = ledger.store.finality(height)?
+            && own.header.digest() != digest
+            && ledger.state.read().header().era <= header.era
+        {
+            return Err(FatalError::Forked(other.proof().clone().into()));
+        }
+    }
+    Ok(())
 }
 
 #[derive(Debug, thiserror::Error)]

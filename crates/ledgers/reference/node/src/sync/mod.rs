@@ -3,4 +3,5 @@
 pub mod catch_up;
 mod download;
 pub mod rejoin;
+mod rejoin_rules;
 pub mod status;

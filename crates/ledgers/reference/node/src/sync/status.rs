@@ -13,10 +13,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_ledger_store::Salvageable;
+use tidewater_protocol::Height;
 use tokio::sync::watch;
 
 use crate::clock::LedgerClock;
-use crate::consensus::simplex::{Decision, VoteKind};
+use crate::consensus::simplex::{ConsensusWal, Decision, VoteKind};
 use crate::ledger::Ledger;
 use crate::p2p::message::{PeerRequest, PeerResponse, Status};
 use crate::p2p::peers::{PeerStatus, Peers};
@@ -74,6 +75,7 @@ pub struct StatusResponder {
     pub ledger: Arc<Ledger>,
     pub progress: Arc<Progress>,
     pub clock: LedgerClock,
+    pub wal: ConsensusWal,
     pub decisions: watch::Receiver<Option<Decision>>,
     /// Each peer's highest-ranked vote. After a restart, the peer uses it to detect lost votes.
     pub votes: Mutex<BTreeMap<u16, RankedVote>>,
@@ -96,12 +98,15 @@ impl StatusResponder {
         let your_vote = nonce.and_then(|_| Some(self.votes.lock().get(&peer)?.1.clone()));
         let salvageable = store.salvageable();
         let Salvageable { sealed, snapshot } = salvageable.unwrap_or_default();
+        // During the replay after a start, the store is ahead of the sealer.
+        let stored = Height(store.first_unsealed().0 - 1);
         Status {
-            sealed: progress.sealed_height().max(sealed),
+            sealed: progress.sealed_height().max(sealed).max(stored),
             snapshot: store.snapshot_height().unwrap_or_default().max(snapshot),
             clock_ms: self.clock.clock_ms(),
             is_running: progress.is_voting() && !progress.awaits_recovery(),
             is_new: store.committed().0 == 0 && salvageable.is_none(),
+            logged_view: self.wal.complete_after().map(|it| it.max(self.wal.view().unwrap_or(0))),
             decision: decision.unwrap_or_default(),
             your_vote: your_vote.unwrap_or_default(),
         }

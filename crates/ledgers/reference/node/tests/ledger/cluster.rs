@@ -109,6 +109,7 @@ pub struct Cluster {
     /// Each replica's two disks: one for its store, and one for its write-ahead log.
     disks: [[MemoryDisk; 2]; 4],
     running: [Option<(Replica, Handle<()>)>; 4],
+    has_started: [bool; 4],
     nonce: u64,
 }
 
@@ -139,6 +140,7 @@ pub fn run_test(test: impl AsyncFnOnce(&mut Cluster)) {
             edit: Arc::default(),
             disks,
             running,
+            has_started: [false; 4],
             nonce: 0,
         };
         for index in 0..4 {
@@ -156,11 +158,15 @@ impl Cluster {
         let (inlet, inbox) = mpsc::channel(1024);
         self.inboxes.lock()[index] = Some(inlet);
         let disk = Arc::new(self.disks[index][0].clone());
+        let wal = ConsensusWal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap();
+        if !std::mem::replace(&mut self.has_started[index], true) {
+            wal.record_first_start().unwrap();
+        }
         let setup = Setup {
             config: self.config.clone(),
             key: replica_key(HERE, me),
             store: Store::open(disk, options).unwrap(),
-            wal: ConsensusWal::with_laps_of(64 << 10, &self.disks[index][1]).unwrap(),
+            wal,
             links: Arc::new(TestLinks {
                 context: self.context.child("links"),
                 delay: self.delay.clone(),

@@ -7,6 +7,7 @@ use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
+use tidewater_ledger_node::RestartRefusal;
 use tidewater_ledger_node::hooks::Channel;
 use tidewater_ledger_node::hooks::message::Frame;
 
@@ -14,7 +15,7 @@ use crate::cluster::run_test;
 
 /// After the last vote that a peer saw, the replica may have entered the next view, and notarized a
 /// block in the view after that, before its log was synced. Each peer is dead in turn, so every
-/// view has a live leader in some run.
+/// view has a live leader in some run. The replica casts no vote at all until its operator says so.
 #[test]
 fn a_replica_that_lost_its_votes_abstains_through_every_view_in_which_it_may_have_voted() {
     for dead in 0..3 {
@@ -34,6 +35,15 @@ fn a_replica_that_lost_its_votes_abstains_through_every_view_in_which_it_may_hav
 
             cluster.wipe(3);
             cluster.start(3).await;
+            // A restart does not make the new log pass for an intact one.
+            for _ in 0..2 {
+                cluster.sleep(60_000).await;
+                assert_eq!(votes.try_iter().next(), None);
+                assert_eq!(cluster.replica(3).restart_refusal(), Some(RestartRefusal::LostVotes));
+                cluster.crash(3).await;
+                cluster.start(3).await;
+            }
+            cluster.replica(3).vote_without_log();
             cluster.pay_through((dead + 1) % 3).await;
             let approved = votes.try_iter().filter(|(_, approves)| *approves).map(|it| it.0).min();
             assert!(approved > Some(last_seen + 2), "view {approved:?}, after {last_seen}");

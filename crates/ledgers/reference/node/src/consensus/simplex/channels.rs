@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::signing_scheme::SigningScheme;
+use super::vote_filter::VoteFilter;
 use super::wal::{ConsensusWal, Outgoing};
 use crate::p2p::message::{Channel, Frame};
 use crate::p2p::peers::Peers;
@@ -62,10 +63,12 @@ pub(super) fn open(
     scheme: &SigningScheme,
     peers: Peers,
     wal: ConsensusWal,
+    filter: &VoteFilter,
     inbound: &InboundQueues,
 ) -> (Sender, Receiver) {
-    let sender = Sender { channel, scheme: scheme.clone(), peers, wal };
-    (sender, Receiver { scheme: scheme.clone(), messages: inbound.listen(channel) })
+    let filter = (channel == Channel::Votes).then(|| filter.clone());
+    let sender = Sender { channel, scheme: scheme.clone(), peers, wal, filter: filter.clone() };
+    (sender, Receiver { scheme: scheme.clone(), filter, messages: inbound.listen(channel) })
 }
 
 #[derive(Clone)]
@@ -74,6 +77,7 @@ pub(super) struct Sender {
     scheme: SigningScheme,
     peers: Peers,
     wal: ConsensusWal,
+    filter: Option<VoteFilter>,
 }
 
 pub(super) struct AddressedSender<'a> {
@@ -108,9 +112,11 @@ impl CheckedSender for AddressedSender<'_> {
     /// Blocks the engine while a vote is synced to the write-ahead log. The engine could otherwise
     /// act on a certificate that contains a vote which is not durable.
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let Sender { channel, peers, wal, .. } = self.sender;
+        let Sender { channel, peers, wal, filter, .. } = self.sender;
         let message = Bytes::from(message.into().coalesce());
-        if wal.prepare_to_send(Outgoing::of(*channel, &message)) {
+        if filter.as_ref().is_none_or(|it| it.may_send(&message))
+            && wal.prepare_to_send(Outgoing::of(*channel, &message))
+        {
             peers.send(self.to, &Frame::Engine(*channel, message));
         }
         Unreliable::new(Feedback::Ok)
@@ -119,6 +125,7 @@ impl CheckedSender for AddressedSender<'_> {
 
 pub(super) struct Receiver {
     scheme: SigningScheme,
+    filter: Option<VoteFilter>,
     messages: mpsc::Receiver<(u16, Bytes)>,
 }
 
@@ -134,7 +141,9 @@ impl commonware_p2p::Receiver for Receiver {
 
     async fn recv(&mut self) -> io::Result<(PublicKey, IoBuf)> {
         while let Some((from, message)) = self.messages.recv().await {
-            if let Some(key) = self.scheme.key(from) {
+            if let Some(key) = self.scheme.key(from)
+                && self.filter.as_ref().is_none_or(|it| it.may_receive(from, &message))
+            {
                 return Ok((key.clone(), message.into()));
             }
         }

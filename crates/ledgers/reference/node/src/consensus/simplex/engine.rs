@@ -16,6 +16,7 @@ use super::channels::{self, InboundQueues};
 use super::clock::EngineClock;
 use super::leaders::Leaders;
 use super::signing_scheme::{Decision, SigningScheme};
+use super::vote_filter::VoteFilter;
 use super::wal::{ConsensusWal, WalContext};
 use crate::p2p::message::Channel;
 use crate::runtime::Runtime;
@@ -41,7 +42,7 @@ pub struct Engine {
 
 impl Engine {
     /// Starts voting, until the handle is aborted or the calling task ends. Syncs block the thread.
-    pub fn start(self, context: impl Runtime, start: Start) -> Handle<()> {
+    pub fn start(self, context: impl Runtime, start: Start, filter: VoteFilter) -> Handle<()> {
         let Self { scheme, wal, inbound, clock, reporter, timing } = self;
         let peers = reporter.peers.clone();
         let config = simplex::Config {
@@ -81,8 +82,9 @@ impl Engine {
             forward: ForwardPolicy::Disabled,
         };
         let [votes, certificates, repairs] =
-            [Channel::Votes, Channel::Certificates, Channel::Repairs]
-                .map(|it| channels::open(it, &scheme, peers.clone(), wal.clone(), &inbound));
+            [Channel::Votes, Channel::Certificates, Channel::Repairs].map(|it| {
+                channels::open(it, &scheme, peers.clone(), wal.clone(), &filter, &inbound)
+            });
         let context = WalContext::new(context, wal, clock);
         simplex::Engine::new(context, config).start(votes, certificates, repairs)
     }

@@ -10,6 +10,7 @@ mod clock;
 mod engine;
 mod leaders;
 mod signing_scheme;
+mod vote_filter;
 mod wal;
 
 pub use application::{ActivityReporter, Application, Request};
@@ -17,4 +18,5 @@ pub use channels::InboundQueues;
 pub use clock::EngineClock;
 pub use engine::{Engine, Start};
 pub use signing_scheme::{Decision, SigningScheme, UNSYNCED_VIEWS, VoteKind, claimed_view};
+pub use vote_filter::{IntactPeers, VoteFilter};
 pub use wal::ConsensusWal;

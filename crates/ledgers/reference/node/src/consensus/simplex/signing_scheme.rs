@@ -151,6 +151,12 @@ impl SigningScheme {
         }
     }
 
+    /// This replica's finalize vote, if `decision` contains it.
+    pub fn own_vote_in(&self, decision: &Decision) -> Option<VoteKind> {
+        let (me, mut signers) = (self.scheme.me()?.index(), decision.0.certificate.signers.iter());
+        signers.any(|signer| signer == me).then(|| VoteKind::EndView(decision.view()))
+    }
+
     /// Decodes a vote. Returns `None` unless it has a valid signature by this replica's key.
     pub fn own_vote(&self, rng: &mut impl CryptoRng, message: Bytes) -> Option<VoteKind> {
         let vote = Vote::<Scheme, sha256::Digest>::decode(message).ok()?;

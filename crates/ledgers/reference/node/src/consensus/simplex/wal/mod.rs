@@ -9,6 +9,7 @@
 //!
 //! Certificates may be lost, because peers resend them. Blobs must be small: each is logged whole.
 
+mod completeness;
 mod context;
 mod storage;
 mod sync_rule;
@@ -71,8 +72,7 @@ pub struct ConsensusWal {
 }
 
 impl ConsensusWal {
-    /// Opens the log. A damaged log is read as an older one, which a starting replica must allow
-    /// for in any case.
+    /// Opens the log. A missing or damaged log is marked as incomplete.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         Self::with_laps_of(LAP_BYTES, disk)
     }
@@ -90,17 +90,15 @@ impl ConsensusWal {
                 None => blobs.contents.remove(&key),
             };
         }
+        let was_damaged = found.damage.is_some() || log.damaged_blocks() > 0;
+        blobs.on_opened(was_damaged);
         // A snapshot supersedes whatever damage the log has.
         let (snapshot, newest) = blobs.encode(blobs.contents.keys());
         log.write_snapshot(&snapshot)?;
+        log.mark_damaged_blocks()?;
         blobs.durable = newest;
         let (blobs, log) = (Arc::new(Mutex::new(blobs)), Arc::new(Mutex::new(log)));
-        Ok(Self {
-            blobs,
-            log,
-            was_damaged: found.damage.is_some(),
-            failure: watch::Sender::default(),
-        })
+        Ok(Self { blobs, log, was_damaged, failure: watch::Sender::default() })
     }
 
     /// Whether records were found damaged at the start.

@@ -1,0 +1,96 @@
+//! The files that say more about a replica's past than its data can: that its key has never voted,
+//! that its operator lets it vote without its log, and that it has seen its ledger fork.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use tidewater_net::{durable_file, keyfile};
+use tidewater_protocol::{Encode, SignedHeader};
+
+use crate::error::FatalError;
+use crate::process::Config;
+use crate::progress::RestartRefusal;
+use crate::replica::Replica;
+use crate::timing::TIMERS;
+
+/// How long the operator's command waits for the replica to take its word.
+const WORD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Removes a file, and returns whether it was there.
+fn take(file: &Path) -> io::Result<bool> {
+    match fs::remove_file(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        removed => removed.map(|()| true),
+    }
+}
+
+impl Config {
+    /// Durably removes the marker that was made with the key, and returns whether it was there. A
+    /// marker that cannot be removed would outlive a lost disk, so it does not count.
+    pub(crate) fn take_first_start_marker(&self) -> bool {
+        let marker = keyfile::first_start_marker_path(&self.key);
+        let taken =
+            if marker.exists() { durable_file::erase(&marker).map(|()| true) } else { Ok(false) };
+        taken.unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot remove {}, so it is ignored", marker.display());
+            false
+        })
+    }
+
+    fn word_file(&self) -> PathBuf {
+        self.data.join("vote-without-log")
+    }
+
+    /// Tells the running replica, which has lost its log of votes and waits, to vote all the same.
+    /// Returns whether it took the word. The word is never kept for a later start.
+    pub fn tell_to_vote_without_log(&self) -> Result<bool, FatalError> {
+        let (file, end) = (self.word_file(), Instant::now() + WORD_TIMEOUT);
+        let tell = || {
+            fs::write(&file, "")?;
+            while file.exists() && Instant::now() < end {
+                std::thread::sleep(TIMERS.status_poll);
+            }
+            take(&file).map(|is_left| !is_left)
+        };
+        tell().map_err(|error| FatalError::File(file.clone(), error))
+    }
+
+    /// Passes the operator's word to `replica` while it waits for it. It returns only on an error.
+    pub(crate) async fn await_operators_word(&self, replica: &Replica) -> FatalError {
+        let file = self.word_file();
+        // A word that was given before this start was meant for another.
+        let mut taken = take(&file).map(|_| false);
+        loop {
+            match taken {
+                Ok(true) => replica.vote_without_log(),
+                Ok(false) => {}
+                Err(error) => return FatalError::File(file, error),
+            }
+            tokio::time::sleep(TIMERS.status_poll).await;
+            let is_waiting = replica.restart_refusal() == Some(RestartRefusal::LostVotes);
+            taken = if is_waiting { take(&file) } else { Ok(false) };
+        }
+    }
+
+    fn fork_file(&self) -> PathBuf {
+        self.data.join("conflicting-header")
+    }
+
+    /// Keeps the header that contradicts this replica's chain. Its peers will prune it, and a later
+    /// start could then not tell that a state sync would erase the last copy of a branch.
+    pub(crate) fn record_fork(&self, header: &SignedHeader) -> Result<(), FatalError> {
+        let file = self.fork_file();
+        durable_file::create(&file, &header.to_bytes()).map_err(|it| FatalError::File(file, it))
+    }
+
+    /// Fails if an earlier run has recorded a fork.
+    pub(crate) fn check_no_fork(&self) -> Result<(), FatalError> {
+        match self.fork_file().try_exists() {
+            Ok(false) => Ok(()),
+            Ok(true) => Err(FatalError::ForkRecorded(self.fork_file())),
+            Err(error) => Err(FatalError::File(self.fork_file(), error)),
+        }
+    }
+}

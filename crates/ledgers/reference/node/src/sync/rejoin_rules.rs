@@ -1,0 +1,142 @@
+//! The rules of the rejoin protocol, which decide when a restarted replica may vote. No I/O.
+//!
+//! A replica cannot tell whether its disk was replaced or restored, so it assumes that it was. It
+//! sends its peers a random *recovery nonce*, and follows the ledger without voting until a decided
+//! block carries that nonce. That block was built after this start, so no previous run of this
+//! replica can have entered a later view, and a replica votes only in views that it has entered.
+//! From then on, voting is safe whatever the disk holds.
+//!
+//! If no such block comes, the ledger needs this replica's vote. What happens then depends on its
+//! write-ahead log:
+//!
+//! - **The log shows no loss.** The replica relies on it after a short wait. An old copy that no
+//!   peer can prove old is taken for intact, and counts as one of the ledger's f faults.
+//! - **The log is missing, damaged or provably old.** No timeout lets the replica in. If so many
+//!   logs are lost that the rest are no quorum, it goes on once every peer answers. Otherwise it
+//!   waits for the nonce or for its operator. In either case it only follows the intact peers
+//!   through the views in which it may have voted (see [`crate::consensus::simplex::VoteFilter`]).
+//!
+//! Both cases also require confirmation that the ledger as a whole has lost no block, either from
+//! f + 1 running peers or from the validators' restore check.
+
+use std::time::Duration;
+
+use tidewater_protocol::Era;
+
+use crate::consensus::simplex::{IntactPeers, UNSYNCED_VIEWS};
+use crate::timing::TIMERS;
+use crate::view::View;
+
+/// What a restarting replica has observed.
+#[derive(Clone, Debug, Default)]
+pub struct Observations {
+    /// The number of replicas that make a quorum.
+    pub quorum: usize,
+    /// The view of an executed block that carries this replica's recovery nonce.
+    pub nonce_view: Option<View>,
+    /// The view of the newest decision.
+    pub decided: View,
+    /// The view of the newest executed block. A downloaded block comes without a decision.
+    pub executed: View,
+    /// The newest view in this replica's write-ahead log.
+    pub logged_view: Option<View>,
+    /// Whether that log is missing, damaged or provably old.
+    pub has_lost_votes: bool,
+    /// The newest view in which a peer saw this replica vote.
+    pub seen_voting: Option<View>,
+    /// Each responding peer that reports an intact log, with the newest view in that log.
+    pub intact_peers: Vec<(u16, View)>,
+    /// Whether a quorum responds, and this replica has executed every block that f + 1 peers
+    /// report.
+    pub is_caught_up: bool,
+    /// Whether all peers respond, and this replica has executed every block that any of them
+    /// reports.
+    pub has_all_blocks: bool,
+    /// Whether all peers respond, and none has a block yet.
+    pub is_new: bool,
+    /// Whether f + 1 peers are voting, so that an honest one has checked that the ledger lost
+    /// nothing.
+    pub are_peers_voting: bool,
+    /// Whether the validators' reports show that this replica has every certified header.
+    pub is_current: bool,
+    /// Whether a validator has shown a finality proof of a header that this replica lacks.
+    pub lacks_final_header: bool,
+    /// The era that a pending governance recovery would begin, if certified headers are missing.
+    pub recovery: Option<Era>,
+    /// Whether the operator has told this run of the replica to vote without its log.
+    pub has_operators_word: bool,
+    /// The time since the last decision.
+    pub stalled: Duration,
+    /// The time since this replica first caught up.
+    pub waited: Duration,
+}
+
+/// Whether a restarting replica may vote.
+#[derive(Debug, PartialEq, Eq)]
+pub enum RejoinDecision {
+    Wait,
+    /// No previous run has voted after this view, whose block carries the recovery nonce.
+    VoteAfter(View),
+    /// There is no sign that a vote of a previous run has been lost.
+    Vote,
+    /// A previous run may have cast unknown votes up to this view.
+    VoteInDoubtThrough(View),
+}
+
+impl Observations {
+    pub fn decide(&self) -> RejoinDecision {
+        // A finality proof cannot be forged, so it outweighs whatever the peers say.
+        if self.lacks_final_header && self.recovery.is_none() {
+            return RejoinDecision::Wait;
+        } else if let Some(view) = self.nonce_view.filter(|view| *view <= self.decided) {
+            return RejoinDecision::VoteAfter(view);
+        }
+        let is_confirmed = self.are_peers_voting || self.is_current || self.recovery.is_some();
+        match (self.is_caught_up && is_confirmed, self.has_lost_votes) {
+            (true, false) if self.has_waited_for_nonce() => RejoinDecision::Vote,
+            (true, true) if self.has_operators_word || self.may_go_on_unaided() => {
+                RejoinDecision::VoteInDoubtThrough(self.last_doubtful_view())
+            }
+            _ => RejoinDecision::Wait,
+        }
+    }
+
+    /// The newest view that is known to have a decided block.
+    pub fn past(&self) -> View {
+        self.decided.max(self.executed)
+    }
+
+    fn has_waited_for_nonce(&self) -> bool {
+        // Replicas whose logs are current start first.
+        let is_current = self.logged_view.unwrap_or(0) >= self.past();
+        (self.is_new && self.past() == 0)
+            || self.stalled >= TIMERS.restart_wait * if is_current { 1 } else { 2 }
+            // A Byzantine leader can keep deciding blocks that omit the nonce.
+            || self.waited >= TIMERS.nonce_wait
+    }
+
+    /// Whether the intact replicas are too few to decide the nonce, and no peer has a block that
+    /// this replica lacks. The wait only lets the peers find out whether their own logs are old.
+    fn may_go_on_unaided(&self) -> bool {
+        self.intact_peers.len() < self.quorum
+            && self.has_all_blocks
+            && self.stalled >= TIMERS.nonce_wait
+    }
+
+    /// The peers to follow through the doubtful views: all intact ones. Only on the operator's word
+    /// can they be more than a quorum needs, and then a Byzantine one must not be able to hold it up.
+    pub fn peers_to_follow(&self) -> IntactPeers {
+        let peers = Vec::from_iter(self.intact_peers.iter().map(|(peer, _)| *peer));
+        IntactPeers { needed: peers.len().min(self.quorum - 1), peers }
+    }
+
+    /// A previous run entered its last view by a certificate with an intact peer's vote, and that
+    /// peer's log is at most [`UNSYNCED_VIEWS`] behind the vote.
+    fn last_doubtful_view(&self) -> View {
+        let mut logged = Vec::from_iter(self.intact_peers.iter().map(|(_, view)| *view));
+        logged.sort_unstable();
+        logged.truncate(self.peers_to_follow().needed);
+        let newest = logged.into_iter().chain(self.seen_voting).chain(self.logged_view);
+        newest.fold(self.past(), View::max).saturating_add(UNSYNCED_VIEWS + 1)
+    }
+}
