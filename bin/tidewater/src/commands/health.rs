@@ -220,6 +220,11 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
         ),
         line("Wrong clocks, for which the validators' time is used", comma_separated(clocks)),
         line("Rebuilding a damaged store", names(|it| it.repairing)),
+        line("Fetching history, so replace no other disk yet", names(|it| it.backfilling)),
+        line(
+            "Missing receipts or proofs that no other replica has either",
+            names(|it| it.history_gap),
+        ),
     ];
     restored.chain(without_votes).chain(lines.into_iter().flatten()).collect()
 }

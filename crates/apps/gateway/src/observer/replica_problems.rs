@@ -38,6 +38,10 @@ pub struct ReplicaCondition {
     pub clock_error_ms: i64,
     /// Whether the replica is rebuilding a damaged store.
     pub repairing: bool,
+    /// Whether the replica is still fetching the retained history from its peers, and so is not ready.
+    pub backfilling: bool,
+    /// Whether the replica and all its peers lack history or consistency proofs that should be retained.
+    pub history_gap: bool,
     /// Whether the ledger has stopped making blocks, or has more work than it can carry.
     pub overloaded: bool,
     /// The leader of the current view. The leader changes with every view.
@@ -94,6 +98,8 @@ impl ReplicaDiagnostics {
             height,
             clock_error_ms,
             repairing,
+            backfilling,
+            history_gap,
             overloaded,
             leader,
             skipped_leaders,
@@ -108,6 +114,8 @@ impl ReplicaDiagnostics {
             || awaits_operator
             || clock_error_ms != 0
             || repairing
+            || backfilling
+            || history_gap
             || overloaded;
         has_problem.then(|| ReplicaCondition {
             name: channel.contact().name.clone(),
@@ -118,6 +126,8 @@ impl ReplicaDiagnostics {
             awaits_operator,
             clock_error_ms,
             repairing,
+            backfilling,
+            history_gap,
             overloaded,
             leader,
             skipped_leaders,

@@ -1,18 +1,17 @@
-//! Periodic maintenance: scrubs the store, prunes old data, backfills history after a state sync,
-//! and evicts transactions that have become invalid from the mempool.
+//! Periodic maintenance: scrubs the store, prunes old data, and evicts transactions that have become
+//! invalid from the mempool.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidewater_ledger_store::{Scrubber, state_sync};
+use tidewater_ledger_store::Scrubber;
 
 use crate::clock::LedgerClock;
 use crate::error::FatalError;
 use crate::ledger::Ledger;
 use crate::ledger_time::RetentionTimer;
 use crate::mempool::Mempool;
-use crate::p2p::peers::{Peers, StateSyncClient};
 use crate::progress::Progress;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::TIMERS;
@@ -30,7 +29,6 @@ pub struct Maintenance {
     pub ledger: Arc<Ledger>,
     pub mempool: Arc<Mutex<Mempool>>,
     pub progress: Arc<Progress>,
-    pub peers: Peers,
     pub clock: LedgerClock,
     /// See [`crate::timing::Timing::queue_ms`].
     pub queue_ms: u64,
@@ -58,23 +56,8 @@ impl Maintenance {
             let relay = self.ledger.state.read().relay_state().clone();
             let prune_ms = if relay.is_disputed_since(long_ago_ms) { long_ago_ms } else { now_ms };
             self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
-            if self.progress.is_voting() {
-                let client = StateSyncClient { clock: &context, peers: &self.peers };
-                let (store, genesis, me) =
-                    (&self.ledger.store, self.ledger.genesis(), self.peers.me());
-                state_sync::backfill(
-                    store,
-                    &client,
-                    genesis,
-                    &self.ledger.config.names,
-                    me,
-                    ledger_ms,
-                )
-                .await?;
-                state_sync::backfill_archive(store, &client, genesis, me, ledger_ms).await?;
-                if self.ledger.store.discard_replaced(ledger_ms)? {
-                    tracing::info!("the store is repaired, and the damaged files are removed");
-                }
+            if self.progress.is_voting() && self.ledger.store.discard_replaced(ledger_ms)? {
+                tracing::info!("the store is repaired, and the damaged files are removed");
             }
         }
     }

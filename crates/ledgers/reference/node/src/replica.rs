@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::{Mutex, RwLockReadGuard};
 use tidewater_ledger_state::{InvalidTransaction, LedgerConfig, LedgerState, Transaction};
 use tidewater_ledger_store::Store;
+use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_protocol::{Delivery, Submission};
 use tidewater_server::{Intake, Reputation, SubmitResult};
 use tokio::sync::{broadcast, watch};
@@ -97,9 +98,15 @@ impl Replica {
         self.progress.tip()
     }
 
+    /// Whether this replica could stand in for a peer: it is current, and has fetched all that its
+    /// peers have of the retained history.
+    pub fn is_ready(&self) -> bool {
+        self.is_current() && self.ledger.store.backfill() != Backfill::Unfinished
+    }
+
     /// Whether this replica has caught up, reaches a quorum of replicas, and is not far behind the
     /// height that f + 1 peers report.
-    pub fn is_ready(&self) -> bool {
+    pub fn is_current(&self) -> bool {
         let peers = &self.peers;
         let vouched = peers.vouched(|status| status.sealed).unwrap_or_default();
         let own = self.tip().borrow().as_ref().map(|tip| tip.block.height);

@@ -76,6 +76,8 @@ pub struct Timers {
     pub transfer_timeout: Duration,
     /// The maximum to which that timeout grows for a peer whose blocks arrive slowly.
     pub longest_download_timeout: Duration,
+    /// The same maximum in a state sync or a backfill. It admits a link of 60 kbit/s.
+    pub longest_transfer_timeout: Duration,
     /// How often the store is pruned and scrubbed.
     pub maintenance_interval: Duration,
     /// How often a starting replica checks whether it may vote.
@@ -107,6 +109,7 @@ pub const TIMERS: Timers = Timers {
     status_timeout: Duration::from_secs(2),
     transfer_timeout: Duration::from_secs(2),
     longest_download_timeout: Duration::from_secs(30),
+    longest_transfer_timeout: Duration::from_secs(600),
     maintenance_interval: Duration::from_secs(1),
     join_poll: Duration::from_millis(10),
     restart_wait: Duration::from_millis(900),

@@ -39,6 +39,7 @@ use crate::replica::Replica;
 use crate::router::Router;
 use crate::runtime::Runtime;
 use crate::runtime::workers::Workers;
+use crate::sync::backfill;
 use crate::sync::catch_up::CatchUp;
 use crate::sync::rejoin::Rejoin;
 use crate::sync::status::{self, StatusResponder};
@@ -315,13 +316,15 @@ impl Pipeline {
             ledger: ledger.clone(),
             mempool: mempool.clone(),
             progress: progress.clone(),
-            peers: peers.clone(),
             clock: clock.clone(),
             queue_ms: timing.queue_ms,
             scrub_passes: replica.scrub_passes.clone(),
         };
         let maintenance =
             context.child("maintenance").dedicated().spawn(|context| maintenance.run(context));
+        let handle = replica.clone();
+        let backfill =
+            context.child("backfill").dedicated().spawn(|context| backfill::run(context, handle));
 
         Err(tokio::select! {
             biased;
@@ -330,6 +333,7 @@ impl Pipeline {
             ended = committer => cause_of(ended),
             ended = sealer => cause_of(ended),
             ended = maintenance => cause_of(ended),
+            ended = backfill => cause_of(ended),
             cause = wal.failure() => FatalError::Wal(cause),
             _ = consensus => FatalError::Stopped,
         })

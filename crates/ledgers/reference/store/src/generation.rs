@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
 use crate::history::History;
 use crate::outbox::{self, LaneLog, LanePosition};
 use crate::snapshots::{Manifest, Snapshots, WriteSpeed};
+use crate::state_sync::Backfilled;
 use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
@@ -21,6 +22,7 @@ pub struct Generation {
     /// The outbound lanes, by destination. The list grows when a ledger joins.
     lanes: RwLock<Vec<Arc<LaneLog>>>,
     pub snapshots: Snapshots,
+    pub backfilled: Mutex<Backfilled>,
 }
 
 impl Generation {
@@ -44,7 +46,13 @@ impl Generation {
         let lanes =
             positions.into_iter().map(|it| open(it).map(Arc::new)).collect::<Result<_>>()?;
 
-        let generation = Self { volume, history, lanes: RwLock::new(lanes), snapshots };
+        let generation = Self {
+            volume,
+            history,
+            lanes: RwLock::new(lanes),
+            snapshots,
+            backfilled: Mutex::default(),
+        };
         for snapshot in generation.snapshots.kept() {
             let Manifest { height, header, acknowledged, .. } = &snapshot.manifest;
             let stored = generation.history.view().stored(*height)?.found();
@@ -77,7 +85,13 @@ impl Generation {
         let counts = snapshots.kept().into_iter().map(|it| it.manifest.acknowledged.len() as u16);
         let ledgers = counts.fold(options.ledgers, u16::max);
         let lanes = (0..ledgers).map(|it| lane(it).map(Arc::new)).collect::<Result<_>>()?;
-        Ok(Self { volume, history, lanes: RwLock::new(lanes), snapshots })
+        Ok(Self {
+            volume,
+            history,
+            lanes: RwLock::new(lanes),
+            snapshots,
+            backfilled: Mutex::default(),
+        })
     }
 
     /// The outbound lanes, by destination.

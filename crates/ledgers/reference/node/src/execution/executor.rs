@@ -20,7 +20,8 @@ use crate::execution::committer::{Commit, Committer, DecidedBranch, Uncommitted}
 use crate::execution::finality::{DurableBlock, SealerInput};
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
-use crate::p2p::peers::{Peers, StateSyncClient};
+use crate::p2p::peers::Peers;
+use crate::p2p::state_sync_client::{StateSyncClient, TransferTimeout};
 use crate::progress::{BlockRef, Progress};
 use crate::runtime::Runtime;
 use crate::runtime::workers::parallel_map;
@@ -104,6 +105,7 @@ impl Executor {
         mut jobs: mpsc::Receiver<ExecutorJob>,
     ) -> Result<(), FatalError> {
         let mut decided = Arc::<DecidedBranch>::default();
+        let timeout = TransferTimeout::default();
         while let Some(job) = jobs.recv().await {
             match job {
                 ExecutorJob::Block { candidate, basis, final_us } => {
@@ -126,7 +128,7 @@ impl Executor {
                     let (barrier, passed) = oneshot::channel();
                     self.send(Commit::Barrier(barrier)).await;
                     if passed.await.is_ok() {
-                        self.restore(&context).await?;
+                        self.restore(&context, &timeout).await?;
                     }
                     let _ = done.send(());
                 }
@@ -180,18 +182,22 @@ impl Executor {
         Ok((durable, state.rate_limiter()))
     }
 
-    async fn restore(&self, clock: &impl Runtime) -> Result<(), FatalError> {
-        let client = StateSyncClient { clock, peers: &self.peers };
-        if state_sync::restore(
+    async fn restore(
+        &self,
+        clock: &impl Runtime,
+        timeout: &TransferTimeout,
+    ) -> Result<(), FatalError> {
+        let client = StateSyncClient { clock, peers: &self.peers, timeout };
+        let restored = state_sync::restore(
             &self.ledger.store,
             &client,
             self.ledger.genesis(),
             &self.ledger.config.names,
             self.peers.me(),
         )
-        .await?
-        .is_some()
-        {
+        .await?;
+        timeout.on_attempt_ended(restored.is_some());
+        if restored.is_some() {
             let state = load_state(&self.ledger.config, &self.ledger.store)?;
             let header = state.header().clone();
             tracing::info!(height = %header.height, "restored from the peers' snapshot");

@@ -5,3 +5,4 @@ pub mod message;
 pub mod peers;
 pub mod quota;
 pub mod rate_limit;
+pub mod state_sync_client;

@@ -13,14 +13,11 @@ use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
-use tidewater_ledger_store::state_sync::{self, Request, Response};
 use tidewater_protocol::{Encode, faults, quorum};
 use tidewater_server::median_offset_ms;
 use tokio::sync::oneshot;
 
 use crate::p2p::message::{Frame, PeerRequest, PeerResponse, Status};
-use crate::runtime::unix_us;
-use crate::timing::TIMERS;
 use crate::view::ViewEnd;
 
 /// The largest proposal that may share a write with a vote, and so delay it.
@@ -158,6 +155,11 @@ impl Peers {
         };
     }
 
+    /// Whether a peer answered the newest status request that has ended.
+    pub fn is_responsive(&self, peer: u16) -> bool {
+        self.state.lock().statuses.contains_key(&peer)
+    }
+
     /// The newest status of each responsive peer.
     pub fn statuses(&self) -> Vec<(u16, Status)> {
         self.state.lock().statuses.iter().map(|(&peer, it)| (peer, it.status.clone())).collect()
@@ -188,25 +190,5 @@ impl Peers {
             self.state.lock().statuses.values().map(|h| h.ahead_ms).chain([own_ms]).collect();
         let median = median_offset_ms(ahead, self.replicas.into());
         median.filter(|median| median.abs_diff(own_ms) > NOISE_MS).unwrap_or(own_ms)
-    }
-}
-
-/// The adapter through which the store's state sync sends requests to the peers.
-pub struct StateSyncClient<'a, C> {
-    pub clock: &'a C,
-    pub peers: &'a Peers,
-}
-
-impl<C: Clock> state_sync::Peers for StateSyncClient<'_, C> {
-    async fn ask(&self, peer: u16, request: Request) -> Option<Response> {
-        let request = PeerRequest::StateSync(request);
-        match self.peers.ask(self.clock, peer, request, TIMERS.transfer_timeout).await? {
-            PeerResponse::StateSync(response) => Some(response),
-            PeerResponse::Status(_) => None,
-        }
-    }
-
-    fn now(&self) -> Duration {
-        Duration::from_micros(unix_us(self.clock))
     }
 }

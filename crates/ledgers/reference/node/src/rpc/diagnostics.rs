@@ -2,6 +2,7 @@
 //! has caught up.
 
 use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
+use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::Encode;
@@ -17,6 +18,7 @@ impl Diagnostics for Replica {
     ) -> Result<Response<pb::ConditionReply>, Status> {
         let refusal = self.restart_refusal();
         let failed_views = self.pacemaker.lock().failed_views;
+        let backfill = self.store().backfill();
         Ok(Response::new(pb::ConditionReply {
             awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators),
             awaits_operator: refusal == Some(RestartRefusal::LostVotes),
@@ -27,6 +29,8 @@ impl Diagnostics for Replica {
             height: self.store().committed().0,
             clock_error_ms: self.clock_error_ms(),
             repairing: self.store().salvageable().is_some(),
+            backfilling: self.tip().borrow().is_some() && backfill == Backfill::Unfinished,
+            history_gap: backfill == Backfill::Gap,
             overloaded: self.is_overloaded(),
             leader: self.leader().into(),
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),

@@ -1,5 +1,6 @@
 //! Brings a replica that has restarted or fallen behind back into consensus.
 
+pub mod backfill;
 pub mod catch_up;
 mod download;
 pub mod rejoin;

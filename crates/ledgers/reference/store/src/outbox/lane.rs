@@ -182,10 +182,15 @@ impl LaneLog {
         Ok(LanePosition::of(&open))
     }
 
-    /// Removes the oldest chunks of the archive, if they were pruned before `horizon_ms`.
+    /// Removes the oldest chunks of the archive, if they were pruned before `horizon_ms`. The newest
+    /// of those stays, and shows that nothing within the retention is missing.
     pub fn expire_archive(&self, horizon_ms: u64) -> Result<()> {
         loop {
-            let expired = self.tail.write().archive.pop_front_if(|it| it.pruned_ms < horizon_ms);
+            let mut tail = self.tail.write();
+            let is_next_expired = tail.archive.get(1).is_some_and(|it| it.pruned_ms < horizon_ms);
+            let expired =
+                tail.archive.pop_front_if(|it| is_next_expired && it.pruned_ms < horizon_ms);
+            drop(tail);
             let Some(file) = expired else { return Ok(()) };
             self.volume.remove(&chunk_name(&self.volume, self.lane, &file))?;
         }

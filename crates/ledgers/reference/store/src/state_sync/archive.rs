@@ -8,7 +8,7 @@
 use tidewater_protocol::{Frontier, Genesis, LedgerId};
 
 use super::peer_set::PeerSet;
-use super::{ArchiveChunk, Peers, Request, Response};
+use super::{ArchiveChunk, Backfill, Peers, Request, Response};
 use crate::outbox::CHUNK_PAGES;
 use crate::{Lookup, Result, Store};
 
@@ -24,24 +24,50 @@ pub async fn backfill_archive(
     // Only half of the retention is backfilled, or nodes that have just expired would be fetched
     // again.
     let old_ms = store.horizon_ms(now_ms).saturating_sub(store.options.proof_retention_ms / 2);
-    for (destination, lane) in (0..).map(LedgerId).zip(store.current().lanes()) {
-        if lane.is_archived_back_to(old_ms) {
-            continue;
-        }
-        let sources = PeerSet::new(store, peers, genesis, me);
-        while let Lookup::Found(mut chunk) =
-            store.ask_lane(destination, |lane| lane.archive_start().map(Lookup::Found))?
-        {
-            // Small responses are merged, so that no peer can fill the directory with small files.
-            let mut pruned_ms = None;
-            while chunk.pages().count() < CHUNK_PAGES as usize
-                && let Some(older) = fetch(&sources, destination, &chunk).await
-            {
-                pruned_ms = pruned_ms.max(Some(older.pruned_ms));
-                chunk.subtrees.splice(..0, older.subtrees);
-                chunk.before = older.before;
+    let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
+    let mut outcome = Backfill::Complete;
+    for (destination, lane) in (0..).map(LedgerId).zip(current.lanes()) {
+        if !lane.is_archived_back_to(old_ms) {
+            let end = backfill_lane(store, &sources, destination, old_ms, now_ms).await?;
+            if !lane.is_archived_back_to(old_ms) {
+                outcome = outcome.min(end);
             }
-            let Some(pruned_ms) = pruned_ms else { break };
+        }
+    }
+    let best = &mut current.backfilled.lock().archive;
+    *best = outcome.max(*best);
+    Ok(())
+}
+
+/// Fetches one lane's chunks until no peer supplies more, and returns why that was so.
+async fn backfill_lane(
+    store: &Store,
+    sources: &PeerSet<'_, impl Peers>,
+    destination: LedgerId,
+    old_ms: u64,
+    now_ms: u64,
+) -> Result<Backfill> {
+    let mut has_reached_old = false;
+    while let Lookup::Found(mut chunk) =
+        store.ask_lane(destination, |lane| lane.archive_start().map(Lookup::Found))?
+    {
+        // Small responses are merged, so that no peer can fill the directory with small files.
+        let (mut pruned_ms, mut end) = (None, None);
+        while chunk.pages().count() < CHUNK_PAGES as usize {
+            let fetched = fetch(sources, destination, &chunk).await;
+            let Ok(older) = fetched.inspect_err(|why| end = Some(*why)) else { break };
+            // The first old chunk begins a file of its own, or it would lose its age.
+            if older.pruned_ms < old_ms
+                && !std::mem::replace(&mut has_reached_old, true)
+                && pruned_ms.is_some()
+            {
+                break;
+            }
+            pruned_ms = pruned_ms.max(Some(older.pruned_ms));
+            chunk.subtrees.splice(..0, older.subtrees);
+            chunk.before = older.before;
+        }
+        if let Some(pruned_ms) = pruned_ms {
             chunk.pruned_ms = pruned_ms.min(store.horizon_ms(now_ms));
             let _background = store.background.lock();
             let Some(lane) = store.current().lane(destination) else { break };
@@ -49,8 +75,11 @@ pub async fn backfill_archive(
                 break;
             }
         }
+        if let Some(end) = end {
+            return Ok(end);
+        }
     }
-    Ok(())
+    Ok(Backfill::Unfinished)
 }
 
 /// A verified chunk that ends where `newer` begins.
@@ -58,13 +87,13 @@ async fn fetch(
     sources: &PeerSet<'_, impl Peers>,
     destination: LedgerId,
     newer: &ArchiveChunk,
-) -> Option<ArchiveChunk> {
-    let end = Some(newer.pages().start).filter(|&end| end > 0)?;
+) -> Result<ArchiveChunk, Backfill> {
+    let end = Some(newer.pages().start).filter(|&end| end > 0).ok_or(Backfill::Complete)?;
     let verify = |response| match response {
         Response::Archive(chunk) if leads_to(&chunk, &newer.before) => Some(chunk),
         _ => None,
     };
-    sources.fetch(Request::Archive { destination, end }, verify).await
+    sources.fetch_older(Request::Archive { destination, end }, verify).await
 }
 
 fn leads_to(chunk: &ArchiveChunk, tree: &Frontier) -> bool {

@@ -13,8 +13,37 @@ use super::{Peers, Request, Response};
 use crate::history::VerifiedBlock;
 use crate::{Lookup, Result, Store};
 
+/// How much a store holds of what it should retain from before its snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backfill {
+    /// A peer may have data that the store lacks.
+    #[default]
+    Unfinished,
+    /// Data is missing, and every peer has answered that it lacks it too.
+    Gap,
+    /// Nothing is missing.
+    Complete,
+}
+
+/// The best outcome of each kind of backfill since a generation was opened.
+#[derive(Default)]
+pub struct Backfilled {
+    pub history: Backfill,
+    pub archive: Backfill,
+}
+
+impl Store {
+    /// How far [`backfill`] and [`super::backfill_archive`] have come since the store was opened or
+    /// restored from a snapshot.
+    pub fn backfill(&self) -> Backfill {
+        let current = self.current();
+        let Backfilled { history, archive } = *current.backfilled.lock();
+        history.min(archive)
+    }
+}
+
 /// Extends the history backwards until it covers the retention period, or no peer of replica `me`
-/// has more. Returns the oldest stored height. An interruption keeps what was fetched, and no
+/// supplies more. Returns the oldest stored height. An interruption keeps what was fetched, and no
 /// request is sent if nothing is missing.
 pub async fn backfill(
     store: &Store,
@@ -26,27 +55,42 @@ pub async fn backfill(
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
     let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
-    let sources = PeerSet::new(store, peers, genesis, me);
-    while let Lookup::Found(mut oldest) = store.header(store.oldest())? {
+    let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
+    let outcome = loop {
+        let Lookup::Found(mut oldest) = store.header(store.oldest())? else {
+            break Backfill::Unfinished;
+        };
         let (mut segment, mut bytes) = (Vec::new(), 0);
-        while !is_enough(&oldest) && bytes < store.options.segment_bytes {
-            let Some(heights) = fetch_below(&sources, &oldest, genesis, names).await else { break };
+        let end = loop {
+            if is_enough(&oldest) {
+                break Some(Backfill::Complete);
+            } else if bytes >= store.options.segment_bytes {
+                break None;
+            }
+            let heights = match fetch_below(&sources, &oldest, genesis, names).await {
+                Ok(heights) => heights,
+                Err(end) => break Some(end),
+            };
             for fetched in heights {
                 bytes +=
                     (&fetched.finality, &fetched.block, &fetched.outcomes).to_bytes().len() as u64;
                 oldest = fetched.finality.header.clone();
                 segment.push(fetched);
             }
+        };
+        if !segment.is_empty() {
+            segment.reverse();
+            let _background = store.background.lock();
+            if !store.current().history.prepend(&segment)? {
+                break Backfill::Unfinished;
+            }
         }
-        if segment.is_empty() {
-            break;
+        if let Some(end) = end {
+            break end;
         }
-        segment.reverse();
-        let _background = store.background.lock();
-        if !store.current().history.prepend(&segment)? {
-            break;
-        }
-    }
+    };
+    let best = &mut current.backfilled.lock().history;
+    *best = outcome.max(*best);
     Ok(store.oldest())
 }
 
@@ -56,7 +100,7 @@ async fn fetch_below(
     above: &Header,
     genesis: &Genesis,
     names: &AccountNames,
-) -> Option<Vec<VerifiedBlock>> {
+) -> Result<Vec<VerifiedBlock>, Backfill> {
     let verify = |response| {
         let Response::History(heights) = response else { return None };
         let mut awaited = above.parent;
@@ -67,5 +111,5 @@ async fn fetch_below(
         });
         verified.collect::<Option<Vec<_>>>().filter(|heights| !heights.is_empty())
     };
-    sources.fetch(Request::History { from: Height(above.height.0 - 1) }, verify).await
+    sources.fetch_older(Request::History { from: Height(above.height.0 - 1) }, verify).await
 }

@@ -16,7 +16,8 @@ mod restore;
 mod serve;
 
 pub use archive::backfill_archive;
-pub use backfill::backfill;
+pub(crate) use backfill::Backfilled;
+pub use backfill::{Backfill, backfill};
 pub use historic_block::HistoricBlock;
 pub use message::{RESPONSE_BYTES, RESPONSE_HEIGHTS, Request, Response};
 pub use peer_set::Peers;

@@ -2,7 +2,8 @@
 //!
 //! Each request goes to the peer that has used the least time so far, so a slow peer gets few
 //! requests. A peer that times out, lacks the data or sends invalid data is not asked again during
-//! this sync, unless it reports that it is under repair.
+//! for this snapshot, unless it reports that it is under repair. A backfill can last for hours, so
+//! it asks every peer again for each piece.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewater_protocol::{Genesis, faults};
 
-use super::{Manifest, Request, Response, serve_quarantined};
+use super::{Backfill, Manifest, Request, Response, serve_quarantined};
 use crate::Store;
 use crate::snapshots::SNAPSHOTS_KEPT;
 
@@ -27,6 +28,7 @@ pub trait Peers {
 pub(super) struct PeerSet<'a, P> {
     store: &'a Store,
     peers: &'a P,
+    others: Vec<u16>,
     rotation: Mutex<VecDeque<u16>>,
     /// The total response time of each peer.
     time_used: Mutex<BTreeMap<u16, Duration>>,
@@ -36,8 +38,16 @@ pub(super) struct PeerSet<'a, P> {
 impl<'a, P: Peers> PeerSet<'a, P> {
     pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
         let replicas = genesis.ledger(store.options.ledger).map_or(1, |keys| keys.replicas.len());
-        let rotation = Mutex::new((0..replicas as u16).filter(|&peer| peer != me).collect());
-        Self { store, peers, rotation, time_used: Mutex::default(), faults: faults(replicas) }
+        let others = Vec::from_iter((0..replicas as u16).filter(|&peer| peer != me));
+        let rotation = Mutex::new(others.iter().copied().collect());
+        Self {
+            store,
+            peers,
+            others,
+            rotation,
+            time_used: Mutex::default(),
+            faults: faults(replicas),
+        }
     }
 
     /// The newest manifest that f + 1 peers offer, or that a quarantined store holds. Peers that do
@@ -77,22 +87,46 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         request: Request,
         verify: impl Fn(Response) -> Option<T>,
     ) -> Option<T> {
+        self.ask_in_turn(request, verify).await.ok()
+    }
+
+    /// Like [`Self::fetch`], but also asks the peers that failed before. It fails with
+    /// [`Backfill::Gap`] only if every peer has answered that it lacks the data.
+    pub async fn fetch_older<T>(
+        &self,
+        request: Request,
+        verify: impl Fn(Response) -> Option<T>,
+    ) -> Result<T, Backfill> {
+        *self.rotation.lock() = self.others.iter().copied().collect();
+        self.ask_in_turn(request, verify).await.map_err(|lacking| {
+            if lacking == self.others.len() { Backfill::Gap } else { Backfill::Unfinished }
+        })
+    }
+
+    /// Fails with the number of peers that lack the data. An invalid response counts too, since its
+    /// sender could as well have said so. A timeout does not, nor does a peer that is still behind.
+    async fn ask_in_turn<T>(
+        &self,
+        request: Request,
+        verify: impl Fn(Response) -> Option<T>,
+    ) -> Result<T, usize> {
         if let Some(verified) = verify(serve_quarantined(self.store, &request)) {
-            return Some(verified);
+            return Ok(verified);
         }
-        let mut asked = Vec::new();
+        let (mut asked, mut lacking) = (Vec::new(), 0);
         loop {
-            let peer = self.next_peer(&asked)?;
+            let peer = self.next_peer(&asked).ok_or(lacking)?;
             asked.push(peer);
             let asked_at = self.peers.now();
             let response = self.peers.ask(peer, request.clone()).await;
             *self.time_used.lock().entry(peer).or_default() +=
                 self.peers.now().saturating_sub(asked_at);
             let is_timeout = response.is_none();
+            lacking += usize::from(!matches!(response, None | Some(Response::NotYet)));
             if matches!(response, Some(Response::Damaged)) {
                 continue;
             } else if let Some(verified) = response.and_then(&verify) {
-                return Some(verified);
+                return Ok(verified);
             }
             tracing::debug!(peer, ?request, is_timeout, "a peer gave no valid state sync response");
             self.rotation.lock().retain(|&other| other != peer);

@@ -1,0 +1,34 @@
+//! The task that fetches the history and the consistency proofs from before a restored snapshot.
+//!
+//! The replica votes and answers meanwhile, but is not [ready](Replica::is_ready). It has a task of
+//! its own, so that a slow peer cannot keep the replica from pruning and scrubbing.
+
+use tidewater_ledger_store::state_sync::{self, Backfill};
+
+use crate::error::FatalError;
+use crate::p2p::state_sync_client::{StateSyncClient, TransferTimeout};
+use crate::replica::Replica;
+use crate::runtime::Runtime;
+use crate::timing::TIMERS;
+
+/// Runs until the store fails.
+pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalError> {
+    let Replica { ledger, progress, peers, clock, .. } = &replica;
+    let (store, genesis, names) = (&ledger.store, ledger.genesis(), &ledger.config.names);
+    let (mut tip, timeout) = (progress.tip(), TransferTimeout::default());
+    while tip.wait_for(Option::is_some).await.is_ok() {
+        let client = StateSyncClient { clock: &context, peers, timeout: &timeout };
+        let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
+        state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
+        state_sync::backfill_archive(store, &client, genesis, peers.me(), now_ms).await?;
+        timeout.on_attempt_ended(store.backfill() != Backfill::Unfinished);
+        if (before, store.backfill()) == (Backfill::Unfinished, Backfill::Gap) {
+            tracing::warn!(
+                oldest = %store.oldest(),
+                "no replica has all of the history or consistency proofs that should be retained"
+            );
+        }
+        context.sleep(TIMERS.maintenance_interval).await;
+    }
+    Ok(())
+}
