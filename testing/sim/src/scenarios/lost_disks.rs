@@ -102,6 +102,8 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     let needs_operator = is_byzantine && rng.percent(50);
     if needs_operator {
         cluster.stop(second, FOR_GOOD);
+        // The operator does as `health` says, and first lets the replicas that were down answer.
+        cluster.wait(Duration::from_secs(3)).await?;
     }
     let heights =
         Vec::from_iter(world.invariants.lock().chains.iter().map(|chain| chain.header().height));

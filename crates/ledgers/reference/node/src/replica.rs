@@ -106,7 +106,7 @@ impl Replica {
 
     /// Whether this replica has caught up, reaches a quorum of replicas, and is not far behind the
     /// height that f + 1 peers report.
-    pub fn is_current(&self) -> bool {
+    fn is_current(&self) -> bool {
         let peers = &self.peers;
         let vouched = peers.vouched(|status| status.sealed).unwrap_or_default();
         let own = self.tip().borrow().as_ref().map(|tip| tip.block.height);
