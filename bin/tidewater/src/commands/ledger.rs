@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::{JoiningLedger, Kind, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
-use tidewater_net::{NodeName, versioned_toml};
+use tidewater_net::versioned_toml;
 use tidewater_protocol::{LedgerId, VerifyingKey};
 
 use crate::connection::with_client;
@@ -84,7 +84,7 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     ensure!(socket.is_none() || kind == Kind::Connector, "--socket goes with --kind connector");
     let (host, register) = (dir.own_host_or_new()?, dir.network().register());
     ensure!(register.find_ledger(&name).is_none(), "there is a ledger {name} already");
-    let is_free = |id: &LedgerId| !host.config(NodeName::Replica(*id, 0)).exists();
+    let is_free = |id: &LedgerId| !host.holds_ledger(*id);
     let next = (register.ledger_count() as u16..=u16::MAX).map(LedgerId).find(is_free);
     let id = args.number.map(LedgerId).or(next).context("no number is free")?;
     let placements = match args.address.is_empty() {

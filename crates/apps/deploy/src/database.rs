@@ -1,7 +1,9 @@
 //! The PostgreSQL servers that a host runs itself, each with the example ledger.
 //!
-//! A server is created on its host, before the first start. Its agent's URL file is written last,
-//! so a server without one is unfinished and is created again. One that has it is never touched.
+//! A server's directory is its ledger's only store, so it is never removed, and its absence never
+//! means that the ledger is new. A server is created only while the first-start marker exists,
+//! which is written with its configuration. It is built under another name, and renamed when it is
+//! complete.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -41,26 +43,48 @@ impl Host {
         self.folder().join(url_file(ledger))
     }
 
-    /// Creates the servers that do not exist yet, in parallel. Fails if PostgreSQL is not installed.
+    /// Creates the servers that have never run, in parallel, and writes any missing URL file again.
+    /// Fails if PostgreSQL is not installed, or if the data of a server that has run is missing.
     pub fn create_databases(&self, network: &Network) -> Result<()> {
         std::thread::scope(|scope| {
-            let create = |ledger| match self.url_file(ledger).exists() {
-                true => self.database(ledger).map(drop),
-                false => {
-                    let name = NodeName::Database(ledger);
-                    let missing =
-                        || Error::Invalid(format!("{name} has no `listen`, or no ledger"));
-                    let found = self.listen(name).zip(network.ledger(ledger));
-                    let (address, entry) = found.ok_or_else(missing)?;
-                    self.create_database(network, (ledger, entry), address)
-                }
-            };
-            let spawn = |ledger| scope.spawn(move || create(ledger));
+            let spawn = |ledger| scope.spawn(move || self.prepare_database(network, ledger));
             let threads = Vec::from_iter(self.databases().into_iter().map(spawn));
             threads.into_iter().try_for_each(|it| it.join().expect("the thread does not panic"))
         })
     }
 
+    fn prepare_database(&self, network: &Network, ledger: LedgerId) -> Result<()> {
+        let name = NodeName::Database(ledger);
+        let (data, url_file) = (self.data(name), self.url_file(ledger));
+        let marker = self.first_start_marker(name);
+        if files::is_absent(&data) {
+            // A copy of the folder that `init` made has the marker again, but no URL file.
+            if files::is_absent(&marker) || !files::is_absent(&url_file) {
+                return Err(Error::NoDatabase { name, data, url_file, marker });
+            }
+            let missing = || Error::Invalid(format!("{name} has no `listen`, or no ledger"));
+            let found = self.listen(name).zip(network.ledger(ledger));
+            let (address, entry) = found.ok_or_else(missing)?;
+            self.create_database(network, (ledger, entry), address)?;
+        }
+        self.write_missing_url_file(ledger)?;
+        files::remove(&marker)
+    }
+
+    pub(crate) fn write_missing_url_file(&self, ledger: LedgerId) -> Result<()> {
+        let (server, url_file) = (self.database(ledger)?, self.url_file(ledger));
+        match files::is_absent(&url_file) {
+            true => files::write_secret(&url_file, server.url(Login::Agent) + "\n"),
+            false => Ok(()),
+        }
+    }
+
+    /// The path of the file that allows a database to be created once.
+    pub(crate) fn first_start_marker(&self, name: NodeName) -> PathBuf {
+        self.config(name).with_extension("first-start")
+    }
+
+    /// Builds a new server, and moves it into place. The move fails if there is data already.
     pub(crate) fn create_database(
         &self,
         network: &Network,
@@ -69,10 +93,11 @@ impl Host {
     ) -> Result<()> {
         let name = NodeName::Database(ledger);
         let data = self.data(name);
-        if data.exists() {
-            fs::remove_dir_all(&data).at(&data)?;
+        let draft = data.with_extension("unfinished");
+        if !files::is_absent(&draft) {
+            fs::remove_dir_all(&draft).at(&draft)?;
         }
-        let server = LocalServer::create(&data, address)?;
+        let server = LocalServer::create(&draft, address)?;
         let (supervisor, command) = (Supervisor::new()?, server.command());
         let args = command.get_args().map(Into::into).collect();
         let program = command.get_program().into();
@@ -85,7 +110,8 @@ impl Host {
                 .first()
                 .map_or(error.into(), |exit| Error::Invalid(exit.to_string()))
         })?;
-        files::write_secret(&self.url_file(ledger), server.url(Login::Agent) + "\n")
+        drop(supervisor);
+        files::rename_folder(&draft, &data)
     }
 }
 

@@ -38,6 +38,16 @@ pub enum Error {
     #[error("{} holds no directory for the host `{name}`: copy hosts/{name} there from where `tidewater init` ran", folder.display())]
     NoHost { folder: PathBuf, name: String },
 
+    #[error(
+        "the data of {name} is missing: mount or restore {}. A new database would lack the ledger's \
+         accounts and payments. If this one has never run, create the empty file {} and remove {}",
+        data.display(), marker.display(), url_file.display()
+    )]
+    NoDatabase { name: NodeName, data: PathBuf, url_file: PathBuf, marker: PathBuf },
+
+    #[error("{} is one host's directory, or has other hosts, so it is no local network and nothing was erased: choose another --dir", .0.display())]
+    NotLocal(PathBuf),
+
     #[error("the network in {} is running already: stop it first, or give this one another --dir", .0.display())]
     Running(PathBuf),
 

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use serde::Deserialize;
 use tidewater_net::ValidatorEntry;
 use tidewater_net::{NodeName, Proxy};
+use tidewater_protocol::LedgerId;
 
 use crate::error::{At, Error, Result};
 use crate::layout::{data_folder, file_stem, role, timings_file};
@@ -70,6 +71,16 @@ impl Host {
         let mut nodes: Vec<_> = entries.filter_map(named).collect();
         nodes.sort();
         nodes
+    }
+
+    /// Whether any node of `ledger` has a configuration or data here.
+    pub fn holds_ledger(&self, ledger: LedgerId) -> bool {
+        let names = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten();
+        let stored = names(self.folder.join("data"))
+            .filter_map(|it| it.file_name().to_str()?.replace('-', "/").parse().ok());
+        self.nodes().into_iter().chain(stored).any(
+            |name| matches!(name, NodeName::Replica(id, _) | NodeName::Database(id) if id == ledger),
+        )
     }
 
     /// The path of a node's configuration file.

@@ -111,6 +111,11 @@ impl Host {
         self.stop_marker(name).exists()
     }
 
+    /// Whether a [`HostRunner`] has ever started this host's nodes.
+    pub(crate) fn has_run(&self) -> bool {
+        !crate::files::is_absent(&self.run_folder())
+    }
+
     fn run_folder(&self) -> PathBuf {
         self.folder().join("run")
     }

@@ -80,10 +80,15 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
 }
 
 impl NetworkDir {
-    /// Erases a local network's keys and data, and no other files. Fails if the network is running.
+    /// Erases a local network's keys and data, and no other files. Fails if the network is running,
+    /// or is not all in this directory.
     pub fn erase(self) -> Result<()> {
         let (folder, network_file) = (self.folder(), self.network_path());
-        if self.local()?.is_running() {
+        let (local, hosts) = (self.local()?, folder.join(HOSTS_FOLDER));
+        if local.folder() == folder || fs::read_dir(&hosts).at(&hosts)?.count() != 1 {
+            return Err(Error::NotLocal(folder.into()));
+        }
+        if local.is_running() {
             return Err(Error::Running(folder.into()));
         }
         // Mark the network as unfinished first, in one atomic step.
@@ -106,14 +111,26 @@ fn clear(folder: &Path) -> Result<File> {
 
     let draft = folder.join(UNFINISHED_FILE);
     let made = [FAUCET_FOLDER, HOSTS_FOLDER].map(|part| folder.join(part));
-    if NetworkDir::exists(folder) || !draft.exists() && made.iter().any(|part| part.exists()) {
+    let made = Vec::from_iter(made.iter().filter(|part| !files::is_absent(part)));
+    // A host's directory that has lost its network file is not an empty one.
+    let is_host = !files::is_absent(&folder.join(HOST_NAME_FILE))
+        || !Host::at(folder.into()).nodes().is_empty();
+    if NetworkDir::exists(folder) || is_host || !made.is_empty() && !is_disposable(folder) {
         return Err(Error::AlreadyExists(folder.into()));
     }
-    for part in made.iter().filter(|part| part.exists()) {
+    for part in made {
         fs::remove_dir_all(part).at(part)?;
     }
     files::write(&draft, "")?;
     Ok(lock)
+}
+
+/// Whether `folder` has the mark of an interrupted [`init`] or [`NetworkDir::erase`]. The first
+/// leaves an empty draft, which says nothing about hosts that were copied here later and have run.
+fn is_disposable(folder: &Path) -> bool {
+    let hosts = fs::read_dir(folder.join(HOSTS_FOLDER)).into_iter().flatten().flatten();
+    let has_run = hosts.into_iter().any(|host| Host::at(host.path()).has_run());
+    fs::metadata(folder.join(UNFINISHED_FILE)).is_ok_and(|draft| draft.len() > 0 || !has_run)
 }
 
 /// The name of the first faucet account of the ledger `frankfurt`, which the documents' examples pay.
@@ -197,6 +214,9 @@ fn write_host_files(
             placement,
             settings,
         )?;
+        if let NodeName::Database(_) = name {
+            files::write(&host.first_start_marker(name), "")?;
+        }
         if let Some(ledger) = ledger {
             let [original, copy] =
                 [dir, folder].map(|at| Network::keys_path(&at.join(NETWORK_FILE), ledger));

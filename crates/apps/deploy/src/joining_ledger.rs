@@ -45,7 +45,7 @@ impl JoiningLedger {
         let (id, host) = (self.id, dir.own_host_or_new()?);
         let names =
             Vec::from_iter((0..self.placements.len() as u16).map(|it| NodeName::Replica(id, it)));
-        if !dir.network().has_joined(id) || names.iter().any(|&it| host.config(it).exists()) {
+        if dir.network().ledger(id).is_some() || host.holds_ledger(id) {
             return Err(Error::Invalid(format!("there is a ledger {id} already")));
         }
         let (kind, has_replicas) = (self.plan.kind, self.plan.kind == Kind::Reference);
@@ -81,6 +81,7 @@ impl JoiningLedger {
         if kind == Kind::Postgres && self.plan.database.is_none() {
             let (name, placement) = (NodeName::Database(id), &Self::local_placements(1)?[0]);
             host.create_database(dir.network(), (id, &entry), placement.listen)?;
+            host.write_missing_url_file(id)?;
             host.configure(name, &self.plan, placement, self.settings)?;
         }
         nodes().try_for_each(|(name, it)| host.configure(name, &self.plan, it, self.settings))?;

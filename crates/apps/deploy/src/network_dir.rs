@@ -13,6 +13,7 @@ use tidewater_net::{Dialer, Network, keyfile};
 
 use crate::error::{At, Error, Result};
 use crate::faucet::Faucet;
+use crate::files::is_absent;
 use crate::host::Host;
 use crate::layout::{CLIENT_KEY, FAUCET_FOLDER, HOST_NAME_FILE, HOSTS_FOLDER, NETWORK_FILE};
 use crate::topology::LOCAL;
@@ -28,7 +29,7 @@ pub struct NetworkDir {
 impl NetworkDir {
     /// Whether `folder` holds a complete network.
     pub fn exists(folder: &Path) -> bool {
-        folder.join(NETWORK_FILE).exists()
+        !is_absent(&folder.join(NETWORK_FILE))
     }
 
     /// Reads and validates the network file in `folder`.
@@ -39,7 +40,7 @@ impl NetworkDir {
         }
         let network = Network::load(folder.join(NETWORK_FILE))?;
         let key = match folder.join(CLIENT_KEY) {
-            own if own.exists() => Some(keyfile::read_signing_key(&own)?),
+            own if !is_absent(&own) => Some(keyfile::read_signing_key(&own)?),
             _ => Faucet::open(&folder.join(FAUCET_FOLDER)).ok().map(|faucet| faucet.client()),
         };
         let dialer = key.as_ref().map(Dialer::new).unwrap_or_default();
@@ -90,14 +91,14 @@ impl NetworkDir {
 
     /// This directory as a host, if it is a host's directory. Otherwise, the local network's host.
     pub fn own_host(&self) -> Result<Host> {
-        let is_host = self.folder.join(HOST_NAME_FILE).exists();
+        let is_host = !is_absent(&self.folder.join(HOST_NAME_FILE));
         if is_host { Ok(Host::at(self.folder.clone())) } else { self.local() }
     }
 
     /// Like [`Self::own_host`], but a directory with only a network file first becomes a host named
     /// `local`.
     pub fn own_host_or_new(&self) -> Result<Host> {
-        if [HOST_NAME_FILE, HOSTS_FOLDER].iter().all(|name| !self.folder.join(name).exists()) {
+        if [HOST_NAME_FILE, HOSTS_FOLDER].iter().all(|name| is_absent(&self.folder.join(name))) {
             crate::files::write(&self.folder.join(HOST_NAME_FILE), LOCAL)?;
         }
         self.own_host()

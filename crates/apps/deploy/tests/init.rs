@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use tidewater_deploy::{Error, NetworkDir, PublicKeys, Shape, Topology, init};
+use tidewater_deploy::{Error, JoiningLedger, Kind, NetworkDir, PublicKeys, Shape, Topology, init};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
@@ -90,6 +90,70 @@ fn a_finished_network_is_never_overwritten_and_an_unfinished_one_is() {
     assert!(matches!(local(folder.path()), Err(Error::AlreadyExists(_))));
     fs::rename(dir.network_path(), folder.path().join("network.toml.unfinished")).unwrap();
     assert_ne!(local(folder.path()).unwrap().network().id(), dir.network().id());
+}
+
+#[test]
+fn a_database_is_created_once_and_no_missing_file_replaces_it() {
+    let folder = tempfile::tempdir().unwrap();
+    // The server may run as another user.
+    fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o755)).unwrap();
+    let topology = Topology::local_with_kinds(SMALL, &[Kind::Postgres], Ipv4Addr::LOCALHOST.into());
+    let dir = init(&topology.unwrap(), folder.path()).unwrap();
+    let host = dir.local().unwrap();
+    let (data, url_file) =
+        (host.data(NodeName::Database(LedgerId(0))), host.folder().join("keys/ledger-0-0.url"));
+    fs::create_dir_all(data.with_extension("unfinished").join("data/torn")).unwrap();
+    host.create_databases(dir.network()).unwrap();
+    let url = fs::read_to_string(&url_file).unwrap();
+
+    fs::remove_file(&url_file).unwrap();
+    host.create_databases(dir.network()).unwrap();
+    assert_eq!(fs::read_to_string(&url_file).unwrap(), url, "another server has other passwords");
+
+    fs::remove_file(&url_file).unwrap();
+    fs::rename(&data, folder.path().join("unmounted")).unwrap();
+    let error = host.create_databases(dir.network()).unwrap_err();
+    assert!(error.to_string().contains("the data of database/0 is missing"), "{error}");
+    assert!(!data.exists());
+}
+
+#[test]
+fn a_hosts_folder_is_neither_erased_as_a_local_network_nor_taken_for_an_empty_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let host = local(folder.path()).unwrap().local().unwrap();
+    assert!(NetworkDir::open(host.folder()).unwrap().erase().is_err());
+    let keys = fs::read(host.folder().join("accounts-0.keys")).unwrap();
+
+    fs::remove_file(host.folder().join("network.toml")).unwrap();
+    assert!(matches!(local(host.folder()), Err(Error::AlreadyExists(_))));
+    assert_eq!(fs::read(host.folder().join("accounts-0.keys")).unwrap(), keys);
+}
+
+#[test]
+fn the_draft_of_an_earlier_init_does_not_condemn_a_network_that_has_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = local(folder.path()).unwrap();
+    fs::create_dir(dir.local().unwrap().folder().join("run")).unwrap();
+    fs::write(folder.path().join("network.toml.unfinished"), "").unwrap();
+    fs::remove_file(dir.network_path()).unwrap();
+    assert!(matches!(local(folder.path()), Err(Error::AlreadyExists(_))));
+}
+
+#[test]
+fn a_candidate_does_not_take_the_number_of_a_ledger_that_has_data_and_no_configuration() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = local(folder.path()).unwrap();
+    let id = LedgerId(2);
+    fs::create_dir_all(dir.local().unwrap().data(NodeName::Replica(id, 1))).unwrap();
+    let candidate = JoiningLedger {
+        id,
+        name: "madrid".into(),
+        plan: Default::default(),
+        accounts: 1,
+        placements: JoiningLedger::local_placements(4).unwrap(),
+        settings: Default::default(),
+    };
+    assert!(candidate.create(&dir).is_err());
 }
 
 #[test]

@@ -383,6 +383,9 @@ impl Network {
             Ok(id) if id != network.id().to_string() => {
                 Err(NetworkError::Foreign(path.into(), id.into()))
             }
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(NetworkError::File(Self::pin_path(path), error.kind().into()))
+            }
             _ => Ok(Self { path: Some(path.into()), ..network }),
         }
     }
