@@ -39,7 +39,7 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
 
 fn notes(lane: &LaneHealth) -> impl Iterator<Item = String> {
     let offence = lane.freeze.as_ref().map(|freeze| format!("frozen: {}", freeze.offence));
-    let frozen = offence.or(lane.frozen.then(|| "frozen".into()));
+    let frozen = offence.or(lane.is_frozen().then(|| "frozen".into()));
     let states = [frozen, lane.paused.as_ref().map(|_| "paused".into())];
     states.into_iter().flatten()
 }
@@ -55,7 +55,7 @@ pub fn matrix(Lanes { ledgers, lanes }: &Lanes) -> Table {
         let own = || lanes.iter().filter(|lane| lane.source == source.ledger);
         let rate_to = |to| match own().find(|lane| lane.destination == to) {
             None => String::new(),
-            Some(LaneHealth { frozen: true, .. }) => "frozen".into(),
+            Some(LaneHealth { frozen: Some(true), .. }) => "frozen".into(),
             Some(LaneHealth { paused: Some(_), .. }) => "paused".into(),
             Some(lane) => count(rate(lane)),
         };
@@ -81,7 +81,7 @@ pub fn summary(Lanes { ledgers, lanes }: &Lanes) -> String {
     if !silent.is_empty() {
         words += &format!(" No answer from ledger {silent}.");
     }
-    match lanes.iter().filter(|lane| lane.frozen).count() {
+    match lanes.iter().filter(|lane| lane.is_frozen()).count() {
         0 => words,
         frozen => format!("{words} Lanes frozen by evidence: {frozen}."),
     }

@@ -171,7 +171,7 @@ fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
 /// A line for each cause of a freeze, with the lanes that it froze.
 fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for lane in lanes.iter().filter(|it| it.frozen) {
+    for lane in lanes.iter().filter(|it| it.is_frozen()) {
         let cause = lane.freeze.as_ref().map_or("evidence", |freeze| &freeze.cause);
         by_cause.entry(cause).or_default().push(names::lane(lane.source, lane.destination));
     }

@@ -30,15 +30,17 @@ impl LedgerProgress {
     fn of(
         history: &CommitteeHistory,
         sitting: &Committee,
-        inbound: &[(LedgerId, Vec<InboundLane>)],
+        inbound: &[(LedgerId, Option<Vec<InboundLane>>)],
     ) -> Self {
         let (ledger, epoch) = (history.source(), history.epoch());
         let destinations = |words: &str, test: &dyn Fn(&InboundLane) -> bool| {
             let ours = |lane: &InboundLane| lane.source == ledger && test(lane);
-            let found = inbound.iter().filter(|(_, lanes)| lanes.iter().any(ours));
+            let found = inbound.iter().filter(|(_, lanes)| lanes.iter().flatten().any(ours));
             let found = comma_separated(found.map(|(destination, _)| names::ledger(*destination)));
             (!found.is_empty()).then(|| format!("{words} ledger {found}"))
         };
+        // Whether this ledger has followed the others is then unknown.
+        let is_silent = inbound.iter().any(|(to, lanes)| *to == ledger && lanes.is_none());
         let outstanding = [
             (history.current() != sitting).then(|| "has another committee".to_owned()),
             history.awaited().next().map(|_| "awaits its handover's certificate".to_owned()),
@@ -46,6 +48,7 @@ impl LedgerProgress {
             destinations("not yet followed by", &|lane| {
                 !lane.frozen && (lane.era, lane.epoch) != (history.era(), epoch)
             }),
+            is_silent.then(|| "does not answer".to_owned()),
         ];
         let (committee, outstanding) =
             (history.current().digest(), outstanding.into_iter().flatten());
@@ -64,7 +67,7 @@ impl LedgerProgress {
 
 pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) -> Result<()> {
     let ids = || governance.genesis.ledger_ids();
-    let inbound = ids().map(async |to| (to, client.inbound(to).await.unwrap_or_default()));
+    let inbound = ids().map(async |to| (to, client.inbound(to).await.ok()));
     let (histories, inbound) = join(governance.histories(), join_all(inbound)).await;
     ensure!(histories.iter().any(Option::is_some), "no ledger answers. {NETWORK_DOWN_HINT}");
     let chain = governance.chain().await?;

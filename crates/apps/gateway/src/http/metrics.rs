@@ -61,7 +61,7 @@ fn measure(health: &Health) -> Metrics {
     }
 
     let frozen = count("lane_freeze", "1 for each frozen lane, with the offence that froze it");
-    for lane in health.lanes.iter().filter(|lane| lane.frozen) {
+    for lane in health.lanes.iter().filter(|lane| lane.is_frozen()) {
         let offence = lane.freeze.as_ref().map_or("unknown".into(), |it| it.offence.to_string());
         let (source, destination) = (lane.source.to_string(), lane.destination.to_string());
         let labels = vec![("source", source), ("destination", destination), ("offence", offence)];

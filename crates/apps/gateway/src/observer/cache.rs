@@ -34,9 +34,42 @@ impl<T: Clone> Cached<T> {
     }
 }
 
+/// A read that concurrent callers share, each only if it began after that caller asked. So no
+/// caller gets an answer that is older than its question.
+pub struct SharedRead<T>(Mutex<Option<(Instant, T)>>);
+
+impl<T> Default for SharedRead<T> {
+    fn default() -> Self {
+        Self(Mutex::new(None))
+    }
+}
+
+impl<T: Clone> SharedRead<T> {
+    /// Returns the result of `fetch`, or of another caller's that began after this call.
+    pub async fn or(&self, fetch: impl Future<Output = T>) -> T {
+        let asked = Instant::now();
+        let mut latest = self.0.lock().await;
+        match &*latest {
+            Some((began, answer)) if *began > asked => answer.clone(),
+            _ => latest.insert((Instant::now(), fetch.await)).1.clone(),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_read_that_had_begun_does_not_answer_a_later_question() {
+        let shared = SharedRead::default();
+        let fetch = async |asker| {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+            asker
+        };
+        let asks = (0..4).map(|asker| shared.or(fetch(asker)));
+        assert_eq!(futures::future::join_all(asks).await, [0, 1, 1, 1]);
+    }
 
     #[tokio::test]
     async fn a_crowd_costs_as_much_as_one_asker() {

@@ -116,7 +116,7 @@ impl Observations {
     ) -> Option<(Cause, String)> {
         let (source, destination) =
             (&register.ledger_name(lane.source), &register.ledger_name(lane.destination));
-        if self.lane.frozen {
+        if self.lane.is_frozen() {
             let cause = self.lane.freeze.as_ref().map_or("evidence".into(), |freeze| {
                 format!("{} (evidence {:.16})", freeze.cause, freeze.evidence)
             });
@@ -226,6 +226,6 @@ mod tests {
         worsen(Cause::Paused, |it| {
             it.lane.paused = Some(tidewater_protocol::Pause::Governors.into())
         });
-        worsen(Cause::Frozen, |it| it.lane.frozen = true);
+        worsen(Cause::Frozen, |it| it.lane.frozen = Some(true));
     }
 }

@@ -37,7 +37,7 @@ pub struct LedgerHealth {
     pub name: String,
     /// The height of the ledger's newest final block, or null if it does not answer.
     pub height: Option<u64>,
-    /// Whether the ledger answers and makes blocks.
+    /// Whether a quorum of the ledger answers, and it makes blocks.
     pub live: bool,
     /// The replicas that do not answer, or report that they are cut off from their peers or far
     /// behind.
@@ -46,7 +46,7 @@ pub struct LedgerHealth {
     pub margin: i64,
 }
 
-/// One lane's health. A field is null if the ledger that knows it does not answer.
+/// One lane's health. A field is null if the ledger that knows it has no quorum that answers.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct LaneHealth {
     /// The ledger that sends.
@@ -71,12 +71,20 @@ pub struct LaneHealth {
     pub latency_ms: Option<u64>,
     /// An era that the source has begun and that the destination's governors have not yet adopted.
     pub unadopted_era: Option<u64>,
-    /// Whether evidence has frozen the lane.
-    pub frozen: bool,
+    /// Whether evidence has frozen the lane. While this is null, a null in `paused` or
+    /// `unadopted_era` denies nothing.
+    pub frozen: Option<bool>,
     /// Why the lane is frozen.
     pub freeze: Option<Freeze>,
     /// Why the destination has paused the lane, if it has.
     pub paused: Option<Paused>,
+}
+
+impl LaneHealth {
+    /// Whether the lane is known to be frozen.
+    pub fn is_frozen(&self) -> bool {
+        self.frozen == Some(true)
+    }
 }
 
 impl Observer {
@@ -103,7 +111,7 @@ impl Observer {
                 ledger: ledger.0,
                 name: self.ledger_name(ledger),
                 height: of(ledger).map(|it| it.tip.height.0),
-                live: of(ledger).is_some_and(|it| it.block_age_ms() < STALE_MS),
+                live: of(ledger).is_some_and(|it| it.is_current() && it.block_age_ms() < STALE_MS),
                 margin: faults(readiness.len()) as i64 - not_ready.len() as i64,
                 not_ready,
             }
@@ -121,6 +129,8 @@ impl Observer {
         limit: Duration,
     ) -> LaneHealth {
         let Lane { source, destination } = lane;
+        // A stale header would deny messages that were sent or applied since.
+        let [from, to] = [from, to].map(|end| end.filter(|it| it.is_current()));
         let mut health = LaneHealth {
             source: source.0,
             destination: destination.0,
@@ -130,11 +140,12 @@ impl Observer {
             unadopted_era: from.zip(to).and_then(|(from, to)| {
                 (to.inbound(source)?.era < from.tip.era).then_some(from.tip.era.0)
             }),
-            frozen: to.and_then(|it| it.inbound(source)).is_some_and(|it| it.frozen),
+            frozen: to.map(|it| it.inbound(source).is_some_and(|it| it.frozen)),
             paused: to.and_then(|it| it.inbound(source)?.paused).map(Paused::from),
             ..Default::default()
         };
-        let era = to.filter(|_| health.frozen).and_then(|it| it.tip.adopted.get(source.index()));
+        let era =
+            to.filter(|_| health.is_frozen()).and_then(|it| it.tip.adopted.get(source.index()));
         let freeze = async { self.freeze(lane, *era?, limit).await };
         let cursor = health.applied.or(health.acknowledged);
         health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));

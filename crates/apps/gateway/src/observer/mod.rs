@@ -1,6 +1,6 @@
 //! The [`Observer`]: the connections and caches behind every answer about a network. What a ledger
-//! says is verified, or agreed by f + 1 replicas. Nothing is assumed about a ledger that does not
-//! answer.
+//! says is verified, or agreed by f + 1 replicas, and what it denies comes from a [`CurrentState`].
+//! Nothing is assumed about a ledger that does not answer.
 
 pub mod aggregate_proof;
 pub mod cache;
@@ -26,10 +26,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use futures::future::{join_all, try_join};
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeHistory, SharedChain};
-use tidewater_connector::{Destination, InboundLane, connect_all};
+use tidewater_connector::{Destination, InboundLane, connect_all, replicas::CurrentState};
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Header, Lane, LedgerId};
@@ -37,7 +37,7 @@ use tokio::time::timeout;
 
 use crate::{
     EvidenceSummary, Health, Limits,
-    observer::cache::Cached,
+    observer::cache::{Cached, SharedRead},
     observer::evidence::{RecordedEvidence, VerifiedCache},
     observer::header_cache::HeaderCache,
     observer::replica_problems::ReplicaDiagnostics,
@@ -77,6 +77,7 @@ pub struct Ledger {
     pub destination: Arc<dyn Destination>,
     /// The newest header, with the time at which it was requested.
     tip: Cached<Result<(Arc<Header>, u64), Error>>,
+    snapshot: SharedRead<Option<LedgerSnapshot>>,
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
     committee_history: Mutex<CommitteeHistory>,
@@ -84,11 +85,14 @@ pub struct Ledger {
 }
 
 /// A ledger's newest header and the state of its inbound lanes.
+#[derive(Clone)]
 pub struct LedgerSnapshot {
+    /// Unless the snapshot [is current](Self::is_current), this shows only what has happened.
     pub tip: Arc<Header>,
     /// When the header was requested. It was the newest at that time, however long the reply took.
     pub read_ms: u64,
-    inbound: Vec<InboundLane>,
+    /// `None` if no quorum answered.
+    current: Option<Arc<CurrentState>>,
 }
 
 impl LedgerSnapshot {
@@ -96,8 +100,14 @@ impl LedgerSnapshot {
         self.read_ms.saturating_sub(self.tip.time_ms)
     }
 
+    /// Whether a quorum has confirmed that the ledger had nothing newer.
+    pub fn is_current(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// The lane from `source`, if the snapshot is current and the ledger has that lane.
     pub fn inbound(&self, source: LedgerId) -> Option<&InboundLane> {
-        self.inbound.iter().find(|lane| lane.source == source)
+        self.current.as_ref()?.inbound().iter().find(|lane| lane.source == source)
     }
 }
 
@@ -114,6 +124,7 @@ impl Observer {
             chain: HeaderCache::new(source, client.clone()),
             destination,
             tip: Cached::with_ttl(TIP_TTL),
+            snapshot: SharedRead::default(),
             summaries: Cached::with_ttl(EVIDENCE_TTL),
             committee_history: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
             history_read: Cached::with_ttl(TIP_TTL),
@@ -167,9 +178,21 @@ impl Observer {
     }
 
     pub(crate) async fn snapshot(&self, ledger: LedgerId) -> Option<LedgerSnapshot> {
-        let both = try_join(self.dated_tip(ledger), self.client.inbound(ledger));
-        let ((tip, read_ms), inbound) = timeout(REPLY_TIMEOUT, both).await.ok()?.ok()?;
-        Some(LedgerSnapshot { tip, read_ms, inbound })
+        let Ledger { chain, snapshot, .. } = self.ledger(ledger).ok()?;
+        let read = async {
+            let read_ms = now_ms();
+            let current = timeout(REPLY_TIMEOUT, self.client.current_state(ledger));
+            let tip = timeout(REPLY_TIMEOUT, self.dated_tip(ledger));
+            let (current, tip) = join(current, tip).await;
+            if let Ok(Ok(current)) = current {
+                let tip = Arc::new(current.header().header().clone());
+                chain.on_tip(&tip);
+                return Some(LedgerSnapshot { tip, read_ms, current: Some(current.into()) });
+            }
+            let (tip, read_ms) = tip.ok()?.ok()?;
+            Some(LedgerSnapshot { tip, read_ms, current: None })
+        };
+        snapshot.or(read).await
     }
 
     /// Reads the state of every ledger, indexed by id.

@@ -312,7 +312,7 @@ impl Observer {
         from: Option<&LedgerSnapshot>,
         to: Option<&LedgerSnapshot>,
     ) -> Observations {
-        let block_age_ms = to.map(LedgerSnapshot::block_age_ms);
+        let block_age_ms = to.filter(|it| it.is_current()).map(LedgerSnapshot::block_age_ms);
         let mut observations = Observations {
             lane: self.lane(lane, from, to, SEARCH).await,
             block_age_ms,

@@ -2,10 +2,7 @@
 //! each answer. Unless a method says otherwise, its answer is no older than any block that was
 //! final and shown to anyone before the call.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -14,15 +11,15 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_connector::{
-    Destination, GrpcLedger, InboundEvent, InboundLane, LedgerError, Source,
-    replicas::{DEADLINE, ReplicaError, Stub},
+    GrpcLedger, InboundLane, Source,
+    replicas::{CurrentState, ReplicaError, Stub},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Account, AccountAddress, AccountId, Body, ScheduledRecovery};
 use tidewater_protocol::{
     Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader,
 };
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
 use crate::{Client, Error, client::RETRY, lookup::read_account};
 
@@ -83,27 +80,14 @@ impl Client {
         Ok(join_all((0..replicas.len()).map(is_ready)).await)
     }
 
+    /// Returns a ledger's newest header, with the state of each lane into it.
+    pub async fn current_state(&self, ledger: LedgerId) -> Result<CurrentState, Error> {
+        Ok(self.ledger(ledger)?.current_state().await?)
+    }
+
     /// Returns the state of each lane into a ledger, ordered by source.
     pub async fn inbound(&self, ledger: LedgerId) -> Result<Vec<InboundLane>, Error> {
-        let replicas = self.ledger(ledger)?;
-        let (mut updates, mut lanes) =
-            (GrpcLedger::new(replicas.clone()).inbound(&[]), BTreeMap::new());
-        let deadline = Instant::now() + DEADLINE;
-        let mut ledgers = replicas.ledger_count();
-        if self.network.has_joined(LedgerId(ledgers as u16 - 1)) {
-            // The ledger has no lane from a newcomer until it has handed over.
-            ledgers = ledgers.min(replicas.tip().await?.header().outbound.len());
-        }
-        while lanes.len() + 1 < ledgers {
-            match timeout_at(deadline, updates.next()).await {
-                Ok(Some(InboundEvent::Lane(lane))) if lane.source != ledger => {
-                    _ = lanes.insert(lane.source, lane)
-                }
-                Ok(Some(_)) => {}
-                _ => return Err(LedgerError::Unavailable("too few replicas answer".into()).into()),
-            }
-        }
-        Ok(lanes.into_values().collect())
+        Ok(self.current_state(ledger).await?.inbound().to_vec())
     }
 
     /// Returns the governance recovery that a ledger has accepted and whose delay has not passed.

@@ -4,6 +4,7 @@
 //! verifies. [`Replicas::gather`] asks all replicas, and [`Quorums`] combines their replies. Every
 //! request ends within [`DEADLINE`].
 
+mod current_state;
 mod error;
 mod follow;
 mod quorums;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub(crate) use self::rate_limit::RateLimit;
 pub use self::{
+    current_state::CurrentState,
     error::ReplicaError,
     follow::{Feed, Opening, Position, follow},
     quorums::Quorums,

@@ -66,6 +66,13 @@ impl Quorums {
         answers.iter().position(|answer| votes(answer) >= self.weak_quorum)
     }
 
+    /// A number that f + 1 of `numbers` reach and f + 1 do not exceed, so that it lies between two
+    /// honest ones. Any 2f + 1 numbers have one.
+    pub fn bracketed(self, numbers: impl Iterator<Item = u64> + Clone) -> Option<u64> {
+        let reached = self.reached(numbers.clone())?;
+        self.confirms(numbers.filter(|number| *number <= reached).count()).then_some(reached)
+    }
+
     /// The greatest number that f + 1 replicas have reached.
     pub fn reached(self, numbers: impl Iterator<Item = u64>) -> Option<u64> {
         let mut numbers = Vec::from_iter(numbers);
@@ -124,6 +131,16 @@ mod tests {
         assert_eq!(one.absence(&[NotYet]), LedgerError::NotYet);
         assert_eq!(one.absence(&[Pruned]), LedgerError::Pruned);
         assert!(matches!(one.absence(&[]), LedgerError::Unavailable(_)));
+    }
+
+    #[test]
+    fn one_replica_can_neither_raise_nor_lower_a_bracketed_number() {
+        let bracketed = |numbers: &[u64]| Quorums::of(4).bracketed(numbers.iter().copied());
+        assert_eq!(
+            [bracketed(&[9]), bracketed(&[0, 9]), bracketed(&[9, 9])],
+            [None, None, Some(9)]
+        );
+        assert_eq!([bracketed(&[0, 8, 9]), bracketed(&[8, 9, u64::MAX])], [Some(8), Some(9)]);
     }
 
     #[test]

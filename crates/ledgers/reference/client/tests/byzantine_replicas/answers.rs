@@ -120,3 +120,19 @@ async fn a_byzantine_and_a_stale_replica_cannot_call_a_new_accounts_transaction_
     let accepted = client(&network).send(open(ACCOUNTS + 1)).await.unwrap();
     assert_eq!(accepted.verdict, TransactionResult::Opened(AccountId(ACCOUNTS + 2)));
 }
+
+#[tokio::test]
+async fn a_byzantine_and_a_stale_replica_cannot_show_a_lane_as_it_was() {
+    let network = TestNetwork::start(Behaviour::Stale);
+    network.chains[0].finalize(vec![Item::Transaction(network.transfer(0, 0, 0, 5))]);
+    network.deliver();
+    let lanes = client(&network).inbound(LedgerId(1)).await.unwrap();
+    assert_eq!(lanes[0].cursor, Sequence(1));
+}
+
+#[tokio::test]
+async fn half_of_a_ledger_cannot_tell_the_state_of_its_lanes() {
+    let network = TestNetwork::start(Behaviour::CutOff(2));
+    let lanes = client(&network).inbound(LedgerId(1)).await;
+    assert!(matches!(lanes, Err(Error::Ledger(LedgerError::Unavailable(_)))), "{lanes:?}");
+}

@@ -244,7 +244,9 @@ serving! { Relay {
 
     async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
         let finality = self.finality(&self.0.tip());
-        self.reply(pb::StatusReply { finality, ..Default::default() }).await
+        let cursor = self.0.tip().header.cursor(LedgerId(0));
+        let lane = pb::InboundLane { cursor, ..Default::default() };
+        self.reply(pb::StatusReply { finality, inbound: vec![lane], ..Default::default() }).await
     }
 
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
