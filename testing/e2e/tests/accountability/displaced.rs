@@ -19,7 +19,7 @@ fn the_sender_of_a_displaced_payment_is_not_given_the_forgerys_receipt() {
     let payment = format!("send transfer --from 0/5 --to 1/5 --amount 0.10 --wait {LONG_TIMEOUT}");
     workspace.assert_fails(&payment, "message london/frankfurt/1 was displaced");
     workspace.wait_for("status 0/1/1", "/stage", "displaced");
-    let status = workspace.run("status 0/1/1");
+    let status = crate::known_status(workspace, "0/1/1");
     assert!(status["receipt"].is_null() && status["body"]["amount"] == "0.10", "{status}");
     workspace.run("proof 0/1/1 --out it.proof");
     let (succeeded, verified) = workspace.attempt("verify it.proof");

@@ -120,7 +120,8 @@ fn validators_sign_nothing_on_a_forked_ledgers_second_branch_and_a_relayer_that_
     for (validator, signed) in signed_heights(workspace).into_iter().enumerate() {
         assert!(signed.unwrap() <= last_of_first_branch, "validator/{validator}: {signed:?}");
     }
-    assert_eq!(workspace.run("lanes")["lanes"][0]["applied"], 2);
+    let lanes = workspace.definite("lanes", |it| it["lanes"][0]["applied"].is_null());
+    assert_eq!(lanes["lanes"][0]["applied"], 2);
     let evidence = workspace.run("evidence list")["evidence"].clone();
     assert!(each(&evidence, "validators").iter().all(|named| **named == json!([])), "{evidence}");
 }

@@ -42,6 +42,11 @@ fn pay(workspace: &Workspace, from: u16, to: u16, amount: u64, flags: &str) -> V
     workspace.run(&format!("{line} {LONG_TIMEOUT}"))
 }
 
+/// The status of a message, once the command can tell its stage.
+fn known_status(workspace: &Workspace, message: &str) -> Value {
+    workspace.definite(&format!("status {message}"), |it| it["stage"] == "unknown")
+}
+
 /// The `key` of each item in `list`.
 fn each<'a>(list: &'a Value, key: &str) -> Vec<&'a Value> {
     list.as_array().unwrap().iter().map(|item| &item[key]).collect()

@@ -104,7 +104,7 @@ fn a_source_never_calls_delivered_what_a_forgery_displaced_until_a_recovery_appl
     recover(workspace);
     // The count is two again, and only the root has changed.
     assert_eq!(proven(workspace, "0/1/1")["outcome"], SAID_DELIVERED);
-    assert_eq!(workspace.run("status 0/1/1")["stage"], "applied");
+    assert_eq!(crate::known_status(workspace, "0/1/1")["stage"], "applied");
 }
 
 #[test]

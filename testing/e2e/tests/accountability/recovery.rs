@@ -126,7 +126,7 @@ fn a_fork_freezes_its_source_and_governors_bring_every_true_message_home_once() 
     assert_eq!(workspace.run("balance 1/5")["balances"]["EUR"], eur(OPENING_BALANCE + 111_111));
     assert_eq!(workspace.run("balance 1/0")["balances"]["EUR"], eur(OPENING_BALANCE + 1_000_000));
     for number in 0..5 {
-        assert_eq!(workspace.run(&format!("status 0/1/{number}"))["stage"], "applied");
+        assert_eq!(crate::known_status(workspace, &format!("0/1/{number}"))["stage"], "applied");
     }
     assert_eq!(workspace.run("recovery examine 1")["lanes"][0]["differences"], json!([]));
     for (from, to) in [(0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {

@@ -19,6 +19,9 @@ pub const OPENING_BALANCE: u64 = 1_000_000_000_000;
 /// Long enough for the slowest machine: no test here measures speed.
 pub const LONG_TIMEOUT: &str = "--timeout 180";
 const TIMEOUT: Duration = Duration::from_secs(180);
+/// The commands that change nothing in the network.
+const READS: [&str; 7] =
+    ["balance", "committee show", "evidence list", "lanes", "notices", "proof", "status"];
 
 /// A user's working folder.
 pub struct Workspace(TempDir);
@@ -70,9 +73,15 @@ impl Workspace {
         (output.status.success(), printed.unwrap_or_else(|_| panic!("`{line}`: no JSON\n{log}")))
     }
 
-    /// The result of a command that must succeed.
+    /// The result of a command that must succeed. One that only reads is repeated while it fails
+    /// because too few nodes answer in time, which is a true answer on a slow machine.
     pub fn run(&self, line: &str) -> Value {
-        let (succeeded, result) = self.attempt(line);
+        let only_reads = READS.iter().any(|read| line.starts_with(read));
+        let (mut succeeded, mut result) = (false, Value::Null);
+        holds_in_time(|| {
+            (succeeded, result) = self.attempt(line);
+            !(only_reads && is_no_answer(result["error"].as_str().unwrap_or_default()))
+        });
         assert!(succeeded, "`{line}` failed: {result}");
         result
     }
@@ -166,7 +175,8 @@ impl Drop for Up {
 
 /// Whether a command's error says that too few nodes answered for it to tell.
 pub fn is_no_answer(error: &str) -> bool {
-    ["cannot tell whether", "no ledger answers"].iter().any(|words| error.contains(words))
+    let sayings = ["cannot tell whether", "for want of a usable answer", "no ledger answers"];
+    sayings.iter().any(|words| error.contains(words))
 }
 
 /// Plays a scenario, which must pass, and returns its report.
