@@ -1,6 +1,7 @@
 """Mallory runs the gateway. She has every true answer, and serves what she likes."""
 
 import json
+import time
 from collections.abc import Iterator
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -30,6 +31,7 @@ from tidewater import (
     decode,
     encode,
 )
+from tidewater.client import NONCE_TTL_S
 from tidewater.outcome import BatchWithProof
 from tidewater.receipt import Applied
 from tidewater.transaction import Send
@@ -40,6 +42,7 @@ class Mallory(HTTPServer):
         super().__init__(("127.0.0.1", 0), Lie)
         self.answers: list[tuple[int, str]] = []
         self.asked: list[tuple[str, bytes]] = []
+        self.headers_from = ""
 
     def says(self, answer: object, status: int = 200) -> None:
         self.answers.append((status, json.dumps(answer)))
@@ -54,9 +57,13 @@ class Lie(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.asked.append((self.path, request))
-        status, text = self.server.answers.pop(0)
+        if self.path.endswith("/header"):
+            status, text = 200, httpx.get(self.server.headers_from + self.path, timeout=60).text
+        else:
+            self.server.asked.append((self.path, request))
+            status, text = self.server.answers.pop(0)
         self.send_response(status)
+        self.send_header("Location", "http://xn--a/")
         self.end_headers()
         self.wfile.write(text.encode())
 
@@ -64,8 +71,9 @@ class Lie(BaseHTTPRequestHandler):
 
 
 @pytest.fixture
-def mallory() -> Iterator[Mallory]:
+def mallory(network: Network) -> Iterator[Mallory]:
     with Mallory() as server:
+        server.headers_from = network.url
         Thread(target=server.serve_forever, args=[0.02]).start()
         yield server
         server.shutdown()
@@ -185,16 +193,37 @@ def test_a_retry_pays_once_though_two_payments_in_flight_were_falsely_called_inv
     with pytest.raises(NonceTaken):
         client.submit(rent)
     assert client.reported_balances(0, payer.number)["EUR"] * 100 == 1_000_000 - 507
+    mallory.says({"next_nonce": 0})
     assert victim.sign(payer, fee.action).nonce == 2
 
 
-def test_a_pruned_record_is_too_old_and_neither_failed_nor_undecided(
+def test_a_pruned_record_is_too_old_and_leaves_its_transaction_undecided(
     alice: Account, mallory: Mallory, victim: Client
 ) -> None:
     mallory.says({"next_nonce": 0})
     mallory.says({"type": "/problems/pruned"}, 410)
-    with pytest.raises(TooOld):
+    with pytest.raises(TooOld) as raised:
         victim.send(alice, 1, 2, Notice(b""))
+    assert isinstance(raised.value, Undecided)
+    assert encode(raised.value.transaction).hex().encode() in mallory.asked[-1][1]
+
+
+def test_an_error_of_the_http_library_after_signing_is_undecided(
+    alice: Account, mallory: Mallory, victim: Client
+) -> None:
+    mallory.says({"next_nonce": 0})
+    mallory.says({}, 307)
+    with pytest.raises(Undecided):
+        victim.send(alice, 1, 2, Notice(b""))
+
+
+def test_an_idle_client_reads_its_nonce_again_and_never_lowers_it(
+    alice: Account, mallory: Mallory, victim: Client
+) -> None:
+    for reported, expected in (5, 5), (30, 30), (0, 31):
+        mallory.says({"next_nonce": reported})
+        assert victim.sign(alice, Send(())).nonce == expected
+        time.sleep(NONCE_TTL_S + 0.1)
 
 
 def test_a_receipt_cannot_be_tied_to_other_bytes(

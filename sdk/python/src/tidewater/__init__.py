@@ -3,7 +3,7 @@
 from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
-from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
+from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
 from .evidence import Evidence, OfflineEvidence, VerifiedEvidence
 from .gateway import NotYet, Problem, TooOld
 from .genesis import Genesis
@@ -45,6 +45,7 @@ __all__ = [
     "VerifyError",
     "Status",
     "TooOld",
+    "TooOldToSettle",
     "Transaction",
     "Transfer",
     "Undecided",

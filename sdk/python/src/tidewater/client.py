@@ -2,8 +2,9 @@
 
 Every outcome is read from a proof that was checked against the caller's genesis, never from the
 JSON beside it. A gateway can still withhold, and names that begin `reported_` return its bare word.
-A payment is signed anew only on proof that another transaction has used its nonce, and a retry
-takes the nonce of the transaction that it names. So no lie can make it pay twice.
+A payment is signed anew only on proof that another transaction has used its nonce in the ledger's
+current era, and a retry takes the nonce of the transaction that it names. Whatever else follows a
+signature is an error that holds the signed bytes. So no lie can make it pay twice.
 """
 
 import threading
@@ -13,15 +14,17 @@ from contextlib import closing
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any, Self
+from weakref import WeakSet
 
 from .body import Body
 from .committee_change import Admission, follow_changes
 from .delivery import Message, MessageId
 from .encoding import Reader, decode, encode
-from .errors import Displaced, Invalid, NonceTaken, NotSent, Undecided, Unreplaced
+from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
 from .evidence import OfflineEvidence, VerifiedEvidence
-from .gateway import Gateway, Problem, TooOld, hexadecimal
+from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
+from .header import SignedHeader
 from .keys import Key
 from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
@@ -29,6 +32,10 @@ from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
 from .units import Units, address
 from .verify_error import VerifyError, require
+
+NONCE_TTL_S = 2.0
+"""After so long without signing, an account's next nonce is read again. Another signer may have
+used it, and once that record is pruned nothing can prove so."""
 
 
 @dataclass(frozen=True)
@@ -65,11 +72,13 @@ class Client:
         """
         self.genesis = genesis
         self.units = Units(genesis)
-        self._deadline_s = deadline_s
+        self._patience_s, self._deadline_s = patience_s, deadline_s
         self._gateway = Gateway(url, patience_s)
         self._nonce_lock = threading.Lock()
         self._next_nonce: dict[tuple[int, int], int] = {}
+        self._last_signed_s: dict[tuple[int, int], float] = {}
         self._called_invalid: dict[str, Transaction] = {}
+        self._never_sent: WeakSet[Transaction] = WeakSet()
 
     def __enter__(self) -> Self:
         return self
@@ -103,18 +112,31 @@ class Client:
         key = account.ledger, account.number
         if replaces and (replaces.ledger, replaces.account) != key:
             raise ValueError(f"transaction {replaces.id()} is another account's")
-        with self._nonce_lock:
-            if replaces:
-                nonce = replaces.nonce
-                self._called_invalid.pop(replaces.id(), None)
-            else:
-                for invalid in self._called_invalid.values():
-                    if (invalid.ledger, invalid.account, invalid.key) == (*key, account.key.public):
-                        raise Unreplaced(invalid.id())
-                nonce = self._next_nonce.get(key) or self._reported_nonce(*key)
-                self._next_nonce[key] = nonce + 1
+        if replaces:
+            nonce = replaces.nonce
+            self.abandon(replaces)
+        else:
+            nonce = self._take_nonce(account)
         network = self.genesis.network
-        return account.sign(network, nonce, action, unique=True, deadline_ms=deadline_ms)
+        signed = account.sign(network, nonce, action, unique=True, deadline_ms=deadline_ms)
+        with self._nonce_lock:
+            self._never_sent.add(signed)
+        return signed
+
+    def _take_nonce(self, account: Account) -> int:
+        key = account.ledger, account.number
+        with self._nonce_lock:
+            for invalid in self._called_invalid.values():
+                if (invalid.ledger, invalid.account, invalid.key) == (*key, account.key.public):
+                    raise Unreplaced(invalid.id())
+            last_s = self._last_signed_s.get(key)
+        # The gateway is asked without the lock, which all accounts share.
+        is_stale = last_s is None or time.monotonic() - last_s > NONCE_TTL_S
+        reported = self._reported_nonce(*key) if is_stale else 0
+        with self._nonce_lock:
+            nonce = max(self._next_nonce.get(key, 0), reported)
+            self._next_nonce[key], self._last_signed_s[key] = nonce + 1, time.monotonic()
+        return nonce
 
     def abandon(self, invalid: Transaction) -> None:
         """Promises that no retry of `invalid` follows. If the gateway lied, it may take effect."""
@@ -124,7 +146,7 @@ class Client:
     def submit(self, transaction: Transaction) -> Verdict:
         """The final verdict. Safe to repeat.
 
-        Raises `Undecided`, `Invalid`, `NonceTaken` or `TooOld`.
+        Raises `Undecided`, `Invalid` or `NonceTaken`.
         """
         return self._settle(transaction)[1].verdict
 
@@ -136,11 +158,18 @@ class Client:
         return self._settle(transaction)[0]
 
     def _settle(self, transaction: Transaction) -> tuple[Receipt, Executed]:
+        asked_ms = int(time.time() * 1000)
+        with self._nonce_lock:
+            is_first_try = transaction in self._never_sent
+            self._never_sent.discard(transaction)
         try:
             receipt, entry = self._user_of_nonce(transaction)
-        except TooOld:
-            raise
-        except (Problem, VerifyError, TimeoutError) as error:
+            # No history that was lost before this call can hold bytes that nobody had seen.
+            if not (is_first_try and entry.hash == transaction.hash()):
+                self._require_current_era(receipt, asked_ms)
+        except TooOld as error:
+            raise TooOldToSettle(transaction, error) from error
+        except Exception as error:
             if not (isinstance(error, Problem) and error.kind in ("invalid", "malformed")):
                 raise Undecided(transaction, error) from error
             with self._nonce_lock:
@@ -293,6 +322,25 @@ class Client:
         if not isinstance(entry, Executed) or (entry.account, entry.nonce) != (account, nonce):
             raise VerifyError("WrongEntry", "a receipt for something else")
         return receipt, entry
+
+    def _require_current_era(self, receipt: Receipt, since_ms: int) -> None:
+        """Requires a header of the receipt's era that is no older than `since_ms`.
+
+        A receipt from before a restore still verifies, though the ledger may have lost its block.
+        """
+        header = newest = receipt.signed_header.header
+        deadline = time.monotonic() + self._patience_s
+        while newest.time_ms < since_ms:
+            if newest is not header:
+                if time.monotonic() > deadline:
+                    raise TimeoutError("the ledger shows no block as new as this machine's clock")
+                time.sleep(PAUSE_S / 10)
+            answer = self._gateway.ask(f"/v1/ledgers/{header.ledger}/header")
+            signed = decode(SignedHeader, hexadecimal(answer, "header"))
+            signed.verify(self.genesis)
+            newest = signed.header
+            require(newest.ledger == header.ledger, "WrongLedger", newest.ledger)
+            require(newest.era <= header.era, "OtherEra", "a receipt from before a recovery")
 
     def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""

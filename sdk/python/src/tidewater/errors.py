@@ -1,6 +1,7 @@
 """The ways in which a call can end without a success. Each has its own remedy."""
 
 from .delivery import MessageId
+from .gateway import TooOld
 from .receipt import Verdict
 from .transaction import Transaction
 
@@ -9,8 +10,18 @@ class Undecided(Exception):
     """Nothing proves what became of `transaction`. Submit it again: a new one may pay twice."""
 
     def __init__(self, transaction: Transaction, cause: Exception) -> None:
-        super().__init__(f"transaction {transaction.id()}: {cause}")
+        Exception.__init__(self, f"transaction {transaction.id()}: {cause}")
         self.transaction = transaction
+
+
+class TooOldToSettle(Undecided, TooOld):
+    """The gateway says that the nonce is used, and that the record of what used it is pruned.
+
+    That has no proof, and a gateway that lies can still send `transaction`. So a retry names it in
+    `replaces`, until a gateway that you trust says the same: then only your books can tell.
+    """
+
+    kind = "pruned"
 
 
 class Invalid(Exception):

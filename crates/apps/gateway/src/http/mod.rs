@@ -115,6 +115,7 @@ fn api() -> OpenApiRouter {
     OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(network::network))
         .routes(routes!(network::health))
+        .routes(routes!(network::header))
         .routes(routes!(network::history))
         .routes(routes!(network::evidence))
         .routes(routes!(transactions::submit))

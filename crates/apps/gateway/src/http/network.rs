@@ -10,7 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{
     Shared,
-    extractors::Query,
+    extractors::{Path, Query},
     paging::{Page, Paging},
     problem::HttpResult,
 };
@@ -79,6 +79,37 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
         assets: network.register().assets().iter().cloned().map(asset).collect(),
         faucet,
     })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+pub struct LedgerPath {
+    /// The ledger's name or number.
+    #[param(example = "london")]
+    ledger: String,
+}
+
+/// A ledger's newest final header.
+#[derive(Serialize, ToSchema)]
+pub struct NewestHeader {
+    /// The `SignedHeader`, in hex.
+    header: String,
+}
+
+/// A ledger's newest header. Its era tells a current receipt from one of a history that was lost.
+#[utoipa::path(
+    get,
+    path = "/v1/ledgers/{ledger}/header",
+    params(LedgerPath),
+    responses((status = OK, body = NewestHeader))
+)]
+pub async fn header(
+    Extension(gateway): Shared,
+    Path(path): Path<LedgerPath>,
+) -> HttpResult<Json<NewestHeader>> {
+    let ledger = gateway.observer.network.register().parse_ledger(&path.ledger)?;
+    let newest = gateway.observer.client.newest(ledger).await?;
+    Ok(Json(NewestHeader { header: hex::encode(newest.proof().to_bytes()) }))
 }
 
 /// The ledgers, lanes and validators, and how many more validators the network can lose.

@@ -75,7 +75,6 @@ impl Client {
     }
 
     /// Returns a wallet that starts at the account's next nonce, as of a quorum's newest block.
-    /// With a stale nonce, a second, equal payment would be taken for a repetition of the first.
     pub async fn wallet(
         &self,
         ledger: LedgerId,
@@ -175,6 +174,8 @@ impl Client {
     /// new nonce.
     pub async fn rival(&self, transaction: &Transaction) -> Result<Option<Receipt>, Error> {
         let (account, nonce) = (transaction.account(), transaction.nonce());
+        // Signing again must not rest on a history that a quorum has abandoned.
+        self.newest(transaction.ledger()).await?;
         let receipt = self.transaction(transaction.ledger(), account, nonce).await?;
         let is_other = matches!(receipt.event, LedgerEvent::Transaction(TransactionEvent { id, .. }) if id != transaction.id());
         Ok(is_other.then_some(receipt))

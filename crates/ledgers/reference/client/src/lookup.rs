@@ -3,7 +3,7 @@
 use tidewater_connector::{
     LedgerError,
     pb::{ReceiptReply, ReceiptRequest},
-    replicas::{ReplicaError, Replicas, Route, Stub},
+    replicas::{Quorums, ReplicaError, Replicas, Route, Stub},
 };
 use tidewater_ledger_rpc::{
     LedgerStub,
@@ -13,7 +13,7 @@ use tidewater_ledger_state::{
     Account, AccountId, BoundReceipt, LedgerEvent, Receipt, TransactionEvent,
 };
 use tidewater_net::MAX_FRAME;
-use tidewater_protocol::{BatchWithProof, Decode, Height, MessageId, VerifyingKey};
+use tidewater_protocol::{BatchWithProof, Decode, Height, MessageId, SignedHeader, VerifyingKey};
 
 /// The state of one sequence number on a lane's destination.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +39,8 @@ impl<R> MessageStatus<R> {
 
 /// Lookups of receipts among a ledger's replicas.
 pub trait Lookups {
-    /// Returns the verified receipt that `request` asks for. Its event must satisfy `matches`.
+    /// Returns the verified receipt that `request` asks for. Its event must satisfy `matches`. One
+    /// from before a recovery counts only if the ledger has kept it.
     async fn find(
         &self,
         request: pb::LookupRequest,
@@ -82,7 +83,28 @@ impl Lookups for Replicas {
             ReplicaError::unless(matches(&receipt.event), "a receipt of something else")
                 .map(|()| receipt)
         };
-        self.ask(Route::RoundRobin, request_fn).await
+        let receipt = self.ask(Route::RoundRobin, request_fn).await?;
+        let era = self.era().await?;
+        if receipt.signed_header.header.era >= era {
+            return Ok(receipt);
+        }
+        // A receipt of a lost history still verifies, so f + 1 replicas of this era must agree.
+        let kept = |stub: Stub| async move {
+            let status = stub.clone().relay().status(pb::StatusRequest {}).await?.into_inner();
+            let is_current = SignedHeader::from_bytes(status.finality)?.header.era >= era;
+            ReplicaError::unless(is_current, "a reply from before a recovery")?;
+            Ok(request_fn(stub).await)
+        };
+        let held = |replies: &[Result<Receipt, ReplicaError>]| {
+            let receipts = Vec::from_iter(replies.iter().flatten());
+            let events = receipts.iter().map(|it| (&it.signed_header.header, &it.event));
+            Some(receipts[self.quorums.agreed(&Vec::from_iter(events))?].clone())
+        };
+        let replies =
+            self.gather_at_least(Quorums::is_quorum, kept, |it| held(it).is_some()).await?;
+        held(&replies).ok_or_else(|| {
+            self.quorums.absence(&Vec::from_iter(replies.into_iter().filter_map(Result::err)))
+        })
     }
 
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {

@@ -24,7 +24,7 @@ use crate::{LedgerError, pb};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tidewater_net::{Dialer, MAX_FRAME, Network};
-use tidewater_protocol::{Decode, Genesis, Height, LedgerId, SignedHeader, VerifiedHeader};
+use tidewater_protocol::{Decode, Era, Genesis, Height, LedgerId, SignedHeader, VerifiedHeader};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 pub(crate) use self::rate_limit::RateLimit;
@@ -42,6 +42,8 @@ pub const DEADLINE: Duration = Duration::from_secs(5);
 /// How long a replica that failed, sent an invalid reply or was slower than a later one is asked
 /// last.
 const DEMOTION: Duration = Duration::from_secs(5);
+/// How long an era counts as current without asking. A recovery takes far longer.
+const ERA_TTL: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// The hedging delay for small and for bulk requests: the multiple of the average latency that is
 /// added to [`MIN_HEDGE_DELAY`], and the maximum.
@@ -92,6 +94,8 @@ pub struct Replicas {
     /// The moving average latency of small and of bulk requests.
     average_latency: Mutex<[Duration; 2]>,
     newest: Mutex<Position>,
+    /// When several replicas were last asked for their newest header.
+    polled: Mutex<Option<Instant>>,
 }
 
 impl Replicas {
@@ -126,6 +130,7 @@ impl Replicas {
             demoted_until: Mutex::new(vec![Instant::now(); contacts.len()]),
             average_latency: Mutex::default(),
             newest: Mutex::default(),
+            polled: Mutex::default(),
         })
     }
 
@@ -189,6 +194,7 @@ impl Replicas {
             };
             tips.extend(tip);
         }
+        *self.polled.lock() = Some(Instant::now());
         tips.into_iter()
             .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
@@ -202,9 +208,19 @@ impl Replicas {
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
         let tips = self.gather(request_fn, |tips| self.quorums.is_quorum(tips.len())).await?;
+        *self.polled.lock() = Some(Instant::now());
         tips.into_iter()
             .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
+    }
+
+    /// Returns the newest era that the replicas have shown, and asks them unless they were asked a
+    /// moment ago. A receipt of an earlier era may be of a history that the ledger has lost.
+    pub async fn era(&self) -> Result<Era, LedgerError> {
+        if self.polled.lock().is_none_or(|polled| polled.elapsed() > ERA_TTL) {
+            self.tip().await?;
+        }
+        Ok(self.newest.lock().0)
     }
 
     /// Returns the first reply that `request_fn` can verify. The next replica is asked as soon as one

@@ -8,7 +8,7 @@ use tidewater_ledger_state::{
     Block, Item, LedgerConfig, LedgerEvent, LedgerState, UncachedVerifier,
 };
 use tidewater_protocol::{
-    BatchWithProof, Genesis, Lane, LedgerId, MemoryTree, MessageBatch, MessageBatchBuilder,
+    BatchWithProof, Era, Genesis, Lane, LedgerId, MemoryTree, MessageBatch, MessageBatchBuilder,
     Sequence, SignedHeader, testing,
 };
 use tokio::sync::watch;
@@ -19,6 +19,8 @@ pub struct Chain {
     pub state: Mutex<LedgerState>,
     /// The headers and events of the blocks, from height 1.
     pub history: watch::Sender<Vec<Record>>,
+    /// The blocks that the ledger lost in a restore.
+    pub lost: Mutex<Vec<Record>>,
     /// The bodies of the messages to the one other ledger.
     outbox: Mutex<Vec<Bytes>>,
     lane: Lane,
@@ -35,6 +37,7 @@ impl Chain {
         let chain = Self {
             state: Mutex::new(LedgerState::new(LedgerConfig::new(genesis.clone(), ledger, keys))),
             history: watch::Sender::default(),
+            lost: Mutex::default(),
             outbox: Mutex::default(),
             delivered: Mutex::default(),
             blocks: Mutex::default(),
@@ -58,6 +61,16 @@ impl Chain {
         self.blocks.lock().push(block);
         let record = (testing::finalize(&executed.header), executed.events);
         self.history.send_modify(|history| history.push(record));
+    }
+
+    /// Loses the blocks above `height`, and begins an era. Only the history shows it, not the state.
+    pub fn restore(&self, height: usize) {
+        self.history.send_modify(|history| {
+            *self.lost.lock() = history.split_off(height);
+            let mut header = history[height - 1].0.header.clone();
+            (header.era, header.height) = (Era(1), header.height.next());
+            history.push((testing::finalize(&header), Vec::new()));
+        });
     }
 
     pub fn tip(&self) -> SignedHeader {

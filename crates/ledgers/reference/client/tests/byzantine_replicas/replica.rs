@@ -46,6 +46,8 @@ pub enum Behaviour {
     Stale,
     /// Answers each read with one message, and grants no claim. The other three are [`Slow`](Self::Slow).
     Throttler,
+    /// Serves receipts from the blocks that its ledger has lost.
+    Replayer,
     /// Honest, and answers late.
     Slow,
     /// Honest, and slow to answer lookups. The other three are [`Late`](Self::Late).
@@ -148,7 +150,9 @@ impl Replica {
             }
             _ => false,
         };
-        let found = self.0.history.borrow().iter().find_map(|(finality, entries)| {
+        let lost = self.0.lost.lock().clone().into_iter().filter(|_| self.1 == Behaviour::Replayer);
+        let records = Vec::from_iter(lost.chain(self.0.history.borrow().clone()));
+        let found = records.iter().find_map(|(finality, entries)| {
             Receipt::build(finality, entries, entries.iter().position(matches)?)
         });
         let Some(Receipt { signed_header: finality, index, event: entry, path }) = found else {
