@@ -28,6 +28,7 @@ use clap::Parser;
 use tidewater_cli::Output;
 
 use crate::commands::Command;
+use crate::sender::Undecided;
 
 /// Relays messages between ledgers, with proofs that each destination verifies for itself.
 #[derive(Parser)]
@@ -46,5 +47,11 @@ pub fn main() -> ExitCode {
     if let Command::Bench(args) | Command::Load(args) | Command::Audit(args) = &command {
         out.json |= args.has_json_flag();
     }
-    tidewater_cli::run_command(out, || command.run(out))
+    tidewater_cli::run_command(out, || match command.run(out) {
+        Err(error) if error.is::<Undecided>() => {
+            out.failure(&error);
+            Ok(ExitCode::from(Undecided::EXIT_CODE))
+        }
+        ended => ended,
+    })
 }

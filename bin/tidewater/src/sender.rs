@@ -2,11 +2,13 @@
 //!
 //! The nonce is the account's next, so that there is no gap. It changes only on proof that another
 //! transaction has used it. A nonce works once, so repeating a command with the same `--nonce`
-//! never pays twice, and reports what the first run did.
+//! never pays twice. Without `--nonce` a command salts its transaction, so that no other command
+//! can make the same one, and it reports only a transaction whose bytes it can make itself.
 //!
 //! A transaction expires when the command stops waiting for it, so none takes effect long after its
 //! sender gave up. Sending the same bytes after the deadline yields a receipt in either case.
 
+use std::fmt;
 use std::fs::{File, TryLockError};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -14,10 +16,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
-use tidewater_ledger_client::{Accepted, Client, Error, TransactionId};
+use tidewater_ledger_client::{Accepted, Client, Error, Salt, TransactionId};
 use tidewater_ledger_rpc::pb::Declined;
 use tidewater_ledger_state::{
-    Action, Body, LedgerEvent, Receipt, Transaction, TransactionEvent, TransactionResult,
+    Action, Body, LedgerEvent, Receipt, SendRequest, Transaction, TransactionEvent,
+    TransactionResult,
 };
 use tidewater_net::keyfile;
 use tidewater_protocol::SigningKey;
@@ -45,8 +48,12 @@ pub struct Sender {
 
     /// The transaction expires after this many seconds, or at this Unix time in milliseconds
     /// [default: the timeout, or none with --nonce]
-    #[arg(long, value_name = "SECONDS|@UNIX_MS", value_parser = Deadline::parse, display_order = 93)]
+    #[arg(long, value_name = "SECONDS|@UNIX_MS", value_parser = Deadline::parse, overrides_with = "deadline", display_order = 93)]
     deadline: Option<Deadline>,
+
+    /// The salt that an earlier run printed, to repeat that run [default: random, or none with --nonce]
+    #[arg(long, value_name = "HEX", requires = "nonce", display_order = 94)]
+    salt: Option<Salt>,
 
     /// How long to wait for each answer
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = seconds, display_order = 92)]
@@ -59,6 +66,23 @@ pub struct Sent {
     pub nonce: u64,
     pub accepted: Accepted,
 }
+
+/// The error of a command whose transaction has taken effect or still may, so that paying anew
+/// could pay twice. It has an exit code of its own.
+#[derive(Debug)]
+pub struct Undecided(pub String);
+
+impl Undecided {
+    pub const EXIT_CODE: u8 = 3;
+}
+
+impl fmt::Display for Undecided {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Undecided {}
 
 impl Sender {
     /// The account that `--from` names.
@@ -77,23 +101,28 @@ impl Sender {
         let _lock =
             if self.nonce.is_none() { Some(self.lock_account(from, dir).await?) } else { None };
         let wallet = async || client.wallet(ledger, account, key.clone()).await;
-        let mut wallet = retry(self.timeout, is_transient, wallet).await?;
-        wallet.nonce = self.nonce.unwrap_or(wallet.nonce);
+        let wallet = retry(self.timeout, is_transient, wallet).await;
+        let mut wallet = wallet.map_err(|error| self.unsent(error))?;
+        let salt = self.salt.or(self.nonce.is_none().then(Salt::random));
         let mut losses = 0;
         loop {
+            let nonce = self.nonce.unwrap_or(wallet.nonce);
             let deadline_ms = self.deadline_ms(from, client).await?;
-            let transaction = wallet.sign_with_deadline(action.clone(), deadline_ms)?;
-            let (id, nonce) = (TransactionId::of(&transaction), transaction.nonce());
+            let sign = |action| wallet.sign_exactly(nonce, action, deadline_ms, salt);
+            let transaction = sign(action.clone())?;
+            let id = TransactionId::of(&transaction);
             let name = names::transaction(id);
-            let undecided = |_| {
-                let deadline =
-                    deadline_ms.map(|it| format!(" --deadline @{it}")).unwrap_or_default();
-                anyhow!(
-                    "cannot tell after {:?} whether the transaction is final, or will be. To see why, \
-                     run `tidewater status {name}`. To learn how it ends, repeat the command with \
-                     --nonce {nonce}{deadline}: that never pays twice",
-                    self.timeout
-                )
+            let undecided = |cause: &dyn fmt::Display| {
+                let deadline = deadline_ms.map(|it| format!(" --deadline @{it}"));
+                let salt = salt.map(|it| format!(" --salt {it}"));
+                let flags = String::from_iter([deadline, salt].into_iter().flatten());
+                anyhow!(Undecided(format!(
+                    "{cause}. To see why, run `tidewater status {name}`. To learn how it ends, \
+                     repeat the command with --nonce {nonce}{flags}: that never pays twice"
+                )))
+            };
+            let cannot_tell = |cause: Error| {
+                undecided(&format!("cannot tell whether the transaction is final: {cause}"))
             };
             let note = |limit: String| {
                 use std::io::Write;
@@ -102,25 +131,46 @@ impl Sender {
             };
             let sending =
                 timeout(self.timeout, client.send_noting_limits(transaction.clone(), note));
-            let used = match sending.await.map_err(undecided)? {
+            let late = |_| {
+                let waited = self.timeout;
+                undecided(&format!(
+                    "cannot tell after {waited:?} whether the transaction is final, or will be"
+                ))
+            };
+            let used = match sending.await.map_err(late)? {
                 Err(used @ Error::Invalid(Declined::NonceUsed, _)) => used,
                 Err(rejected @ Error::Failed(_)) => {
                     let why = rejected.explain(&names::register());
                     bail!("{why}. It had no effect. For a proof: tidewater proof {name}")
                 }
+                Err(too_old @ Error::TooOld(_)) => bail!(Undecided(too_old.to_string())),
+                Err(unanswered @ Error::Ledger(_)) => return Err(cannot_tell(unanswered)),
                 accepted => return Ok(Sent { id, nonce, accepted: accepted? }),
             };
             let rival =
                 retry(self.timeout, is_transient, async || client.rival(&transaction).await);
-            let unknown = || {
-                format!("nonce {nonce} is used, and no replica can prove which transaction used it")
+            let unknown = |cause| {
+                undecided(&format!(
+                    "nonce {nonce} is used, and no replica can prove which transaction used it: {cause}"
+                ))
             };
-            let rival = rival.await.with_context(unknown)?.ok_or(used).with_context(unknown)?;
+            let rival = rival.await.and_then(|it| it.ok_or(used)).map_err(unknown)?;
             if self.nonce.is_some() {
-                return self.result_of_earlier_run(client, &transaction, rival).await;
+                return self.result_of_earlier_run(client, &transaction, rival, sign).await;
             }
             losses += 1;
+            wallet.nonce = nonce.saturating_add(1);
             client.skip_taken_nonces(&mut wallet, losses).await.context("nothing was sent")?;
+        }
+    }
+
+    /// Describes an error that came before this run signed. With `--nonce`, an earlier run may have.
+    fn unsent(&self, error: Error) -> anyhow::Error {
+        match self.nonce {
+            Some(nonce) if is_transient(&error) => anyhow!(Undecided(format!(
+                "cannot tell whether nonce {nonce} is used: {error}. Repeat this very command"
+            ))),
+            _ => error.into(),
         }
     }
 
@@ -130,12 +180,11 @@ impl Sender {
         let default = self.nonce.is_none().then_some(Deadline::After(self.timeout));
         let Some(deadline) = self.deadline.or(default) else { return Ok(None) };
         let tip = retry(self.timeout, is_transient, async || client.tip(from.ledger).await);
-        Ok(Some(deadline.unix_ms(tip.await.context("nothing was sent")?.header().time_ms)))
+        Ok(Some(deadline.unix_ms(tip.await.map_err(|error| self.unsent(error))?.header().time_ms)))
     }
 
-    /// Takes a file lock that serializes this machine's commands for one account. Otherwise two
-    /// identical commands could read the same nonce and sign the same transaction, and both would
-    /// report success.
+    /// Takes a file lock that serializes this machine's commands for one account. Otherwise they
+    /// would race for each nonce, and every loser would wait for a block.
     async fn lock_account(&self, from: Address, dir: &NetworkDir) -> Result<File> {
         let (Address { ledger, account }, network) = (from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
@@ -148,14 +197,17 @@ impl Sender {
         Ok(file)
     }
 
-    /// Returns the result of an earlier run of this command, whose transaction differs only in its
-    /// expiry or deadline. Fails if the nonce was used for anything else.
+    /// Returns the result of an earlier run of this command, whose transaction differs only in the
+    /// expiry of its message. Fails if anything else used the nonce, even an equal payment.
     async fn result_of_earlier_run(
         &self,
         client: &Client,
         ours: &Transaction,
         rival: Receipt,
+        sign: impl Fn(Action) -> Result<Transaction, Error>,
     ) -> Result<Sent> {
+        // Only the flags that a run prints give its very bytes, and so rule that run out.
+        let is_exact = self.salt.is_some() && matches!(self.deadline, Some(Deadline::At(_)));
         let (header, nonce) = (rival.signed_header.header, ours.nonce());
         let LedgerEvent::Transaction(TransactionEvent { id, result: verdict, .. }) = rival.event
         else {
@@ -172,20 +224,34 @@ impl Sender {
         {
             let head = header.lane_head(name.lane.destination);
             let sent = retry(self.timeout, is_transient, async || client.sent(*name, head).await);
-            let unknown = || {
-                format!(
-                    "nonce {nonce} sent message {}, which cannot be read",
-                    names::message(*name)
-                )
+            let name = names::message(*name);
+            let unknown = |cause| {
+                Undecided(format!(
+                    "nonce {nonce} sent message {name}, which cannot be read: {cause}"
+                ))
             };
-            let message = sent.await.with_context(unknown)?.only_message()?;
-            let timeless = |body| Body { expires_ms: None, ..body };
-            if Body::parse(&message.body).map(timeless)
-                == Some(timeless(order.body(&ours.account().address())))
-            {
+            let message = sent.await.map_err(unknown)?.only_message()?;
+            let expires_ms = Body::parse(&message.body).and_then(|body| body.expires_ms);
+            let earlier = SendRequest { expires_ms, ..order.clone() };
+            let is_equal =
+                Body::parse(&message.body) == Some(earlier.body(&ours.account().address()));
+            if sign(Action::Send(vec![earlier]))?.id() == id.hash {
                 let accepted = Accepted { height: header.height, messages: vec![message], verdict };
                 return Ok(Sent { id, nonce, accepted });
             }
+            if is_equal && !is_exact {
+                bail!(Undecided(format!(
+                    "nonce {nonce} sent the equal message {name}, with another deadline or salt. This \
+                     run sent nothing, and cannot tell whether that was an earlier run or another \
+                     payment. If an earlier run printed flags for its repeat, use them all"
+                )));
+            }
+        } else if matches!(self.deadline, Some(Deadline::After(_))) {
+            bail!(Undecided(format!(
+                "nonce {nonce} was used by transaction {}. This run sent nothing, and with a \
+                 relative --deadline cannot tell whether that was an earlier run",
+                names::transaction(id)
+            )));
         }
         bail!(
             "nonce {nonce} was used for something else, so this command sent nothing: \

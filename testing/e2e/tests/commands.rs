@@ -212,6 +212,30 @@ fn a_repeated_command_with_an_expiry_reports_the_payment_that_was_made() {
 }
 
 #[test]
+fn a_repeated_command_reports_its_own_payment_and_never_an_equal_one() {
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let pay =
+        "transfer --from 0/1 --to 1/2 --amount 2.50 --expires-in 600 --deadline @4102444800000";
+    // Each command gives up before its transaction has left, as if it ran on a machine that is cut off.
+    let [first, second] = [(); 2].map(|()| {
+        let output = workspace.command(&format!("send {pay} --timeout 0")).output().unwrap();
+        assert_eq!(output.status.code(), Some(3), "{output:?}");
+        let said = String::from_utf8(output.stderr).unwrap();
+        let flags = said.split_once("repeat the command with ").unwrap().1;
+        format!("{pay} {}", flags.split_once(':').unwrap().0)
+    });
+    let repeat = |line: &str| workspace.attempt(&format!("send {line} {LONG_TIMEOUT}"));
+    let reported =
+        Vec::from_iter([&first, &second].map(|it| repeat(it)).into_iter().filter(|it| it.0));
+    let paid = OPENING_BALANCE - driver::cents(&workspace.run("balance 0/1"));
+    assert!(paid > 0 && paid == 250 * reported.len() as u64, "{paid} was paid for {reported:?}");
+    let again =
+        Vec::from_iter([&first, &second].map(|it| repeat(it)).into_iter().filter(|it| it.0));
+    assert_eq!(again, reported);
+}
+
+#[test]
 fn equal_commands_at_once_each_pay_and_their_nonces_leave_no_gap() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);

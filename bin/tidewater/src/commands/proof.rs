@@ -65,7 +65,7 @@ async fn for_transaction(
         args.out.clone().unwrap_or_else(|| format!("{id:.16}.proof").replace('/', "-").into());
     let receipt = client.transaction_by_id(id).await.map_err(|error| match error {
             Error::Ledger(LedgerError::NotYet) => anyhow!(
-                "transaction {} is not final yet. Send it again: after its deadline, that yields a receipt of its failure", names::transaction(id)
+                "transaction {} is not final yet. Send the same bytes again, as `send` advised, and sign no new one: after its deadline, that yields a receipt of its failure", names::transaction(id)
             ),
             error => error.into(),
         })?;

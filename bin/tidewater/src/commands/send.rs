@@ -2,13 +2,13 @@
 //!
 //! The command returns once the message is final on its source. With `--wait`, it returns once a
 //! receipt proves the outcome of exactly that message, and fails if the message was refused or
-//! displaced.
+//! displaced. Its exit code is 3 if the message may have taken effect, or still may.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
@@ -20,7 +20,7 @@ use crate::connection::{seconds, with_client};
 use crate::message_outcome::MessageOutcome;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
-use crate::sender::Sender;
+use crate::sender::{Sender, Undecided};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -175,14 +175,16 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
         let mut outcome = None;
         if wait {
-            let late = |_| {
-                let (timeout, status) = (sender.timeout, next("status"));
-                anyhow!(
-                    "message {message} is final, but no receipt arrived within {timeout:?}. Do not send it again: follow it with `{status}`"
-                )
+            let unproved = |cause: String| {
+                let status = next("status");
+                Undecided(format!(
+                    "message {message} is final, but {cause}. Do not send it again: follow it with `{status}`"
+                ))
             };
+            let late = |_| unproved(format!("no receipt arrived within {:?}", sender.timeout));
             let receipt = tokio::time::timeout(sender.timeout, client.receipt(bytes)).await;
-            let receipt = MessageReceipt::bound(&receipt.map_err(late)??);
+            let receipt = receipt.map_err(late)?.map_err(|it| unproved(it.explain(register)))?;
+            let receipt = MessageReceipt::bound(&receipt);
             let outcome = outcome.insert(MessageOutcome::of(
                 id,
                 &receipt.context("the receipt is for something else")?,

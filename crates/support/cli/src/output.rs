@@ -32,7 +32,7 @@ impl Output {
     }
 
     /// Prints the error that ended the command.
-    pub(crate) fn failure(self, error: &anyhow::Error) {
+    pub fn failure(self, error: &anyhow::Error) {
         let _ = writeln!(stderr(), "error: {error:#}");
         if self.json {
             let _ = self.result(&serde_json::json!({ "error": format!("{error:#}") }), "");

@@ -12,8 +12,8 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
-use tidewater_ledger_client::{Error, Wallet};
-use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest};
+use tidewater_ledger_client::{Error, TransactionId, Wallet};
+use tidewater_ledger_state::{AccountId, Action, AssetId, Payload, SendRequest, Transaction};
 use tidewater_protocol::{
     AccountAddress, Lane, LedgerId, MessageId, Sequence, TextError, VerifyingKey,
 };
@@ -24,7 +24,7 @@ use super::{
     Gateway, Shared,
     bulkheads::Bulkhead,
     extractors::{Body, find_account, find_lane},
-    problem::{HttpResult, ProblemKind},
+    problem::{HttpResult, Problem, ProblemKind},
 };
 use crate::TransactionReceipt;
 
@@ -85,14 +85,28 @@ impl Gateway {
             let transaction = wallet.sign(action.clone())?;
             match self.send(transaction.clone()).await {
                 Err(problem) if problem.is(ProblemKind::NonceUsed) => {
-                    client.rival(&transaction).await?.ok_or(problem)?;
+                    let rival = client.rival(&transaction).await;
+                    rival.map_err(|_| undecided(&transaction))?.ok_or(problem)?;
                     losses += 1;
                     client.skip_taken_nonces(&mut wallet, losses).await?;
+                }
+                Err(problem) if problem.is(ProblemKind::Unavailable) => {
+                    return Err(undecided(&transaction));
                 }
                 answer => return answer,
             }
         }
     }
+}
+
+/// Each request to the faucet signs anew, so the way to learn an outcome is to post the signed bytes.
+fn undecided(transaction: &Transaction) -> Problem {
+    ProblemKind::Unavailable.because(format!(
+        "cannot tell whether transaction {} is final. Repeating this request would sign another. \
+         To learn how this one ends, post it to /v1/transactions: {}",
+        TransactionId::of(transaction),
+        hex::encode(transaction.bytes())
+    ))
 }
 
 fn is_forwarded(headers: &HeaderMap) -> bool {

@@ -63,8 +63,12 @@ impl Gateway {
         let permits = 1 + transaction.bytes().len() / BYTES_PER_PERMIT;
         let _permits = self.bulkheads.take(Bulkhead::Submissions(ledger), permits)?;
         let advice = match transaction.deadline_ms() {
-            Some(_) => "send it again, which after its deadline gets a receipt either way",
-            None => "send it again. It has no deadline, so it may take effect at any time",
+            Some(_) => {
+                "post the same bytes again, which after its deadline gets a receipt either way"
+            }
+            None => {
+                "post the same bytes again. It has no deadline, so it may take effect at any time"
+            }
         };
         let undecided = |_| {
             ProblemKind::Unavailable

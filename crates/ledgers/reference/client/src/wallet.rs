@@ -1,12 +1,12 @@
 //! A wallet signs one account's transactions, each with a new nonce.
 //!
 //! It assumes that nobody else signs for the account. If somebody does, one of two transactions
-//! with the same nonce is invalid, and nothing is paid twice.
+//! with the same nonce is invalid, even if they ask for the same thing, since each is salted.
 
 use tidewater_ledger_state::{AccountId, Action, Transaction};
 use tidewater_protocol::{LedgerId, NetworkId, SigningKey};
 
-use crate::Error;
+use crate::{Error, Salt, salt::SaltedKey};
 
 /// Generates a key with a secure generator that the operating system seeds.
 pub fn new_key() -> SigningKey {
@@ -41,17 +41,29 @@ impl Wallet {
         action: Action,
         deadline_ms: Option<u64>,
     ) -> Result<Transaction, Error> {
-        let Self { network, ledger, account, nonce, .. } = *self;
-        let transaction = Transaction::sign_with_deadline(
-            network,
-            ledger,
-            account,
+        let transaction =
+            self.sign_exactly(self.nonce, action, deadline_ms, Some(Salt::random()))?;
+        self.nonce = self.nonce.wrapping_add(1);
+        Ok(transaction)
+    }
+
+    /// Signs with a given nonce and salt. The same arguments always give the same transaction.
+    pub fn sign_exactly(
+        &self,
+        nonce: u64,
+        action: Action,
+        deadline_ms: Option<u64>,
+        salt: Option<Salt>,
+    ) -> Result<Transaction, Error> {
+        let (Self { network, ledger, account, .. }, key) = (self, SaltedKey(&self.key, salt));
+        Ok(Transaction::sign_with_deadline(
+            *network,
+            *ledger,
+            *account,
             nonce,
             deadline_ms,
             action,
-            &self.key,
-        )?;
-        self.nonce = nonce.wrapping_add(1);
-        Ok(transaction)
+            &key,
+        )?)
     }
 }

@@ -136,3 +136,29 @@ async fn half_of_a_ledger_cannot_tell_the_state_of_its_lanes() {
     let lanes = client(&network).inbound(LedgerId(1)).await;
     assert!(matches!(lanes, Err(Error::Ledger(LedgerError::Unavailable(_)))), "{lanes:?}");
 }
+
+#[tokio::test]
+async fn two_wallets_that_sign_the_same_payment_are_not_both_told_that_they_paid() {
+    let network = TestNetwork::start(Behaviour::Honest);
+    let (client, action) = (client(&network), network.transfer(0, 0, 0, 5).action().clone());
+    let wallet = async || client.wallet(LedgerId(0), AccountId(0), owner()).await.unwrap();
+    let [first, second] = [wallet().await, wallet().await].map(|mut it| it.sign(action.clone()));
+    client.send(first.unwrap()).await.unwrap();
+    assert!(client.send(second.unwrap()).await.is_err());
+}
+
+#[tokio::test]
+async fn a_rival_from_before_a_recovery_counts_only_if_the_ledger_has_kept_it() {
+    let network = TestNetwork::start(Behaviour::Replayer);
+    for nonce in [0, 1] {
+        network.chains[0].finalize(vec![Item::Transaction(network.transfer(0, nonce, 0, 1))]);
+    }
+    network.chains[0].restore(2);
+    let client = client(&network);
+    // Each lookup begins at the next replica.
+    for _ in 0..4 {
+        let lost = client.rival(&network.transfer(0, 1, 0, 500)).await;
+        assert_eq!(lost, Err(LedgerError::NotYet.into()));
+    }
+    assert!(client.rival(&network.transfer(0, 0, 0, 500)).await.unwrap().is_some());
+}
