@@ -5,12 +5,15 @@
 //! connection, which may lead to a promoted standby or to a restored backup.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewater_connector::api::{
     CommitRequest, Connector, ConnectorError, LoadReply, LoadRequest, OpenRequest, PollReply,
     PollRequest, Record, StepResult, VERSION, async_trait,
 };
+use tokio::time::timeout;
 use tokio_postgres::types::ToSql;
 
 use crate::{
@@ -18,10 +21,15 @@ use crate::{
     encoding::{request_json, signed, step_result},
     error::Error,
     session::Session,
+    watcher::Watcher,
 };
 
 /// How often a transaction is tried after deadlocks and lock timeouts, before the call fails.
 const ATTEMPTS: usize = 5;
+/// How long one of several hosts has for `Open`, and then for its first step, before the next is tried.
+const HOST_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long another host has to show that it accepts writes.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Ends the agent role's other sessions that hold the lease's lock. Such a session belongs to an
 /// agent that is paused or cut off, or to a call that has timed out.
@@ -33,50 +41,111 @@ const END_LEASE_HOLDERS: &str = "
 /// The connector for a database in which [`install`](crate::install) has run.
 pub struct PostgresConnector {
     database: Database,
-    /// The session in which `Open` last succeeded.
+    hosts: Vec<Database>,
+    /// The index of the host that the next `Open` tries first.
+    first_host: AtomicUsize,
+    /// The session in which `Open` last succeeded, until the next `Open`.
     opened: Mutex<Option<Arc<Session>>>,
-    /// The session for `Load` while no opened one works, as on a standby agent.
+    /// The session for `Load` while none is opened, as on a standby agent.
     unopened: tokio::sync::Mutex<Option<Arc<Session>>>,
+    /// It outlasts a failed session, because it may have to unblock the next one's connections.
+    watcher: Mutex<Option<Watcher>>,
 }
 
 impl PostgresConnector {
     /// Creates a connector, which connects on its first call.
     pub fn new(database: Database) -> Self {
-        Self { database, opened: Mutex::default(), unopened: tokio::sync::Mutex::default() }
+        Self {
+            hosts: database.hosts(),
+            database,
+            first_host: AtomicUsize::new(0),
+            opened: Mutex::default(),
+            unopened: tokio::sync::Mutex::default(),
+            watcher: Mutex::default(),
+        }
     }
 
-    /// Returns the opened session. Without one it fails, as fenced if `lease` is no longer current.
+    /// Returns the opened session, if it has all three of its connections. Without one it fails, as
+    /// fenced if `lease` is no longer current.
     async fn opened_session(&self, lease: i64) -> Result<Arc<Session>, Error> {
         if let Some(session) = self.opened.lock().clone() {
-            return Ok(session);
+            return match self.is_watched(&session) && !session.is_closed() {
+                true => Ok(session),
+                false => Err(Error::Unavailable("a connection to the database has closed".into())),
+            };
         }
         let session = self.any_session().await?;
-        session.writer.query_one(&session.poll, &[&lease]).await?;
+        session.writer().query_one(&session.poll, &[&lease]).await?;
         Err(Error::Unavailable("this connection to the database has not been opened".into()))
     }
 
+    /// Returns the opened session even if it has failed, since another may reach an older server.
     async fn any_session(&self) -> Result<Arc<Session>, Error> {
-        let works = |session: &Arc<Session>| !session.reader.is_closed();
-        if let Some(session) = self.opened.lock().clone().filter(works) {
+        if let Some(session) = self.opened.lock().clone() {
             return Ok(session);
         }
         let mut unopened = self.unopened.lock().await;
-        if let Some(session) = unopened.clone().filter(works) {
+        if let Some(session) = unopened.clone().filter(|it| !it.is_closed()) {
             return Ok(session);
         }
         Ok(unopened.insert(Arc::new(Session::connect(&self.database).await?)).clone())
     }
 
+    fn is_watched(&self, session: &Session) -> bool {
+        self.watcher.lock().as_ref().is_some_and(|it| it.is_watching(session.server()))
+    }
+
+    /// Lets the views show a durable step, and then notifies applications.
+    async fn show(&self, session: &Session, step: u64, has_rows: bool) -> Result<(), Error> {
+        if session.confirm(step, has_rows).await? {
+            self.watcher.lock().as_ref().inspect(|it| it.announce(step));
+        }
+        Ok(())
+    }
+
+    /// Tries each host in turn, from the one that last worked.
     async fn take_lease(&self, request: OpenRequest) -> Result<StepResult, Error> {
-        let session = Session::connect(&self.database).await?;
+        let unopened = self.unopened.try_lock().ok().and_then(|mut it| it.take());
+        // The old connections would count against the login's connection limit.
+        self.opened.lock().take().iter().chain(&unopened).for_each(|it| it.close());
+        if let [host] = &self.hosts[..] {
+            return self.open_at(host, &request).await;
+        }
+        let (first, mut failures) = (self.first_host.load(Relaxed), Vec::new());
+        for index in (first..first + self.hosts.len()).map(|it| it % self.hosts.len()) {
+            // If the agent gives up on this call, its next one begins at the next host.
+            self.first_host.store(index + 1, Relaxed);
+            let host = &self.hosts[index];
+            match timeout(HOST_TIMEOUT, self.open_at(host, &request)).await {
+                Ok(Ok(result)) => {
+                    self.first_host.store(index, Relaxed);
+                    return Ok(result);
+                }
+                Ok(Err(error)) => failures.push(error),
+                Err(_) => failures.push(Error::Unavailable(format!("{host} does not answer"))),
+            }
+        }
+        let message = Vec::from_iter(failures.iter().map(Error::to_string)).join("; ");
+        Err(match failures.iter().any(|it| matches!(it, Error::Misconfigured(_))) {
+            true => Error::Misconfigured(message),
+            false => Error::Unavailable(message),
+        })
+    }
+
+    async fn open_at(&self, host: &Database, request: &OpenRequest) -> Result<StepResult, Error> {
+        let session = Session::connect(host).await?;
+        if !self.is_watched(&session) {
+            let watcher = Watcher::connect(host, session.server()).await?;
+            *self.watcher.lock() = Some(watcher);
+        }
         let lease: i64 = signed(request.lease)?;
         let open = "select * from tidewater_private.open($1, $2)";
         let mut attempts = 1..ATTEMPTS;
         let row = loop {
-            let result = session.writer.query_one(open, &[&lease, &request.ledger]).await;
+            let result = session.writer().query_one(open, &[&lease, &request.ledger]).await;
             match result.map_err(Error::from) {
                 Err(Error::Contended(_)) if attempts.next().is_some() => {
-                    session.writer.batch_execute(END_LEASE_HOLDERS).await?;
+                    session.writer().batch_execute(END_LEASE_HOLDERS).await?;
                 }
                 Ok(row) if row.try_get::<_, Option<i64>>("step")?.is_none() => {
                     tracing::info!(
@@ -88,12 +157,29 @@ impl PostgresConnector {
         };
         let result = step_result(&row)?;
         // The last agent may have stopped between a commit and its confirmation.
-        session.confirm(result.step, true).await?;
+        self.show(&session, result.step, true).await?;
+        session.reader().await?;
         *self.opened.lock() = Some(Arc::new(session));
-        if let Ok(mut unopened) = self.unopened.try_lock() {
-            *unopened = None;
-        }
         Ok(result)
+    }
+
+    /// Fails if the agent makes no step on this host, and another accepts writes too. This one may
+    /// be an old primary that fails the restore check.
+    async fn leave_unused_host(&self, session: &Session) -> Result<(), Error> {
+        if session.has_committed.get().is_some() || session.began.elapsed() < HOST_TIMEOUT {
+            return Ok(());
+        }
+        let current = self.first_host.load(Relaxed);
+        for index in (current + 1..current + self.hosts.len()).map(|it| it % self.hosts.len()) {
+            let host = &self.hosts[index];
+            if let Ok(Ok(_)) = timeout(PROBE_TIMEOUT, host.connect()).await {
+                self.first_host.store(index, Relaxed);
+                return Err(Error::Unavailable(format!(
+                    "{host} accepts writes too, and is tried next"
+                )));
+            }
+        }
+        Ok(())
     }
 
     async fn perform_step(&self, request: CommitRequest) -> Result<StepResult, Error> {
@@ -107,7 +193,8 @@ impl PostgresConnector {
         let arguments: [&(dyn ToSql + Sync); 6] = [&lease, &step, &json, &logs, &positions, &blobs];
         let mut attempts = 1..ATTEMPTS;
         let row = loop {
-            match session.writer.query_one(&session.commit, &arguments).await.map_err(Error::from) {
+            match session.writer().query_one(&session.commit, &arguments).await.map_err(Error::from)
+            {
                 Err(Error::Contended(cause)) if attempts.next().is_some() => {
                     tracing::warn!(step, "repeating a step: {cause}");
                 }
@@ -116,7 +203,8 @@ impl PostgresConnector {
         };
         let CommitRequest { numbered, effects, returned, refused, settled, .. } = &request;
         let rows = numbered.len() + effects.len() + returned.len() + refused.len() + settled.len();
-        session.confirm(request.step, rows > 0).await?;
+        _ = session.has_committed.set(());
+        self.show(&session, request.step, rows > 0).await?;
         step_result(&row)
     }
 }
@@ -140,7 +228,8 @@ impl Connector for PostgresConnector {
     async fn poll(&self, request: PollRequest) -> Result<PollReply, ConnectorError> {
         let lease: i64 = signed(request.lease)?;
         let session = self.opened_session(lease).await?;
-        let row = session.writer.query_one(&session.poll, &[&lease]).await;
+        self.leave_unused_host(&session).await?;
+        let row = session.writer().query_one(&session.poll, &[&lease]).await;
         Ok(PollReply { destinations: row.and_then(|row| row.try_get(0)).map_err(Error::from)? })
     }
 
@@ -150,7 +239,8 @@ impl Connector for PostgresConnector {
         let arguments: [&(dyn ToSql + Sync); 4] =
             [&sql_log, &start, &i64::from(max_records), &i64::from(max_bytes)];
         let session = self.any_session().await?;
-        let rows = session.reader.query(&session.load, &arguments).await.map_err(Error::from)?;
+        let (reader, load) = session.reader().await?;
+        let rows = reader.query(load, &arguments).await.map_err(Error::from)?;
         let record = |row: &tokio_postgres::Row| {
             let (position, data): (i64, Vec<u8>) = (row.try_get(0)?, row.try_get(1)?);
             Ok(Record { log, position: position.unsigned_abs(), data: data.into() })

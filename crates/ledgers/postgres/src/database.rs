@@ -1,6 +1,6 @@
-//! Connections to a database, over TLS where the server offers it.
+//! Connections to a database, over TLS unless the server is local or `sslmode` is `disable`.
 
-use std::{fmt, future::poll_fn, path::Path, sync::Arc, time::Duration};
+use std::{fmt, future::poll_fn, net::IpAddr, path::Path, sync::Arc, time::Duration};
 
 use rustls::{
     ClientConfig, RootCertStore,
@@ -39,6 +39,14 @@ impl Database {
         let mut config: Config = url.parse().map_err(|error: tokio_postgres::Error| {
             Error::Misconfigured(Error::from(error).to_string())
         })?;
+        if config.get_hosts().iter().any(|it| matches!(it, Host::Tcp(name) if name.contains('@'))) {
+            // Such a host begins with the end of a password, so the message must not show it.
+            return Err(Error::Misconfigured("write an @ in a password as %40".into()));
+        }
+        // With `prefer`, anybody on the path could turn TLS off, and then act as this login.
+        if config.get_ssl_mode() == SslMode::Prefer && !is_local(&config) {
+            config.ssl_mode(SslMode::Require);
+        }
         config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         if config.get_connect_timeout().is_none() {
             config.connect_timeout(CONNECT_TIMEOUT);
@@ -70,6 +78,41 @@ impl Database {
         }
         self.config.ssl_mode(SslMode::Require);
         Ok(Self { authorities: Some(authorities), ..self })
+    }
+
+    /// Returns the database at each of its hosts, in the order of the connection string.
+    pub(crate) fn hosts(&self) -> Vec<Self> {
+        let all = &self.config;
+        let count = all.get_hosts().len().max(all.get_hostaddrs().len());
+        if count <= 1 {
+            return vec![self.clone()];
+        }
+        // A `Config` cannot lose a host, so each is built from the other settings.
+        let mut shared = Config::new();
+        shared.ssl_mode(all.get_ssl_mode()).ssl_negotiation(all.get_ssl_negotiation());
+        shared.channel_binding(all.get_channel_binding());
+        shared.target_session_attrs(all.get_target_session_attrs());
+        shared.keepalives(all.get_keepalives()).keepalives_idle(all.get_keepalives_idle());
+        all.get_user().map(|it| shared.user(it));
+        all.get_password().map(|it| shared.password(it));
+        all.get_dbname().map(|it| shared.dbname(it));
+        all.get_options().map(|it| shared.options(it));
+        all.get_application_name().map(|it| shared.application_name(it));
+        all.get_connect_timeout().map(|it| shared.connect_timeout(*it));
+        all.get_tcp_user_timeout().map(|it| shared.tcp_user_timeout(*it));
+        all.get_keepalives_interval().map(|it| shared.keepalives_interval(it));
+        all.get_keepalives_retries().map(|it| shared.keepalives_retries(it));
+        let at_host = |index: usize| {
+            let mut config = shared.clone();
+            all.get_hosts().get(index).map(|host| match host {
+                Host::Tcp(name) => config.host(name),
+                Host::Unix(path) => config.host_path(path),
+            });
+            all.get_hostaddrs().get(index).map(|it| config.hostaddr(*it));
+            all.get_ports().get(index).or(all.get_ports().first()).map(|it| config.port(*it));
+            Self { config, authorities: self.authorities.clone() }
+        };
+        (0..count).map(at_host).collect()
     }
 
     /// Opens a connection, which a background task drives until the client is dropped.
@@ -120,6 +163,20 @@ impl Database {
     }
 }
 
+/// Whether every host is on this machine.
+fn is_local(config: &Config) -> bool {
+    let is_local = |host: &Host| match host {
+        Host::Tcp(name) => {
+            name == "localhost" || name.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+        }
+        Host::Unix(_) => true,
+    };
+    match config.get_hostaddrs() {
+        [] => config.get_hosts().iter().all(is_local),
+        addresses => addresses.iter().all(IpAddr::is_loopback),
+    }
+}
+
 impl fmt::Display for Database {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (config, ports) = (&self.config, self.config.get_ports());
@@ -133,5 +190,32 @@ impl fmt::Display for Database {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_to_another_machine_never_falls_back_to_plain_text() {
+        for (rest, mode) in [
+            ("db.example.com/bank", SslMode::Require),
+            ("10.0.0.1/bank?sslmode=prefer", SslMode::Require),
+            ("localhost,db2/bank", SslMode::Require),
+            ("localhost/bank?hostaddr=10.0.0.1", SslMode::Require),
+            ("db.example.com/bank?sslmode=disable", SslMode::Disable),
+            ("localhost,127.0.0.2,[::1]/bank", SslMode::Prefer),
+        ] {
+            for host in Database::new(&format!("postgresql://relay@{rest}")).unwrap().hosts() {
+                assert_eq!(host.config.get_ssl_mode(), mode, "{rest}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_part_of_a_password_is_taken_for_a_host() {
+        let result = Database::new("postgresql://relay:Xy@9zSecret@127.0.0.1:1/bank");
+        assert!(result.is_err_and(|it| !it.to_string().contains("Secret")));
     }
 }

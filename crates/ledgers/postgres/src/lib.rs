@@ -3,6 +3,7 @@
 //! The rules are in `sql/`. This crate installs them ([`install`]), calls them for the agent
 //! ([`PostgresConnector`]), and runs a server for local networks and tests ([`LocalServer`]).
 
+mod connection;
 mod connector;
 mod database;
 mod encoding;
@@ -11,6 +12,7 @@ mod local_server;
 mod schema;
 mod server_programs;
 mod session;
+mod watcher;
 
 pub use connector::PostgresConnector;
 pub use database::Database;

@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
@@ -97,6 +97,19 @@ impl AgentLedger {
         }))
     }
 
+    /// The greatest difference from the validators' clocks that needs no correction.
+    pub fn max_clock_skew_ms(&self) -> u64 {
+        self.with_host(|host| host.register().ledgers()[self.id().index()].max_clock_skew_ms)
+    }
+
+    /// How far the wall clock is ahead of the corrected one, or 0 if that is within the allowed skew.
+    pub fn clock_error_ms(&self) -> i64 {
+        let corrected_ms = (Tokio.now().as_millis() as i64)
+            .saturating_add(self.clock_correction_ms.load(Ordering::Relaxed));
+        let error_ms = (wall_clock().as_millis() as i64).saturating_sub(corrected_ms);
+        if error_ms.unsigned_abs() > self.max_clock_skew_ms() { error_ms } else { 0 }
+    }
+
     pub fn sign(&self, header: Header) -> SignedHeader {
         SignedHeader { signatures: vec![(0, header.sign(&self.agent.key))], header }
     }
@@ -178,12 +191,21 @@ impl AgentLedger {
 /// A record of [`Log::Headers`].
 type StoredBlock = (Header, Vec<Event<NoEvent>>);
 
-/// The machine's clock, and the blocking threads of the current tokio runtime.
+fn wall_clock() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// A monotonic clock, and the blocking threads of the current tokio runtime.
+///
+/// A block's time never falls, so one leap of the wall clock would date every later block ahead. This
+/// clock reads the wall clock once, and the validators' replies correct it before the first step.
 struct Tokio;
 
 impl Runtime for Tokio {
     fn now(&self) -> Duration {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+        static START: LazyLock<(Duration, Instant)> =
+            LazyLock::new(|| (wall_clock(), Instant::now()));
+        START.0 + START.1.elapsed()
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -19,6 +19,7 @@ mod error;
 mod history;
 mod last_signed;
 mod ledger;
+mod listener_lock;
 mod metrics;
 mod outbox;
 mod outcomes;
@@ -29,6 +30,7 @@ mod retention;
 mod sends;
 mod sequencer;
 mod state;
+mod step_size;
 
 pub use config::Config;
 pub use error::AgentError;

@@ -56,11 +56,52 @@ pub struct Outbox {
     lane: Lane,
     full: VecDeque<Arc<Page>>,
     open: Arc<Page>,
+    /// The numbers from which the store must still have every message, and every leaf.
+    kept_messages: u64,
+    kept_leaves: u64,
 }
 
 impl Outbox {
     pub fn new(lane: Lane, before: Frontier) -> Self {
-        Self { lane, full: VecDeque::new(), open: Page::new(lane, before).into() }
+        let open = Page::new(lane, before).into();
+        Self { lane, full: VecDeque::new(), open, kept_messages: 0, kept_leaves: 0 }
+    }
+
+    /// Records the end of the `released` prefix of each of the lane's logs.
+    pub fn set_released(&mut self, released: impl Fn(Log) -> u64) {
+        self.kept_messages = released(Log::Messages(self.lane.destination));
+        self.kept_leaves = released(Log::Leaves(self.lane.destination));
+    }
+
+    /// Fails for a page that was written and not released, since nobody may have pruned that.
+    fn check_absence(&self, log: Log, sequence: u64) -> Result<(), AgentError> {
+        let kept = if let Log::Leaves(_) = log { self.kept_leaves } else { self.kept_messages };
+        match (kept..self.open.range().start).contains(&sequence) {
+            true => Err(log.error(sequence, "is in a page that is missing")),
+            false => Ok(()),
+        }
+    }
+
+    /// Builds the tree of the first stored page at or after `leaf`.
+    fn tree_from(
+        &self,
+        leaf: u64,
+        page: Option<(u64, LeafPage)>,
+    ) -> Result<Option<MemoryTree>, AgentError> {
+        if page.as_ref().is_none_or(|(_, (before, _))| before.size() > leaf) {
+            self.check_absence(Log::Leaves(self.lane.destination), leaf)?;
+        }
+        Ok(page.map(|(_, (before, leaves))| {
+            let mut tree = MemoryTree::resume(before);
+            leaves.into_iter().for_each(|leaf| tree.append(leaf));
+            tree
+        }))
+    }
+
+    /// Returns the answer to a caller who asks for a message that the store lacks.
+    fn absent(&self, sequence: u64) -> LedgerError {
+        let checked = self.check_absence(Log::Messages(self.lane.destination), sequence);
+        checked.map_or_else(unavailable, |()| LedgerError::Pruned)
     }
 
     /// Appends one block's messages, and returns the records of the pages that they filled. Those
@@ -111,7 +152,7 @@ impl Outbox {
             return Ok(Some(head));
         }
         let page = records.load(Log::Leaves(self.lane.destination), last, 1).await?.pop();
-        *loaded = page.map(|(_, leaves)| (self.lane, tree_of(leaves)));
+        *loaded = self.tree_from(last, page)?.map(|tree| (self.lane, tree));
         Ok(loaded.as_ref().and_then(|(_, tree)| tree.head_at(size)))
     }
 
@@ -128,9 +169,8 @@ impl Outbox {
         'pages: while batch.end() < end {
             let (next, room) = (batch.end(), max_bytes.saturating_sub(bytes));
             for page in self.messages_from(next.0..end.0, room, records)? {
-                // A gap means that the owner has pruned the page that was asked for.
                 if !page.range().contains(&batch.end()) {
-                    return Err(LedgerError::Pruned);
+                    return Err(self.absent(batch.end().0));
                 }
                 for (sequence, body) in page.skip_to(batch.end()).iter() {
                     bytes += size_of::<u32>() + body.len();
@@ -161,7 +201,7 @@ impl Outbox {
         let pages =
             records.load_blocking(log, sequences.start, pages as u32).map_err(unavailable)?;
         match pages.is_empty() {
-            true => Err(LedgerError::Pruned),
+            true => Err(self.absent(sequences.start)),
             false => Ok(pages.into_iter().map(|(_, page)| page).collect()),
         }
     }
@@ -216,9 +256,10 @@ impl Nodes for PagedNodes<'_> {
             return Some(node);
         }
         let log = Log::Leaves(self.outbox.lane.destination);
-        match self.records.load_blocking(log, leaf, 1) {
-            Ok(mut pages) => {
-                trees.push(tree_of(pages.pop()?.1));
+        let pages = self.records.load_blocking(log, leaf, 1);
+        match pages.and_then(|mut pages| self.outbox.tree_from(leaf, pages.pop())) {
+            Ok(tree) => {
+                trees.push(tree?);
                 trees.last()?.node(level, index)
             }
             Err(error) => {
@@ -229,12 +270,8 @@ impl Nodes for PagedNodes<'_> {
     }
 }
 
-/// Builds the tree of a record of [`Log::Leaves`].
-fn tree_of((before, leaves): (Frontier, Vec<Digest>)) -> MemoryTree {
-    let mut tree = MemoryTree::resume(before);
-    leaves.into_iter().for_each(|leaf| tree.append(leaf));
-    tree
-}
+/// A record of [`Log::Leaves`].
+type LeafPage = (Frontier, Vec<Digest>);
 
 /// The connector's own message is logged, and is not shown to callers.
 pub fn unavailable(error: AgentError) -> LedgerError {
@@ -255,5 +292,29 @@ impl Decode for Outbox {
         let mut outbox = Self::new(lane, before);
         batch.iter().for_each(|(sequence, body)| _ = outbox.push(sequence, body));
         Ok(outbox)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_connector::api::socket;
+    use tidewater_protocol::{LedgerId, testing::replica_key};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_missing_page_is_an_error_unless_it_was_released() {
+        let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+        let key = replica_key(lane.source, 0);
+        let records = Records::new(Arc::new(socket::connect("unused")), &key, Digest::default());
+        let mut batch = MessageBatchBuilder::new(lane, Sequence(0));
+        (0..600).for_each(|_| _ = batch.push(b"a"));
+        let mut outbox = Outbox::new(lane, Frontier::new());
+        outbox.append(&batch.finish(), &records);
+        outbox.set_released(|_| 256);
+        for (sequence, is_lost) in [(255, false), (256, true), (511, true), (600, false)] {
+            assert_eq!(outbox.tree_from(sequence, None).is_err(), is_lost);
+            assert_eq!(matches!(outbox.absent(sequence), LedgerError::Unavailable(_)), is_lost);
+        }
     }
 }

@@ -1,14 +1,14 @@
 //! The outcomes that the application is told (protocol.md, section 7, "Outcomes").
 //!
 //! The host gives each outcome under the root that the destination reported. It counts only if that
-//! root is a prefix of this ledger's own lane, which is checked here. Each outcome is reported once,
-//! in the order of the lane, and in the same step as the refund of a refused transfer.
+//! root is a prefix of this ledger's own lane, which is checked here. Each outcome is reported once:
+//! a refusal in the same step as its refund, and deliveries in the order of the lane, in bounded ranges.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_connector::api::{self, CommitRequest};
 use tidewater_host::{MessageError, Settled};
-use tidewater_protocol::{LedgerId, Register, canonical};
+use tidewater_protocol::{Decode, DecodeError, Encode, LedgerId, Reader, Register, canonical};
 
 use crate::AgentError;
 use crate::outbox::Outbox;
@@ -77,6 +77,55 @@ impl Outcomes {
     }
 }
 
+/// The ranges of delivered sends that did not fit into their step: a destination, a start and an end.
+#[derive(Clone, Default)]
+pub struct Unreported(VecDeque<(String, u64, u64)>);
+
+impl Unreported {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Queues a step's `settled` ranges, and replaces them with the first `max_sends` of each lane.
+    pub fn limit(&mut self, settled: &mut Vec<api::Settled>, max_sends: u64) {
+        for api::Settled { destination, start, before } in std::mem::take(settled) {
+            match self.0.iter_mut().rfind(|it| it.0 == destination) {
+                Some((_, _, end)) if *end == start => *end = before,
+                _ => self.0.push_back((destination, start, before)),
+            }
+        }
+        let mut rooms = BTreeMap::new();
+        self.0.retain_mut(|(destination, start, end)| {
+            let room = rooms.entry(destination.clone()).or_insert(max_sends);
+            let before = (*end).min(start.saturating_add(*room));
+            if before > *start {
+                settled.push(api::Settled {
+                    destination: destination.clone(),
+                    start: *start,
+                    before,
+                });
+                (*room, *start) = (*room - (before - *start), before);
+            }
+            start < end
+        });
+    }
+}
+
+/// It ends a snapshot, and is left out while it is empty, as an earlier release always left it.
+impl Encode for Unreported {
+    fn encode(&self, out: &mut Vec<u8>) {
+        if !self.is_empty() {
+            self.0.encode(out);
+        }
+    }
+}
+
+impl Decode for Unreported {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(if reader.remaining() == 0 { Self::default() } else { Self(reader.read()?) })
+    }
+}
+
 fn snake_case(name: &str) -> String {
     let words = name.chars().flat_map(|it| [it.is_uppercase().then_some('_'), Some(it)]);
     String::from_iter(words.flatten().skip(1)).to_lowercase()
@@ -90,6 +139,28 @@ mod tests {
     use tidewater_protocol::{Digest, Frontier, Lane, MemoryTree, MessageBatchBuilder, Sequence};
 
     use super::*;
+
+    #[test]
+    fn each_lane_reports_a_bounded_part_of_its_deliveries_and_a_snapshot_keeps_the_rest() {
+        let range = |(to, start, before): (&str, _, _)| api::Settled {
+            destination: to.into(),
+            start,
+            before,
+        };
+        let mut unreported = Unreported::default();
+        for (new, expected) in [
+            (vec![("a", 0, 25), ("b", 0, 3)], vec![("a", 0, 10), ("b", 0, 3)]),
+            (vec![("a", 25, 26), ("a", 27, 35)], vec![("a", 10, 20)]),
+            (vec![], vec![("a", 20, 26), ("a", 27, 31)]),
+            (vec![], vec![("a", 31, 35)]),
+        ] {
+            let mut settled = Vec::from_iter(new.into_iter().map(range));
+            unreported.limit(&mut settled, 10);
+            assert_eq!(settled, Vec::from_iter(expected.into_iter().map(range)));
+            unreported = Unreported::from_bytes(unreported.to_bytes()).unwrap();
+        }
+        assert!(unreported.to_bytes().is_empty());
+    }
 
     #[tokio::test]
     async fn a_false_root_or_an_earlier_application_leaves_a_send_without_an_outcome() {

@@ -9,6 +9,7 @@
 
 use std::convert::Infallible;
 use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,10 +41,13 @@ use crate::records::{Records, with_timeout};
 use crate::restore::RestoreGate;
 use crate::sequencer::Sequencer;
 use crate::state::State;
-use crate::{AgentError, Config};
+use crate::step_size::StepSize;
+use crate::{AgentError, Config, listener_lock};
 
 /// The pause between two sessions, and between two questions to the active agent.
 const RETRY: Duration = Duration::from_millis(250);
+/// How often a fenced agent doubles its wait for the other.
+const MAX_DOUBLINGS: u32 = 8;
 
 /// Runs an agent for `connector`, until a failure that the operator must mend. All calls to the
 /// connector are made on the current runtime.
@@ -72,6 +76,8 @@ pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infal
             | AgentError::LastSignedDamaged(_) => false,
             _ => return Err(error),
         };
+        process.lost_races =
+            if was_active { 0 } else { process.lost_races + u32::from(was_fenced) };
         if std::mem::replace(&mut last_error, error.to_string()) != last_error || was_active {
             tracing::error!("{error}; the agent will try again");
         }
@@ -86,7 +92,12 @@ struct Process<'a> {
     /// The ledger's address and key.
     contact: Contact,
     last_signed: LastSigned,
+    /// The folder of `last_signed`, which two agents on one machine share.
+    folder: PathBuf,
     timings: Option<File>,
+    step_size: StepSize,
+    /// How often this agent has been fenced before its first step, since either agent was active.
+    lost_races: u32,
 }
 
 /// One thread for each class of caller, so that none can delay another, or a step.
@@ -133,7 +144,9 @@ impl<'a> Process<'a> {
             max_local_cost: Cost::LARGEST,
         });
         let beside_key = || config.key.with_extension("last-signed");
-        let last_signed = LastSigned::new(config.last_signed.clone().unwrap_or_else(beside_key));
+        let last_signed = config.last_signed.clone().unwrap_or_else(beside_key);
+        let folder = last_signed.parent().unwrap_or(Path::new("")).to_owned();
+        let last_signed = LastSigned::new(last_signed);
         let append = |path| {
             File::options().create(true).append(true).open(path).map_err(AgentError::file(path))
         };
@@ -145,21 +158,44 @@ impl<'a> Process<'a> {
             host_config,
             key,
         });
-        Ok(Self { config, network, agent, contact, last_signed, timings })
+        let (step_size, lost_races) = Default::default();
+        Ok(Self {
+            config,
+            network,
+            agent,
+            contact,
+            last_signed,
+            folder,
+            timings,
+            step_size,
+            lost_races,
+        })
     }
 
     fn dialer(&self) -> Dialer {
         Dialer::new(&self.agent.key).through(self.config.proxy.clone())
     }
 
+    fn takeover(&self) -> Duration {
+        Duration::from_millis(self.config.takeover_ms.unwrap_or(3000))
+    }
+
     /// Waits until no other agent answers. Once one is known to exist, it is given `takeover_ms`.
-    async fn stand_by(&self, mut is_other_known: bool) {
-        let takeover = Duration::from_millis(self.config.takeover_ms.unwrap_or(3000));
+    ///
+    /// An agent is silent during its replay, so two could fence each other for ever. The loser of
+    /// each such race therefore waits longer, with exponential backoff and jitter.
+    async fn stand_by(&mut self, mut is_other_known: bool) {
+        let takeover = self.takeover();
+        let doublings = if is_other_known { self.lost_races.min(MAX_DOUBLINGS) } else { 0 };
+        let backoff = (takeover * ((1 << doublings) - 1)).mul_f64(rand::random_range(1.0..1.5));
         let mut client = DiagnosticsClient::new(self.dialer().channel(&self.contact));
-        let (mut deadline, mut has_logged) = (Instant::now() + takeover, false);
+        let (mut deadline, mut has_logged) = (Instant::now() + takeover + backoff, false);
         while Instant::now() < deadline {
             match timeout_at(deadline, client.condition(ConditionRequest {})).await {
-                Ok(Ok(_)) => (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover),
+                Ok(Ok(_)) => {
+                    (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
+                    self.lost_races = 0;
+                }
                 _ if is_other_known => {}
                 _ => return,
             }
@@ -177,8 +213,14 @@ impl<'a> Process<'a> {
     async fn session(&mut self, threads: &Threads) -> Result<Infallible, AgentError> {
         // An agent that cannot listen must not take the lease from one that can.
         let address = self.config.listen;
-        let listener =
-            run_on(threads.handshakes.runtime(), async move { listen(address) }).await??;
+        let listener = run_on(threads.handshakes.runtime(), async move { listen(address) }).await?;
+        if listener.as_ref().is_err_and(|it| it.kind() == std::io::ErrorKind::AddrInUse) {
+            listener_lock::end_if_hung(&self.folder, address, self.takeover()).await?;
+        }
+        let listener = listener?;
+        // Only a standby on this machine needs the lock, so the ledger goes on without it.
+        let _lock = listener_lock::hold(&self.folder, address)
+            .inspect_err(|error| tracing::debug!(%error, "cannot take the listener's lock"));
         let (agent, lease) = (self.agent.clone(), rand::random_range(1..1 << 63));
         let Agent { host_config, records, certificates, .. } = &*agent;
         // Nor must one that cannot sign.
@@ -204,10 +246,19 @@ impl<'a> Process<'a> {
             let (config, default_ms) = (self.config, self.network.file().parameters.checkpoint_ms);
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
             let (last_signed, timings) = (&mut self.last_signed, self.timings.as_ref());
-            let ledger = ledger.clone();
-            Sequencer { config, checkpoint_ms, lease, ledger, state, last_signed, timings }
-                .run(first)
-                .await
+            let (ledger, step_size) = (ledger.clone(), &mut self.step_size);
+            Sequencer {
+                config,
+                checkpoint_ms,
+                lease,
+                ledger,
+                state,
+                last_signed,
+                timings,
+                step_size,
+            }
+            .run(first)
+            .await
         };
         tokio::select! {
             failed = sequence => failed,

@@ -83,9 +83,7 @@ impl PollListener for RestoreGate {
     }
 
     fn on_clock_offset(&self, offset_ms: i64) {
-        let skew_ms = self.ledger.with_host(|host| {
-            host.register().ledgers()[self.ledger.id().index()].max_clock_skew_ms
-        });
+        let skew_ms = self.ledger.max_clock_skew_ms();
         let correction_ms = if offset_ms.unsigned_abs() > skew_ms { offset_ms } else { 0 };
         if correction_ms != 0 && self.ledger.clock_correction_ms.load(Ordering::Relaxed) == 0 {
             tracing::warn!(
@@ -146,11 +144,7 @@ impl Diagnostics for RestoreGate {
             },
             awaits_validators: matches!(check, Some(RestoreCheck::Undecided)),
             height: self.ledger.signed_height().0,
-            clock_error_ms: self
-                .ledger
-                .clock_correction_ms
-                .load(Ordering::Relaxed)
-                .saturating_neg(),
+            clock_error_ms: self.ledger.clock_error_ms(),
             voting: self.ledger.is_ready(),
             ..Default::default()
         }))

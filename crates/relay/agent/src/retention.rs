@@ -41,6 +41,11 @@ pub struct Retention {
 canonical!(struct Retention { messages, leaves, released });
 
 impl Retention {
+    /// Returns the end of a log's released prefix.
+    pub fn released(&self, log: Log) -> u64 {
+        self.released.get(&log.number()).copied().unwrap_or(0)
+    }
+
     /// Returns the prefixes that have grown since the last call.
     pub fn release(&mut self, host: &Host, outcomes: &Outcomes, config: &Config) -> Vec<LogPrefix> {
         let (header, relay) = (host.header(), host.relay_state());

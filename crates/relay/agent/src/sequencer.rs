@@ -23,6 +23,7 @@ use crate::ledger::AgentLedger;
 use crate::records::with_timeout;
 use crate::sends::{self, Takes};
 use crate::state::{State, StepInput};
+use crate::step_size::StepSize;
 use crate::{AgentError, Config};
 
 /// The longest time between two steps, and between two polls.
@@ -50,6 +51,7 @@ pub struct Sequencer<'a> {
     pub state: State,
     pub last_signed: &'a mut LastSigned,
     pub timings: Option<&'a File>,
+    pub step_size: &'a mut StepSize,
 }
 
 impl Sequencer<'_> {
@@ -142,7 +144,7 @@ impl Sequencer<'_> {
     fn lane_share(&self) -> (usize, usize) {
         let lanes = self.state.host.register().ledger_count().max(2) - 1;
         (
-            (STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1),
+            self.step_size.limit((STEP_MESSAGES / lanes).clamp(LANE_MESSAGES.0, LANE_MESSAGES.1)),
             (STEP_BYTES / lanes).min(LANE_BYTES),
         )
     }
@@ -213,8 +215,12 @@ impl Sequencer<'_> {
         }
         agent.metrics.on_request(&request);
         let started = Instant::now();
-        let result = with_timeout(agent.records.connector.commit(request)).await?;
+        let result = with_timeout(agent.records.connector.commit(request)).await;
         let (commit_time, committed) = (started.elapsed(), self.ledger.runtime().now().as_micros());
+        let share = input.takes.max_sends as usize;
+        let result = result.inspect_err(|_| self.step_size.on_failure(share, commit_time))?;
+        let was_full = input.delivered().max(result.sends.len()) >= share || state.is_settling();
+        self.step_size.on_success(share, was_full, commit_time);
 
         let events = state.execute(&input, &planned, result, &agent.records, &mut verifier)?;
         let header = self.sign()?;

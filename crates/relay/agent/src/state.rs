@@ -17,7 +17,7 @@ use tidewater_protocol::{
 
 use crate::effects::{self, NoEvent};
 use crate::outbox::Outbox;
-use crate::outcomes::Outcomes;
+use crate::outcomes::{Outcomes, Unreported};
 use crate::records::{Log, Records};
 use crate::retention::Retention;
 use crate::sends::{SendQueues, Takes};
@@ -27,6 +27,8 @@ use crate::{AgentError, Config};
 /// bounds both the time of a replay and the size of an idle ledger's store.
 const SNAPSHOT_STEPS: u64 = 512;
 const SNAPSHOT_BYTES: usize = 32 << 20;
+/// The sends of a lane that a step reports as delivered, for each send that it may take.
+const SETTLED_PER_SEND: u64 = 8;
 
 /// Everything that the agent decides about a step.
 #[derive(Clone, Debug, Default)]
@@ -43,7 +45,18 @@ pub struct StepInput {
 
 canonical!(struct StepInput { parent, time_ms, is_first, checkpoint_requested, submissions, takes });
 
-type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention));
+impl StepInput {
+    /// The number of messages that the step delivers.
+    pub fn delivered(&self) -> usize {
+        let messages = |submission: &Submission| match submission {
+            Submission::Delivery(it) => it.range().end.0 - it.range().start.0,
+            _ => 0,
+        };
+        self.submissions.iter().map(messages).sum::<u64>() as usize
+    }
+}
+
+type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Unreported));
 
 /// The state after some step. The step's number is the height of the host's header.
 pub struct State {
@@ -52,6 +65,7 @@ pub struct State {
     /// The outbound lanes, by destination.
     pub outboxes: Vec<Outbox>,
     outcomes: Outcomes,
+    unreported: Unreported,
     retention: Retention,
 
     /// The records and reports that the last step left for the next one.
@@ -70,7 +84,7 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (host, queues, outboxes, (outcomes, retention)) =
+        let (host, queues, outboxes, (outcomes, retention, unreported)) =
             match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
                 None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
                 Some((step, (host, queues, outboxes, rest))) => {
@@ -79,9 +93,18 @@ impl State {
                 }
             };
         let (next, result, since_snapshot) = Default::default();
-        let mut state =
-            Self { host, queues, outboxes, outcomes, retention, next, result, since_snapshot };
-        state.open_new_lanes();
+        let mut state = Self {
+            host,
+            queues,
+            outboxes,
+            outcomes,
+            unreported,
+            retention,
+            next,
+            result,
+            since_snapshot,
+        };
+        state.update_outboxes();
         let mut headers = VecDeque::from([state.host.header().clone()]);
         let (mut step, mut unexecuted) = (state.step() + 1, None);
         loop {
@@ -144,7 +167,12 @@ impl State {
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        !(self.next.numbered.is_empty() && self.next.returned.is_empty())
+        !(self.next.numbered.is_empty() && self.next.returned.is_empty()) || self.is_settling()
+    }
+
+    /// Whether more sends are known to be delivered than the steps so far could report.
+    pub fn is_settling(&self) -> bool {
+        !self.unreported.is_empty()
     }
 
     /// Returns the request for the next step, without its lease and what [`Self::plan`] adds.
@@ -162,7 +190,7 @@ impl State {
                 self.host.snapshot(),
                 &self.queues,
                 &self.outboxes,
-                (&self.outcomes, &self.retention),
+                (&self.outcomes, &self.retention, &self.unreported),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             request.deletions = vec![Log::Snapshots.before(step - 1), Log::Steps.before(step)];
@@ -193,6 +221,8 @@ impl State {
         self.outcomes
             .report(&plan.settled, self.host.register(), &self.outboxes, records, request)
             .await?;
+        let max_sends = SETTLED_PER_SEND * u64::from(input.takes.max_sends);
+        self.unreported.limit(&mut request.settled, max_sends);
         Ok(plan.messages)
     }
 
@@ -224,7 +254,7 @@ impl State {
         let BlockOutput { header, events, sent, .. } =
             block.finish(digest, input.checkpoint_requested);
 
-        self.open_new_lanes();
+        self.update_outboxes();
         for batch in &sent {
             let outbox = &mut self.outboxes[batch.lane().destination.index()];
             self.next.records.extend(outbox.append(batch, records));
@@ -262,10 +292,14 @@ impl State {
         self.queues.check(&input.takes, &result.sends)
     }
 
-    fn open_new_lanes(&mut self) {
+    /// Opens the lanes to new ledgers, and tells each lane which of its pages may be missing.
+    fn update_outboxes(&mut self) {
         let source = self.host.config().ledger;
         let new = self.host.register().ledger_ids().skip(self.outboxes.len());
         let lanes = new.map(|destination| Lane { source, destination });
         self.outboxes.extend(lanes.map(|lane| Outbox::new(lane, Frontier::new())));
+        for outbox in &mut self.outboxes {
+            outbox.set_released(|log| self.retention.released(log));
+        }
     }
 }

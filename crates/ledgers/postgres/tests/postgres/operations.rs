@@ -71,6 +71,7 @@ async fn each_mistake_of_configuration_gets_an_error_that_names_it() {
 
     let superuser = ledger.connect(Login::Superuser).await;
     for setting in ["synchronous_commit", "fsync"] {
+        ledger.agent.open().await.unwrap();
         run(&superuser, &format!("alter system set {setting} = off")).await;
         run(&superuser, "select pg_reload_conf()").await;
         wait_until(&superuser, &format!("select current_setting('{setting}') = 'off'")).await;
@@ -79,6 +80,8 @@ async fn each_mistake_of_configuration_gets_an_error_that_names_it() {
         let result = ledger.agent.try_step(taking(1)).await;
         assert!(matches!(result, Err(ConnectorError::Misconfigured(_))), "{result:?}");
         run(&superuser, "alter system reset all").await;
+        run(&superuser, "select pg_reload_conf()").await;
+        wait_until(&superuser, &format!("select current_setting('{setting}') = 'on'")).await;
     }
     run(&superuser, "alter system set synchronous_standby_names = '*'").await;
     run(&superuser, "alter system set synchronous_commit = local").await;

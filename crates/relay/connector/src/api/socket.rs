@@ -26,8 +26,8 @@ use super::{
     OpenRequest, PollReply, PollRequest, StepResult, async_trait,
 };
 
-/// Returns the connector that listens at `path`. It connects on the first call, and again whenever a
-/// call finds the connection closed.
+/// Returns the connector that listens at `path`. It connects anew for each `Open`, since another
+/// connector may have replaced one that hangs, and whenever a call finds the connection closed.
 pub fn connect(path: impl Into<PathBuf>) -> impl Connector {
     let channel = Channel { path: path.into().into(), connection: Arc::default() };
     let origin = http::Uri::from_static("http://localhost");
@@ -64,6 +64,9 @@ impl Channel {
         request: http::Request<Body>,
     ) -> Result<http::Response<Incoming>, StdError> {
         let mut connection = self.connection.lock().await;
+        if request.uri().path().ends_with("/Open") {
+            *connection = None;
+        }
         let mut sender = match connection.clone().filter(|it| !it.is_closed()) {
             Some(sender) => sender,
             None => {
