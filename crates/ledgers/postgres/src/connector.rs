@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_connector::api::{
@@ -20,6 +20,7 @@ use crate::{
     database::Database,
     encoding::{request_json, signed, step_result},
     error::Error,
+    holds::{HOLD_LIMIT, Holds},
     session::Session,
     watcher::Watcher,
 };
@@ -50,6 +51,7 @@ pub struct PostgresConnector {
     unopened: tokio::sync::Mutex<Option<Arc<Session>>>,
     /// It outlasts a failed session, because it may have to unblock the next one's connections.
     watcher: Mutex<Option<Watcher>>,
+    holds: Mutex<Holds>,
 }
 
 impl PostgresConnector {
@@ -62,7 +64,13 @@ impl PostgresConnector {
             opened: Mutex::default(),
             unopened: tokio::sync::Mutex::default(),
             watcher: Mutex::default(),
+            holds: Holds::new(HOLD_LIMIT).into(),
         }
+    }
+
+    /// Sets how long an unexplained error holds a lane before it refuses. The default is a minute.
+    pub fn with_hold_limit(self, limit: Duration) -> Self {
+        Self { holds: Holds::new(limit).into(), ..self }
     }
 
     /// Returns the opened session, if it has all three of its connections. Without one it fails, as
@@ -189,7 +197,7 @@ impl PostgresConnector {
         let logs = records().map(|it| signed(it.log)).collect::<Result<Vec<i32>, _>>()?;
         let positions = records().map(|it| signed(it.position)).collect::<Result<Vec<i64>, _>>()?;
         let blobs: Vec<&[u8]> = records().map(|it| &it.data[..]).collect();
-        let json = request_json(&request);
+        let json = request_json(&request, &self.holds.lock().overdue(Instant::now()));
         let arguments: [&(dyn ToSql + Sync); 6] = [&lease, &step, &json, &logs, &positions, &blobs];
         let mut attempts = 1..ATTEMPTS;
         let row = loop {
@@ -198,11 +206,16 @@ impl PostgresConnector {
                 Err(Error::Contended(cause)) if attempts.next().is_some() => {
                     tracing::warn!(step, "repeating a step: {cause}");
                 }
+                Err(Error::Held { lane, cause, message }) => {
+                    self.holds.lock().on_failure(&lane, &cause, Instant::now());
+                    return Err(Error::Held { lane, cause, message });
+                }
                 result => break result?,
             }
         };
         let CommitRequest { numbered, effects, returned, refused, settled, .. } = &request;
         let rows = numbered.len() + effects.len() + returned.len() + refused.len() + settled.len();
+        self.holds.lock().on_success(|lane| effects.iter().any(|it| it.source == lane));
         _ = session.has_committed.set(());
         self.show(&session, request.step, rows > 0).await?;
         step_result(&row)

@@ -1,6 +1,6 @@
 //! Conversions between the connector's messages and the arguments and results of the SQL functions.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use serde_json::{Value, json};
 use tidewater_connector::api::{
@@ -25,12 +25,17 @@ fn to_text(bytes: &[u8]) -> Cow<'_, str> {
     }
 }
 
-/// Encodes everything in a request but its lease, step and records.
-pub(crate) fn request_json(request: &CommitRequest) -> String {
+/// Encodes everything in a request but its lease, step and records, and adds each lane's `overdue`
+/// errors.
+pub(crate) fn request_json(
+    request: &CommitRequest,
+    overdue: &BTreeMap<String, Vec<String>>,
+) -> String {
     fn list<T>(items: &[T], encode: impl Fn(&T) -> Value) -> Value {
         items.iter().map(encode).collect()
     }
     json!({
+        "overdue": overdue,
         "ledgers": list(&request.ledgers, |it| json!({ "name": it.name, "max_data": it.max_data })),
         "assets": list(&request.assets, |it| {
             json!({ "name": it.name, "decimals": it.decimals, "home": it.home })

@@ -2,7 +2,7 @@
 
 use std::error::Error as _;
 
-use tidewater_connector::api::ConnectorError;
+use tidewater_connector::api::{ConnectorError, one_line};
 
 /// A failure, with a message for the operator. No message contains a password.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +19,16 @@ pub enum Error {
     /// Another agent has the lease, or the step is not the next one.
     #[error("{0}")]
     Fenced(String),
+    /// The owner's function has failed on a message, and has not said why. Nothing changed.
+    #[error("{message}")]
+    Held {
+        /// The name of the message's source.
+        lane: String,
+        /// What identifies the error when it recurs.
+        cause: String,
+        /// PostgreSQL's message.
+        message: String,
+    },
 }
 
 impl Error {
@@ -27,7 +37,8 @@ impl Error {
         let (Self::Misconfigured(message)
         | Self::Unavailable(message)
         | Self::Contended(message)
-        | Self::Fenced(message)) = &mut self;
+        | Self::Fenced(message)
+        | Self::Held { message, .. }) = &mut self;
         *message = format!("{context}: {message}");
         self
     }
@@ -39,12 +50,17 @@ impl From<tokio_postgres::Error> for Error {
             let cause = error.source().map(|cause| format!(": {cause}")).unwrap_or_default();
             return Self::Unavailable(format!("{error}{cause}"));
         };
-        let (code, message) = (reported.code().code(), reported.message().to_owned());
+        let (code, message) = (reported.code().code(), one_line(reported.message()));
         match (code, code.get(..2)) {
             ("TW001", _) => Self::Fenced(message),
+            ("TW003", _) => Self::Held {
+                lane: reported.hint().unwrap_or_default().into(),
+                cause: reported.detail().unwrap_or_default().into(),
+                message,
+            },
             ("40001" | "40P01" | "55P03", _) => Self::Contended(message),
             // These classes are a refused login, an unknown database, an unknown schema, a missing
-            // object or privilege, and an error that the owner's function raises on an empty batch.
+            // object or privilege, and an error that a trigger on one of Tidewater's tables raises.
             ("TW002", _) | (_, Some("28" | "3D" | "3F" | "42" | "P0")) => {
                 Self::Misconfigured(message)
             }
@@ -59,6 +75,7 @@ impl From<Error> for ConnectorError {
             Error::Misconfigured(message) => Self::Misconfigured(message),
             Error::Unavailable(message) | Error::Contended(message) => Self::Unavailable(message),
             Error::Fenced(message) => Self::Fenced(message),
+            Error::Held { lane, message, .. } => Self::Held { lane, message },
         }
     }
 }

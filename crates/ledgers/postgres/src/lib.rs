@@ -8,6 +8,7 @@ mod connector;
 mod database;
 mod encoding;
 mod error;
+mod holds;
 mod local_server;
 mod schema;
 mod server_programs;

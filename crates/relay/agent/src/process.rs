@@ -71,7 +71,7 @@ pub async fn run(config: &Config, connector: Arc<dyn Connector>) -> Result<Infal
         _ = tokio::task::spawn_blocking(move || drop(threads)).await;
         was_fenced = match &error {
             AgentError::Connector(ConnectorError::Fenced(_)) => true,
-            AgentError::Connector(ConnectorError::Unavailable(_))
+            AgentError::Connector(ConnectorError::Unavailable(_) | ConnectorError::Held { .. })
             | AgentError::System(_)
             | AgentError::LastSignedDamaged(_) => false,
             _ => return Err(error),
@@ -247,6 +247,7 @@ impl<'a> Process<'a> {
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
             let (last_signed, timings) = (&mut self.last_signed, self.timings.as_ref());
             let (ledger, step_size) = (ledger.clone(), &mut self.step_size);
+            let held = Default::default();
             Sequencer {
                 config,
                 checkpoint_ms,
@@ -256,6 +257,7 @@ impl<'a> Process<'a> {
                 last_signed,
                 timings,
                 step_size,
+                held,
             }
             .run(first)
             .await

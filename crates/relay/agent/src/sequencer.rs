@@ -9,11 +9,12 @@ use std::fs::File;
 use std::io::Write;
 use std::time::Duration;
 
-use tidewater_connector::api::{AssetInfo, CommitRequest, LedgerInfo, PollRequest};
+use tidewater_connector::api::{AssetInfo, CommitRequest, ConnectorError, LedgerInfo, PollRequest};
 use tidewater_host::Verifier;
 use tidewater_protocol::{
-    Certificate, Committee, Delivery, Digest, InclusionProver, LedgerId, ProvenDelivery, Register,
-    Sequence, Submission, VerifiedCertificate, VerifiedHeader, VerifyError,
+    Certificate, Committee, Delivery, Digest, InclusionProver, LedgerId, LimitChange,
+    ProvenDelivery, Register, Sequence, Submission, VerifiedCertificate, VerifiedHeader,
+    VerifyError,
 };
 use tidewater_server::{LiveState, Runtime};
 use tokio::time::Instant;
@@ -41,6 +42,8 @@ const LANE_MESSAGES: (usize, usize) = (8, 2048);
 const LANE_BYTES: usize = 1 << 20;
 /// The most unknown destinations whose sends one step returns.
 const UNKNOWN_DESTINATIONS: usize = 4;
+/// A held lane waits for a heartbeat, or for this many times as long as its failed step took.
+const HOLD_FACTOR: u32 = 4;
 
 /// The parts of a session that make steps.
 pub struct Sequencer<'a> {
@@ -52,6 +55,8 @@ pub struct Sequencer<'a> {
     pub last_signed: &'a mut LastSigned,
     pub timings: Option<&'a File>,
     pub step_size: &'a mut StepSize,
+    /// By source, the time until which steps leave out a lane whose effects the ledger cannot apply.
+    pub held: HashMap<LedgerId, Instant>,
 }
 
 impl Sequencer<'_> {
@@ -105,8 +110,13 @@ impl Sequencer<'_> {
             }
             let input = self.input(submissions, is_checkpoint_due, unknown);
             let is_new = *self.state.host.register() != register;
-            register.clone_from(self.state.host.register());
-            self.step(input, is_new.then_some(&register)).await?;
+            let changed = is_new.then(|| self.state.host.register().clone());
+            if !self.step_unless_held(input, changed.as_ref()).await? {
+                // The next attempt must take the sends and make the checkpoint instead.
+                next_checkpoint = if is_checkpoint_due { now } else { next_checkpoint };
+                continue;
+            }
+            register = changed.unwrap_or(register);
             last_step = now;
             if self.state.has_reports() {
                 last_send = now;
@@ -151,7 +161,19 @@ impl Sequencer<'_> {
 
     /// Chooses the submissions of the next step.
     fn select(&self) -> Vec<Submission> {
-        let selected = self.ledger.with_pool(|pool| pool.select(|_| false, &[], STEP_BYTES));
+        let now = Instant::now();
+        let is_held = |submission: &Submission| {
+            let source = match submission {
+                Submission::Delivery(it) if !it.range().is_empty() => it.lane().source,
+                Submission::LimitOrder(it) if matches!(it.change, LimitChange::PayOut { .. }) => {
+                    it.lane.source
+                }
+                _ => return false,
+            };
+            self.held.get(&source).is_some_and(|until| now < *until)
+        };
+        let mut selected = self.ledger.with_pool(|pool| pool.select(is_held, &[], STEP_BYTES));
+        selected.retain(|it| !is_held(it));
         // A limit order has a step to itself, since its effect depends on no refusal but its own.
         if let Some(order @ Submission::LimitOrder(_)) = selected.first() {
             return vec![order.clone()];
@@ -199,6 +221,26 @@ impl Sequencer<'_> {
         Ok(header)
     }
 
+    /// Makes a step and returns true, or else holds the lane whose effect the ledger cannot yet apply.
+    async fn step_unless_held(
+        &mut self,
+        input: StepInput,
+        register: Option<&Register>,
+    ) -> Result<bool, AgentError> {
+        let saved = (!input.submissions.is_empty()).then(|| self.state.savepoint());
+        let started = Instant::now();
+        let Err(error) = self.step(input, register).await else { return Ok(true) };
+        let AgentError::Connector(ConnectorError::Held { lane, .. }) = &error else {
+            return Err(error);
+        };
+        let source = sends::destination(self.state.host.register(), self.ledger.id(), lane);
+        let Some((source, saved)) = source.zip(saved) else { return Err(error) };
+        tracing::warn!("{error}; that lane waits, and the others go on");
+        self.state.roll_back(saved);
+        self.held.insert(source, Instant::now() + HEARTBEAT.max(started.elapsed() * HOLD_FACTOR));
+        Ok(false)
+    }
+
     /// Commits a step, then executes it, and only then signs its header.
     async fn step(
         &mut self,
@@ -218,7 +260,11 @@ impl Sequencer<'_> {
         let result = with_timeout(agent.records.connector.commit(request)).await;
         let (commit_time, committed) = (started.elapsed(), self.ledger.runtime().now().as_micros());
         let share = input.takes.max_sends as usize;
-        let result = result.inspect_err(|_| self.step_size.on_failure(share, commit_time))?;
+        let result = result.inspect_err(|error| {
+            if !matches!(error, ConnectorError::Held { .. }) {
+                self.step_size.on_failure(share, commit_time);
+            }
+        })?;
         let was_full = input.delivered().max(result.sends.len()) >= share || state.is_settling();
         self.step_size.on_success(share, was_full, commit_time);
 

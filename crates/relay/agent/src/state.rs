@@ -76,6 +76,9 @@ pub struct State {
     since_snapshot: (u64, usize),
 }
 
+/// Everything that [`State::request`] and [`State::plan`] change.
+pub struct Savepoint(Outcomes, Unreported, Retention, CommitRequest, Bytes, (u64, usize));
+
 impl State {
     /// Replays the store, whose `last` step is known. Returns the replayed headers too.
     pub async fn load(
@@ -173,6 +176,31 @@ impl State {
     /// Whether more sends are known to be delivered than the steps so far could report.
     pub fn is_settling(&self) -> bool {
         !self.unreported.is_empty()
+    }
+
+    pub fn savepoint(&self) -> Savepoint {
+        let Self { outcomes, unreported, retention, next, result, since_snapshot, .. } = self;
+        let (outcomes, unreported) = (outcomes.clone(), unreported.clone());
+        Savepoint(
+            outcomes,
+            unreported,
+            retention.clone(),
+            next.clone(),
+            result.clone(),
+            *since_snapshot,
+        )
+    }
+
+    /// Forgets a step that was planned and certainly not committed.
+    pub fn roll_back(&mut self, saved: Savepoint) {
+        Savepoint(
+            self.outcomes,
+            self.unreported,
+            self.retention,
+            self.next,
+            self.result,
+            self.since_snapshot,
+        ) = saved;
     }
 
     /// Returns the request for the next step, without its lease and what [`Self::plan`] adds.

@@ -103,7 +103,8 @@ begin
     perform tidewater_private.record_outcomes(this_step, request);
     last.refused := '{}';
     last.reasons := '{}';
-    if request -> 'effects' <> '[]' or request -> 'returned' <> '[]' then
+    if request -> 'effects' <> '[]' or request -> 'returned' <> '[]'
+       or (select min(retry_at) from tidewater_private.pending_returns) <= now() then
         select coalesce(r.refused, '{}'), coalesce(r.reasons, '{}') into last.refused, last.reasons
         from tidewater_private.receive(this_step, request) r;
     end if;

@@ -171,7 +171,7 @@ drop function tidewater.replaced_send;
 -- Call it, each time in a transaction of its own, until it returns 0.
 --
 -- It keeps a hash of each key, sends that have no outcome, the records that prove the sends that it
--- keeps, and returns that the owner's function refused, whose value the owner must still assign.
+-- keeps, and returns that the owner's function has not credited.
 create or replace function tidewater_private.prune(cutoff timestamptz, max_rows integer default 10000) returns bigint
 language plpgsql set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off as $$
 declare
@@ -181,7 +181,9 @@ declare
     deleted bigint;
     released record;
 begin
-    ids := array(select send from (select * from tidewater_private.outcomes order by step limit max_rows) oldest
+    ids := array(select send from (select * from tidewater_private.outcomes o
+                                   where not exists (select from tidewater_private.pending_returns where send = o.send)
+                                   order by step limit max_rows) oldest
                  where at < cutoff and step <= shown);
     delete from tidewater_private.outcomes where send = any (ids);
     delete from tidewater_private.messages where send = any (ids);

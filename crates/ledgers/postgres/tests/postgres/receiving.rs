@@ -1,12 +1,24 @@
 //! The owner's function: batches, refusals, and passing failures.
 
-use tidewater_connector::api::{ConnectorError, Effect, EffectKind, RefusalReason, StepResult};
-use tidewater_postgres::Login;
+use std::time::Duration;
 
-use crate::fixture::{Ledger, applying, run, transfer, wait_until};
+use tidewater_connector::api::{
+    CommitRequest, ConnectorError, Effect, EffectKind, RefusalReason, Returned, StepResult,
+};
+use tidewater_postgres::{Login, PostgresConnector, prune};
+
+use crate::fixture::{Ledger, applying, pay, run, transfer, wait_until};
 
 fn refusals(result: &StepResult) -> Vec<(u32, RefusalReason)> {
     result.refusals.iter().map(|it| (it.index, it.reason())).collect()
+}
+
+#[track_caller]
+fn assert_held(result: Result<StepResult, ConnectorError>, expected: &str) {
+    assert!(
+        matches!(&result, Err(ConnectorError::Held { lane, message }) if lane == "paris" && message.contains(expected)),
+        "{result:?}"
+    );
 }
 
 /// Runs the PL/pgSQL `statements` before each insert into the example ledger's entries.
@@ -51,7 +63,7 @@ async fn each_effect_of_a_batch_is_applied_or_refused_with_its_reason() {
 }
 
 #[tokio::test]
-async fn an_error_or_a_deferred_constraint_refuses_only_the_effect_that_causes_it() {
+async fn an_error_or_a_deferred_constraint_that_lasts_refuses_only_the_effect_that_causes_it() {
     let mut ledger = Ledger::start().await;
     let hook = "if new.amount = 0.13 then raise 'unlucky'; end if;
                 if new.amount = 0.50 then perform 32767::int2 + 1::int2; end if;
@@ -59,8 +71,15 @@ async fn an_error_or_a_deferred_constraint_refuses_only_the_effect_that_causes_i
                 if new.amount in (0.70, 0.71) then insert into public.once values (1); end if";
     run(&ledger.owner, "create table once (id int unique deferrable initially deferred)").await;
     before_each_entry(&ledger, hook).await;
-    let result =
-        ledger.agent.step(applying((0..100).map(|it| transfer(it, "bob", it.into())))).await;
+    let connector = PostgresConnector::new(ledger.server.database(Login::Agent).unwrap());
+    ledger.agent.connector = connector.with_hold_limit(Duration::ZERO);
+    ledger.agent.open().await.unwrap();
+    let step = applying((0..100).map(|it| transfer(it, "bob", it.into())));
+    // The three errors that are no RAISE each hold the lane first.
+    for expected in ["out of range", "no_such_function", "duplicate key"] {
+        assert_held(ledger.agent.try_step(step.clone()).await, expected);
+    }
+    let result = ledger.agent.step(step).await;
     use RefusalReason::{Declined, Overflow};
     assert_eq!(refusals(&result), [(13, Declined), (50, Overflow), (60, Declined), (71, Declined)]);
     assert_eq!(ledger.balance("bob").await, "1047.56");
@@ -78,10 +97,9 @@ async fn a_passing_failure_or_a_broken_function_never_becomes_a_refusal() {
     run(&ledger.owner, "create sequence tries").await;
     before_each_entry(&ledger, hook).await;
     assert_eq!(ledger.agent.step(applying([transfer(0, "bob", 1)])).await.refusals, []);
-    for cents in [2, 3] {
-        let result = ledger.agent.try_step(applying([transfer(1, "bob", cents)])).await;
-        assert!(matches!(result, Err(ConnectorError::Unavailable(_))), "{result:?}");
-    }
+    let result = ledger.agent.try_step(applying([transfer(1, "bob", 2)])).await;
+    assert!(matches!(result, Err(ConnectorError::Unavailable(_))), "{result:?}");
+    assert_held(ledger.agent.try_step(applying([transfer(1, "bob", 3)])).await, "disk_full");
 
     // The owner holds a table lock until the step has timed out on it and is waiting again.
     let observer = ledger.connect(Login::Superuser).await;
@@ -102,10 +120,84 @@ async fn a_passing_failure_or_a_broken_function_never_becomes_a_refusal() {
     assert_eq!(ledger.balance("bob").await, "1000.11");
 
     run(&ledger.owner, "alter table ledger_private.accounts rename to renamed").await;
-    let result = ledger.agent.try_step(applying([transfer(2, "bob", 10)])).await;
-    assert!(matches!(result, Err(ConnectorError::Misconfigured(_))), "{result:?}");
+    let connector = PostgresConnector::new(ledger.server.database(Login::Agent).unwrap());
+    ledger.agent.connector = connector.with_hold_limit(Duration::ZERO);
+    ledger.agent.open().await.unwrap();
+    for _ in 0..3 {
+        assert_held(ledger.agent.try_step(applying([transfer(2, "bob", 10)])).await, "accounts");
+    }
     assert_eq!(
-        run(&ledger.app, "select count(*), count(refusal) from tidewater.received").await,
+        run(&ledger.owner, "select count(*), count(refusal) from tidewater.received").await,
         "2|0"
     );
+}
+
+#[tokio::test]
+async fn a_return_on_which_the_function_fails_is_offered_until_it_is_credited_once() {
+    let mut ledger = Ledger::start().await;
+    run(&ledger.app, &pay("rent", "alice", "10")).await;
+    let send = ledger.agent.take(9).await[0].id;
+    before_each_entry(&ledger, "if new.credit = 'alice' then raise 'frozen'; end if").await;
+    let returned = vec![Returned { send, reason: "over_cap".into(), detail: String::new() }];
+    let step =
+        CommitRequest { returned, ..applying([transfer(0, "alice", 1), transfer(1, "bob", 1)]) };
+    assert_eq!(refusals(&ledger.agent.step(step).await), [(0, RefusalReason::Declined)]);
+    ledger.agent.take(9).await;
+    prune(&ledger.server.database(Login::Owner).unwrap(), Duration::ZERO).await.unwrap();
+    assert_eq!(ledger.balance("alice").await, "990.00");
+
+    run(&ledger.owner, "drop function hook cascade").await;
+    wait_until(&ledger.owner, "select retry_at < now() from tidewater_private.pending_returns")
+        .await;
+    for _ in 0..2 {
+        ledger.agent.take(9).await;
+        assert_eq!(ledger.balance("alice").await, "1000.00");
+    }
+    assert_eq!(run(&ledger.app, "select kind, refusal from tidewater.received").await, "return|");
+}
+
+#[tokio::test]
+async fn the_search_for_a_bad_effect_leaves_no_trace_of_any_call_but_the_last() {
+    let mut ledger = Ledger::start().await;
+    let owner = "create table public.journals (step bigint primary key, effects integer);
+        create or replace function tidewater_private.apply(effects tidewater_private.effect[])
+        returns table (index integer, reason text) language plpgsql as $$ begin
+            create temporary table batch on commit drop as select * from unnest(effects);
+            insert into public.journals select step, count(*) from batch group by step;
+            if exists (select from batch where recipient = 'blocked') then raise 'blocked'; end if;
+            if (select count(*) from batch where recipient = 'once') > 1 then raise 'twice'; end if;
+        end $$";
+    run(&ledger.owner, owner).await;
+    let recipients = ["once", "bob", "blocked", "bob", "bob", "once", "bob", "once", "bob"];
+    let step = applying((0..).zip(recipients).map(|(it, to)| transfer(it, to, 1)));
+    let refused = ledger.agent.step(step).await.refusals;
+    assert!(refused.iter().map(|it| it.index).eq([2, 5, 7]), "{refused:?}");
+    assert_eq!(run(&ledger.owner, "table public.journals").await, "2|6");
+}
+
+#[tokio::test]
+async fn a_table_that_is_rewritten_while_a_stable_function_waits_for_it_refuses_nothing() {
+    let mut ledger = Ledger::start().await;
+    let owner = "create function public.is_open(account text) returns boolean language plpgsql stable as $$
+            begin return exists (select from ledger_private.accounts where address = account); end $$;
+        create or replace function tidewater_private.apply(effects tidewater_private.effect[])
+        returns table (index integer, reason text) language plpgsql as $$ begin
+            -- The test needs longer than the connector's limit on a wait.
+            set local lock_timeout = 0;
+            return query select e.index, 'unknown_recipient' from unnest(effects) e where not public.is_open(e.recipient);
+        end $$";
+    run(&ledger.owner, owner).await;
+    let observer = ledger.connect(Login::Superuser).await;
+    run(
+        &ledger.owner,
+        "begin; alter table ledger_private.accounts add id uuid default gen_random_uuid()",
+    )
+    .await;
+    let commit = async {
+        wait_until(&observer, "select exists (select from pg_locks where not granted)").await;
+        run(&ledger.owner, "commit").await;
+    };
+    let step = applying([transfer(0, "bob", 1), transfer(1, "nobody", 1)]);
+    let (result, ()) = tokio::join!(ledger.agent.step(step), commit);
+    assert_eq!(refusals(&result), [(1, RefusalReason::UnknownRecipient)]);
 }

@@ -54,6 +54,20 @@ pub enum ConnectorError {
     /// A passing failure. A step may or may not have been committed.
     #[error("the connector is unavailable: {0}")]
     Unavailable(String),
+    /// The ledger can neither apply nor refuse an effect yet. Nothing changed, so the agent makes the
+    /// step again without that lane. Over a socket it becomes [`Self::Unavailable`].
+    #[error("the ledger cannot yet apply a message from {lane}: {message}")]
+    Held {
+        /// The effect's source.
+        lane: String,
+        /// The cause.
+        message: String,
+    },
+}
+
+/// Replaces the control characters in a connector's message, with which it could forge a log's lines.
+pub fn one_line(message: &str) -> String {
+    message.replace(char::is_control, " ")
 }
 
 impl From<ConnectorError> for Status {
@@ -62,17 +76,29 @@ impl From<ConnectorError> for Status {
             ConnectorError::Fenced(message) => Self::aborted(message),
             ConnectorError::Misconfigured(message) => Self::failed_precondition(message),
             ConnectorError::Unavailable(message) => Self::unavailable(message),
+            held @ ConnectorError::Held { .. } => Self::unavailable(held.to_string()),
         }
     }
 }
 
 impl From<Status> for ConnectorError {
     fn from(status: Status) -> Self {
-        let message = status.message().to_owned();
+        let message = one_line(status.message());
         match status.code() {
             Code::Aborted => Self::Fenced(message),
             Code::FailedPrecondition => Self::Misconfigured(message),
             code => Self::Unavailable(format!("{message} ({code:?})")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connectors_message_cannot_add_a_line_to_the_log() {
+        let error = ConnectorError::from(Status::aborted("a\nINFO the agent is active\x1b[0m"));
+        assert!(!error.to_string().contains(char::is_control));
     }
 }

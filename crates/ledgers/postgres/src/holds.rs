@@ -1,0 +1,97 @@
+//! How long an unexplained error in the owner's function holds a lane before it refuses a message.
+//!
+//! A failed step leaves nothing in the database, so the times are kept here. A restart forgets them,
+//! which only holds the lane for longer.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// The default limit on a hold.
+pub(crate) const HOLD_LIMIT: Duration = Duration::from_secs(60);
+/// How much longer a lost connection, a lack of resources or an I/O error may take to mend.
+const RESOURCE_FACTOR: u32 = 60;
+/// How long an error of bad data that has outlasted its hold goes on refusing at once. Otherwise each
+/// message that breaks a constraint would hold its lane anew.
+const KNOWN_FOR: Duration = Duration::from_secs(60 * 60);
+/// The time after which any other error is forgotten, if its lane has not been tried again.
+const STALE_AFTER: Duration = Duration::from_secs(5 * 60);
+
+struct Hold {
+    since: Instant,
+    /// The last time that any error held this lane.
+    last_failure: Instant,
+    is_overdue: bool,
+}
+
+/// The holds, by lane and by cause. A cause begins with its SQLSTATE, and is empty for an error that
+/// must never refuse.
+pub(crate) struct Holds {
+    limit: Duration,
+    holds: BTreeMap<(String, String), Hold>,
+}
+
+fn is_known_bad_data(cause: &str, hold: &Hold) -> bool {
+    hold.is_overdue && matches!(cause.get(..2), Some("22" | "23"))
+}
+
+impl Holds {
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, holds: BTreeMap::new() }
+    }
+
+    /// Returns, by lane, the causes for which the next step refuses a message.
+    pub fn overdue(&mut self, now: Instant) -> BTreeMap<String, Vec<String>> {
+        self.holds.retain(|(_, cause), hold| {
+            now - hold.last_failure
+                < if is_known_bad_data(cause, hold) { KNOWN_FOR } else { STALE_AFTER }
+        });
+        let mut overdue = BTreeMap::<_, Vec<_>>::new();
+        for ((lane, cause), _) in self.holds.iter().filter(|(_, hold)| hold.is_overdue) {
+            overdue.entry(lane.clone()).or_default().push(cause.clone());
+        }
+        overdue
+    }
+
+    pub fn on_failure(&mut self, lane: &str, cause: &str, now: Instant) {
+        let limit = match cause.get(..2) {
+            // No message has passed, so the time of any other error would prove nothing either.
+            None => return self.on_success(|it| it == lane),
+            Some("08" | "53" | "58" | "XX") => self.limit * RESOURCE_FACTOR,
+            Some(_) => self.limit,
+        };
+        let new = Hold { since: now, last_failure: now, is_overdue: false };
+        let hold = self.holds.entry((lane.into(), cause.into())).or_insert(new);
+        hold.is_overdue = now - hold.since >= limit;
+        // A batch may meet several errors in turn, and the first must still count after the last.
+        let of_lane = self.holds.iter_mut().filter(|((it, _), _)| it == lane);
+        of_lane.for_each(|(_, hold)| hold.last_failure = now);
+    }
+
+    /// Ends the holds of each lane that `has_moved`.
+    pub fn on_success(&mut self, has_moved: impl Fn(&str) -> bool) {
+        self.holds.retain(|(lane, cause), hold| !has_moved(lane) || is_known_bad_data(cause, hold));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_error_that_lasts_becomes_overdue_and_only_bad_data_stays_so() {
+        let (mut holds, start) = (Holds::new(HOLD_LIMIT), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        holds.on_failure("paris", "23503", at(0));
+        holds.on_success(|_| true);
+        let causes = ["23503", "42P01", "53100"];
+        for seconds in [50, 100] {
+            causes.iter().for_each(|cause| holds.on_failure("paris", cause, at(seconds)));
+            assert!(holds.overdue(at(seconds)).is_empty());
+        }
+        causes.iter().for_each(|cause| holds.on_failure("paris", cause, at(110)));
+        assert_eq!(holds.overdue(at(111))["paris"], ["23503", "42P01"]);
+        holds.on_success(|lane| lane == "paris");
+        assert_eq!(holds.overdue(at(3000))["paris"], ["23503"]);
+        assert!(holds.overdue(at(4000)).is_empty());
+    }
+}
