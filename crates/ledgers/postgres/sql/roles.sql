@@ -28,7 +28,8 @@ begin
 
     for object in
         select o.*, case when o.name in ('tidewater', 'tidewater.ledgers', 'tidewater.assets', 'tidewater.sends',
-                                         'tidewater.outcomes', 'tidewater.received') then array[app, sender]
+                                         'tidewater.outcomes', 'tidewater.received', 'tidewater_private.check_isolation')
+                         then array[app, sender]
                          when o.name = 'tidewater.send' then array[sender]
                          when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load))?$' then array[agent]
                          when o.name ~ '^ledger(\.(accounts|entries|balances|pay|notify))?$' then array[app]

@@ -37,7 +37,8 @@ pub enum Login {
     Owner,
     /// `ledger_agent`, in the role `tidewater_agent`.
     Agent,
-    /// `ledger_app`, an application in the role `tidewater_app`. New accounts are assigned to it.
+    /// `ledger_app`, an application in the role `tidewater_app`. It sees every row, and new accounts
+    /// are assigned to it.
     App,
 }
 
@@ -189,6 +190,7 @@ impl LocalServer {
         let options = InstallOptions { example_ledger: true, ..Default::default() };
         install(&self.database(Login::Owner)?, options).await?;
         let assign = "grant tidewater_agent to ledger_agent; grant tidewater_app to ledger_app;
+                      insert into tidewater_private.trusted_logins values ('ledger_app') on conflict do nothing;
                       alter table ledger_private.accounts alter login set default 'ledger_app';
                       update ledger_private.accounts set login = 'ledger_app' where login = 'tidewater_app'";
         self.connect(Login::Owner).await?.batch_execute(assign).await?;

@@ -2,6 +2,7 @@
 --
 -- A commit is visible before a synchronous standby has it if its wait is cancelled, or if the primary
 -- restarts. So the views show only the steps that the connector has confirmed in a second transaction.
+-- They are in 012_views.sql.
 
 -- A publication of all tables forbids updating a table that has no replica identity.
 alter table tidewater_private.lease replica identity full;
@@ -14,21 +15,6 @@ insert into tidewater_private.watermark select step from tidewater_private.last_
 
 -- The step that recorded the number.
 alter table tidewater_private.messages add step bigint not null default 0;
-
-create or replace view tidewater.outcomes as
-select * from tidewater_private.outcomes where step <= (select max(step) from tidewater_private.watermark);
-
-create or replace view tidewater.received as
-select * from tidewater_private.received where step <= (select max(step) from tidewater_private.watermark);
-
-create or replace view tidewater.sends as
-select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
-       s.sent_at, s.expires_at, m.sequence,
-       coalesce(o.status, case when m.send is null then 'waiting' else 'sent' end) as status,
-       o.reason, o.detail, o.at as ended_at
-from tidewater_private.sends s
-left join tidewater_private.messages m on m.send = s.id and m.step <= (select max(step) from tidewater_private.watermark)
-left join tidewater_private.outcomes o on o.send = s.id and o.step <= (select max(step) from tidewater_private.watermark);
 
 -- Makes this transaction's commit durable, and a cancelled wait for the standby visible, whatever the
 -- owner's code has set. Call it last: the deferred triggers are the owner's code too, so they run here.

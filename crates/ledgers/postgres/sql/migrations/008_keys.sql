@@ -78,6 +78,9 @@ declare
     is_same boolean;
     problem text;
 begin
+    if current_setting('transaction_isolation') = 'serializable' then
+        perform tidewater_private.check_isolation();
+    end if;
     -- `convert_to` fails on text that is not UTF-8, and so does `to_bytes`.
     if num_nulls(key, sender, destination, recipient, reference) > 0 then
         problem := 'the key, sender, destination, recipient and reference must not be null';

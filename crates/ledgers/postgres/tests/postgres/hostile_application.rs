@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use serde_json::{Value, json};
-use tidewater_connector::api::{CommitRequest, LogPrefix, Record};
+use tidewater_connector::api::{CommitRequest, LogPrefix, Record, Returned};
 use tidewater_postgres::{Database, Login, ServerPrograms, tokio_postgres::Client};
 
 use crate::fixture::{
@@ -48,8 +48,8 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
     };
     for (role, expected) in [
         ("public", ""),
-        ("tidewater_app", "notify pay"),
-        ("tidewater_sender", "send"),
+        ("tidewater_app", "check_isolation notify pay"),
+        ("tidewater_sender", "check_isolation send"),
         ("tidewater_agent", "commit confirm end_blocking_sessions load open poll schema_version"),
     ] {
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
@@ -86,6 +86,8 @@ async fn row_locks_open_transactions_and_pg_dump_hold_up_no_step() {
     .await;
     // Nothing reads the dump, so it stays in its transaction with a lock on every table.
     let mut dump = tokio::process::Command::new(ServerPrograms::find().unwrap().path("pg_dump"));
+    // The schema alone would fill the pipe before the first table is copied.
+    dump.arg("--data-only");
     dump.arg(ledger.server.url(Login::Owner)).stdout(Stdio::piped()).kill_on_drop(true);
     let _dump = dump.spawn().unwrap();
     let is_dumping =
@@ -245,4 +247,38 @@ async fn an_application_cannot_fill_a_lane_with_free_notices() {
     run(&mallory, &flood("b", 1)).await;
     run(&ledger.app, &pay("k", "alice", "1")).await;
     assert_eq!(run(&ledger.app, "select count(*) from tidewater.sends").await, "2");
+}
+
+#[tokio::test]
+async fn an_application_reads_only_its_own_payments_and_balances() {
+    let mut ledger = Ledger::start().await;
+    let mallory = second_application(&ledger).await;
+    run(&ledger.app, &pay("secret", "alice", "1")).await;
+    run(&mallory, &pay("own", "bob", "1")).await;
+    let sends = ledger.agent.take(9).await;
+    let returned = |send| Returned { send, reason: "over_cap".into(), detail: String::new() };
+    let step = CommitRequest {
+        returned: sends.iter().map(|it| returned(it.id)).collect(),
+        ..applying([transfer(0, "alice", 1), transfer(1, "bob", 1), transfer(2, "nobody", 1)])
+    };
+    ledger.agent.step(step).await;
+    for (view, column, own, all) in [
+        ("tidewater.sends", "sender", "bob", "alice bob"),
+        ("tidewater.outcomes", "send::text", "2", "1 2"),
+        ("tidewater.received", "recipient", "bob", "alice bob nobody"),
+        ("ledger.accounts", "address", "bob", "alice bob"),
+        ("ledger.entries", "credit", "bob clearing:paris", "alice bob clearing:paris"),
+        ("ledger.balances", "account", "bob", "alice bob"),
+    ] {
+        let read =
+            format!("select string_agg(distinct {column}, ' ' order by {column}) from {view}");
+        assert_eq!(run(&mallory, &read).await, own, "{view}");
+        assert_eq!(run(&ledger.app, &read).await, all, "{view}");
+        assert_eq!(run(&ledger.owner, &read).await, all, "{view}");
+        // A condition that fails on a hidden row would show it in its error.
+        let probe = format!(
+            "select from {view} where case when {column} = 'alice' then {column}::int = 0 end"
+        );
+        run(&mallory, &probe).await;
+    }
 }

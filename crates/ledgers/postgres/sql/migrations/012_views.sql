@@ -1,0 +1,68 @@
+-- The views, which show an application only its own rows, and only the steps up to the watermark.
+
+-- The login that made each send. It is null for the sends of earlier versions.
+alter table tidewater_private.sends add login text collate "C";
+alter table tidewater_private.sends alter login set default session_user;
+
+-- The logins that see every row, such as an auditor's. The owner adds them.
+create table tidewater_private.trusted_logins (login text collate "C" primary key);
+
+-- The addresses of each login. The owner replaces this view with one of its own accounts.
+create view tidewater_private.assignments as
+select null::text collate "C" as address, null::text collate "C" as login where false;
+
+-- One row, which says whether the caller sees every row. Whoever may read the tables, or send from any
+-- address, does.
+create view tidewater_private.caller as
+select has_table_privilege('tidewater_private.received'::regclass, 'select')
+       or exists (select from tidewater_private.trusted_logins where login = session_user::text collate "C")
+       or exists (select from tidewater_private.installation, pg_roles r
+                  where r.rolname = (role_prefix || '_sender')::name and pg_has_role(r.oid, 'usage')) as sees_all;
+
+-- Returns true, or fails if a confined application's transaction is serializable. PostgreSQL reports such
+-- a transaction's conflict while it holds a page's lock, which a client that does not read the error
+-- then keeps from every step. A view runs this once, before it reads anything.
+create function tidewater_private.check_isolation() returns boolean
+language plpgsql stable parallel safe security definer set search_path = pg_catalog, pg_temp as $$
+begin
+    if current_setting('transaction_isolation') = 'serializable' and to_regnamespace('tidewater_superuser') is not null then
+        if not pg_has_role(session_user, current_user, 'member')
+           and not exists (select from tidewater_private.trusted_logins where login = session_user::text collate "C") then
+            raise insufficient_privilege using
+                message = 'permission denied: only a trusted login may use the isolation level serializable';
+        end if;
+    end if;
+    return true;
+end $$;
+
+create or replace view tidewater.ledgers as select * from tidewater_private.ledgers where tidewater_private.check_isolation();
+create or replace view tidewater.assets as select * from tidewater_private.assets where tidewater_private.check_isolation();
+
+-- The sends that the caller made, or whose sender is one of its addresses.
+create view tidewater_private.own_sends as
+select * from tidewater_private.sends s
+where (select sees_all from tidewater_private.caller) or s.login = session_user::text collate "C"
+   or exists (select from tidewater_private.assignments a where a.address = s.sender and a.login = session_user::text collate "C");
+
+-- A security barrier keeps a caller's own conditions, and their errors, from seeing a hidden row.
+create or replace view tidewater.sends with (security_barrier) as
+select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
+       s.sent_at, s.expires_at, m.sequence,
+       coalesce(o.status, case when m.send is null then 'waiting' else 'sent' end) as status,
+       o.reason, o.detail, o.at as ended_at
+from tidewater_private.own_sends s
+left join tidewater_private.messages m on m.send = s.id and m.step <= (select max(step) from tidewater_private.watermark)
+left join tidewater_private.outcomes o on o.send = s.id and o.step <= (select max(step) from tidewater_private.watermark)
+where tidewater_private.check_isolation();
+
+create or replace view tidewater.outcomes with (security_barrier) as
+select * from tidewater_private.outcomes o
+where tidewater_private.check_isolation() and step <= (select max(step) from tidewater_private.watermark)
+  and ((select sees_all from tidewater_private.caller) or exists (select from tidewater_private.own_sends where id = o.send offset 0));
+
+create or replace view tidewater.received with (security_barrier) as
+select * from tidewater_private.received r
+where tidewater_private.check_isolation() and step <= (select max(step) from tidewater_private.watermark)
+  and ((select sees_all from tidewater_private.caller)
+       or exists (select from tidewater_private.assignments a where a.address = r.recipient and a.login = session_user::text collate "C")
+       or exists (select from tidewater_private.own_sends where id = r.send offset 0));
