@@ -69,6 +69,10 @@ defects! {
     fails_on_a_stray_refund => "refusals", "a valid Commit failed";
     fails_on_zero => "refusals", "a valid Commit failed";
     ignores_the_asset => "refusals", "the balance after another asset";
+    credits_what_it_refuses => "refusals", "opened after its refusals";
+    drops_the_other_asset => "refusals", "the balance of the other asset";
+    stops_after_a_thousand => "effects", "the balance after a full step";
+    also_undoes_a_refunded_send => "outcomes", "the refund of a refused send";
     takes_twice => "takes", "the sends that were taken";
     drops_sends => "takes", "a step took 0 sends";
     ignores_take_limits => "takes", "a step took 6 sends";

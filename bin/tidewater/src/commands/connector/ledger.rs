@@ -150,7 +150,11 @@ impl Ledger {
     }
 
     pub async fn balance(&self) -> Result<u128> {
-        let text = self.process.app(&["balance", &self.account, "EUR"]).await?;
+        self.balance_of(&self.account, "EUR").await
+    }
+
+    pub async fn balance_of(&self, account: &str, asset: &str) -> Result<u128> {
+        let text = self.process.app(&["balance", account, asset]).await?;
         text.parse().with_context(|| format!("the application printed the balance {text:?}"))
     }
 

@@ -7,6 +7,9 @@ use tidewater_connector::api::{
 
 use super::ledger::{Ledger, MAX, OPENING, expect, send_ids, take, taking};
 
+/// About the most effects that an agent puts into one step.
+const FULL_STEP: u64 = 8192;
+
 /// Applies effects in one step, and returns the indexes of those that were refused.
 async fn apply(ledger: &mut Ledger, effects: Vec<Effect>) -> Result<Vec<u32>> {
     let result = ledger.step(CommitRequest { effects, ..Default::default() }).await?;
@@ -30,7 +33,10 @@ pub async fn effects(ledger: &mut Ledger) -> Result<()> {
         let balance = ledger.balance().await?;
         expect(&format!("the balance after {what}"), balance, OPENING + round * 11_111)?;
     }
-    Ok(())
+    let effects = (0..FULL_STEP).map(|sequence| Effect { sequence, ..ledger.credit(1) }).collect();
+    expect("the refusals of a full step", apply(ledger, effects).await?, vec![])?;
+    let expected = OPENING + 22_222 + u128::from(FULL_STEP);
+    expect("the balance after a full step", ledger.balance().await?, expected)
 }
 
 pub async fn refusals(ledger: &mut Ledger) -> Result<()> {
@@ -53,10 +59,17 @@ pub async fn refusals(ledger: &mut Ledger) -> Result<()> {
         refused,
         vec![0, 1, 2],
     )?;
+    ledger.process.app(&["open", "nobody"]).await?;
+    let balance = ledger.balance_of("nobody", "EUR").await?;
+    expect("the balance of an account that was opened after its refusals", balance, 0)?;
     // The ledger may take or refuse an amount of zero, and the network's other asset.
     let effects = vec![ledger.credit(0), Effect { asset: "JPY".into(), ..ledger.credit(100) }];
-    apply(ledger, effects).await?;
+    let refused = apply(ledger, effects).await?;
     expect("the balance after another asset", ledger.balance().await?, OPENING + 5)?;
+    if !refused.contains(&1) {
+        let balance = ledger.balance_of(&ledger.account, "JPY").await?;
+        expect("the balance of the other asset, which was not refused", balance, 100)?;
+    }
     // The ledger may take or refuse a huge amount, but must not fail, round or wrap around.
     let amounts = [(1 << 53) + 1, (MAX - 99).into(), (MAX - 99).into(), (1 << 127) + 7, 1];
     let refused = apply(ledger, amounts.map(|it| ledger.credit(it)).into()).await?;
@@ -171,7 +184,12 @@ pub async fn outcomes(ledger: &mut Ledger) -> Result<()> {
     let (destination, reason) = (String::from("tokyo"), "declined".into());
     let settled = vec![Settled { destination: destination.clone(), start: 2, before: 5 }];
     let refused = vec![Refused { destination, sequence: 4, reason, detail: "A test.".into() }];
-    ledger.step(CommitRequest { numbered, refused, settled, ..Default::default() }).await?;
+    let (kind, source) = (EffectKind::Refund.into(), "tokyo".into());
+    let effects = vec![Effect { kind, source, refund_of: 4, ..ledger.credit(1) }];
+    ledger
+        .step(CommitRequest { numbered, effects, refused, settled, ..Default::default() })
+        .await?;
+    expect("the balance after the refund of a refused send", ledger.balance().await?, OPENING - 8)?;
     let found = statuses(ledger, &ids).await?;
     expect("the outcomes of sends that the same step numbered", &*found, "delivered refused")
 }

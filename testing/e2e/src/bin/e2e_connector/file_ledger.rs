@@ -90,7 +90,8 @@ impl FileLedger {
     pub fn app(&self, args: &[&str]) -> String {
         self.transaction(|store| match *args {
             ["open", account] => store.balances.entry(account.into()).or_default().to_string(),
-            ["balance", account, _] => store.balances[account].to_string(),
+            ["balance", account, "EUR"] => store.balances[account].to_string(),
+            ["balance", ..] => 0.to_string(),
             ["status", id] => store.sends[id.parse::<usize>().unwrap()].state.clone(),
             ["send", sender, destination, recipient, asset, amount, data] => {
                 *store.balances.get_mut(sender).unwrap() -= amount.parse().unwrap_or(0);
@@ -148,18 +149,26 @@ impl FileLedger {
             return Some(());
         }
         if !["", "EUR"].contains(&&*effect.asset) && !self.has("ignores-the-asset") {
-            return None;
+            return self.has("drops-the-other-asset").then_some(());
         }
         let mut recipient = String::from_utf8_lossy(&effect.recipient).into_owned();
+        if self.has("credits-what-it-refuses") && recipient == "nobody" {
+            store.balances.insert(recipient, 100);
+            return None;
+        }
         if self.has("drops-unreadable-bytes") {
             recipient.retain(|it| it.is_ascii());
         }
+        let names_a_send = effect.kind() == EffectKind::Refund
+            && store.sends.iter().any(|it| it.sequence == effect.refund_of);
         let balance = store.balances.get_mut(&recipient)?;
         let mut amount = effect.amount.parse::<u128>().unwrap_or(0);
         if self.has("rounds-amounts") {
             amount = amount as f64 as u128;
         }
-        let times = if self.has("applies-refunds-twice") && effect.refund_of > 0 { 2 } else { 1 };
+        let is_doubled = self.has("applies-refunds-twice") && effect.refund_of > 0
+            || self.has("also-undoes-a-refunded-send") && names_a_send;
+        let times = if is_doubled { 2 } else { 1 };
         *balance = balance.checked_add(u64::try_from(amount).ok()?.checked_mul(times)?)?;
         Some(())
     }
@@ -182,7 +191,8 @@ impl FileLedger {
         }
         let mut refusals = Vec::new();
         for (index, effect) in (0..).zip(&request.effects) {
-            let is_skipped = self.has("stops-at-a-refusal") && !refusals.is_empty();
+            let is_skipped = self.has("stops-at-a-refusal") && !refusals.is_empty()
+                || self.has("stops-after-a-thousand") && index >= 1000;
             if !is_skipped && self.apply(store, effect).is_none() {
                 refusals.push(EffectRefusal { index, reason: 0 });
             }

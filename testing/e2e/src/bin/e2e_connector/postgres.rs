@@ -42,7 +42,8 @@ pub async fn app(data: &Path, args: &[&str]) -> String {
         "open" => (Login::Owner, "insert into ledger_private.accounts values ($1) returning ''"),
         "balance" => (
             Login::App,
-            "select round(100 * balance)::text from ledger.balances where account = $1 and asset = $2",
+            "select coalesce(round(sum(balance * 10::numeric ^ decimals)), 0)::text \
+             from ledger.balances join tidewater.assets on name = asset where account = $1 and asset = $2",
         ),
         "send" => (
             Login::App,
