@@ -295,8 +295,7 @@ impl<'a> Process<'a> {
         let listing = move |identity: &_| {
             // A validator that has left must still sign its handover, and see it final.
             let has_joined = ledger.with_host(|host| {
-                let mut members = host.relay_state().committees().flat_map(|it| it.members());
-                members.any(|member| member.identity == *identity)
+                host.relay_state().lists_validator(identity, host.header().time_ms)
                     || host.register().ledgers().iter().any(|it| it.replicas.contains(identity))
             });
             network.listing(identity).or(has_joined.then_some(Listing::Node))

@@ -478,12 +478,11 @@ impl Network {
         replicas.chain(self.file().validators.iter().map(ValidatorEntry::contact)).collect()
     }
 
-    /// Returns the role in which this file lists `identity`. Of validators, it lists only the
-    /// genesis committee.
+    /// Returns the role in which this file lists `identity`. It lists no validator, because the
+    /// founders may have left: a node lists those from its chain of committees.
     pub fn listing(&self, identity: &VerifyingKey) -> Option<Listing> {
-        let NetworkFile { ledgers, validators, relayers, clients, .. } = self.file();
+        let NetworkFile { ledgers, relayers, clients, .. } = self.file();
         let is_nodes = relayers.contains(identity)
-            || validators.iter().any(|it| it.member.identity == *identity)
             || ledgers.iter().flat_map(|l| &l.replicas).any(|r| r.identity == *identity);
         is_nodes.then_some(Listing::Node).or(clients.contains(identity).then_some(Listing::Client))
     }

@@ -19,7 +19,7 @@ use tidewater_net::{
     Access, Dialer, Limits, Listing, Metrics, Network, Proxy, PublicAccess, Runtimes,
     checksummed_file, keyfile, serve_on, versioned_toml,
 };
-use tidewater_protocol::{LedgerId, SigningKey, ValidatorInfo};
+use tidewater_protocol::{LedgerId, SigningKey};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::consensus::simplex::ConsensusWal;
@@ -268,14 +268,13 @@ impl<'a> Process<'a> {
         let routes = routes.add_service(DiagnosticsServer::new(replica.clone()));
         let (network, key, waiting) = (network.clone(), key.clone(), replica.clone());
         let listing = move |identity: &_| {
-            let is_theirs = |member: &ValidatorInfo| member.identity == *identity;
             // A validator that has left must still sign its handover, and see it final before it
             // erases its key.
             let has_joined = || {
                 let state = replica.state();
                 let ledgers = &state.relay_state().committee().added().ledgers;
                 ledgers.iter().any(|it| it.replicas.contains(identity))
-                    || state.relay_state().committees().flat_map(|it| it.members()).any(is_theirs)
+                    || state.relay_state().lists_validator(identity, state.header().time_ms)
             };
             network.listing(identity).or_else(|| has_joined().then_some(Listing::Node))
         };

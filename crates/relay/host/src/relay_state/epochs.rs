@@ -167,6 +167,21 @@ impl Epochs {
         self.current_changes().iter().rev().map(EpochChange::next).chain([first])
     }
 
+    /// The current committee, and each earlier one of this era whose members may still need this
+    /// ledger at `now_ms`: to sign its handover, or to see that final before their deadline.
+    pub fn serving_committees<'a>(
+        &'a self,
+        now_ms: u64,
+        config: &'a HostConfig,
+    ) -> impl Iterator<Item = &'a Committee> {
+        let deadline_ms = config.genesis.handover_deadline_ms;
+        let ends = self.current_changes().iter().rev().map(move |end| {
+            end.awaits_certificate() || now_ms.saturating_sub(end.header.time_ms) < deadline_ms
+        });
+        let serving = self.committees(config).zip([true].into_iter().chain(ends));
+        serving.filter_map(|(committee, is_serving)| is_serving.then_some(committee))
+    }
+
     /// The recovery that began `era`, once its proof is complete.
     pub fn recovery(&self, era: Era) -> Option<RecoveryProof> {
         let start = self.recoveries.iter().find(|it| it.recovery.era == era)?;

@@ -140,6 +140,17 @@ impl RelayState {
         self.epochs.committees(&self.config)
     }
 
+    /// Whether `identity` is a validator's that this ledger still serves as a node at `now_ms`: a
+    /// member's, or a leaver's until its handover is certified and its deadline has passed.
+    pub fn lists_validator(
+        &self,
+        identity: &tidewater_protocol::VerifyingKey,
+        now_ms: u64,
+    ) -> bool {
+        let committees = self.epochs.serving_committees(now_ms, &self.config);
+        committees.flat_map(Committee::members).any(|member| member.identity == *identity)
+    }
+
     /// The network addresses of the current committee's members.
     pub fn addresses(&self) -> &Addresses {
         self.epochs.addresses(&self.config)

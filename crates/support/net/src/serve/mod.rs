@@ -65,6 +65,8 @@ const HELLO_BYTES: usize = 2048;
 const PING: Duration = Duration::from_secs(10);
 /// How often an unlisted key is looked up again, in case it has joined the committee.
 const LISTING_POLL: Duration = Duration::from_secs(1);
+/// How often a listed key is looked up again, in case it has left.
+const UNLISTING_POLL: Duration = Duration::from_secs(10);
 
 /// Listens on `address`, even straight after a crash (`SO_REUSEADDR`). Call it inside a runtime.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -276,7 +278,7 @@ impl Server {
         };
         tokio::select! {
             ended = answered => ended,
-            () = self.becomes_listed(identity.filter(|_| listed.is_none())) => Ok(()),
+            () = self.listing_changes(identity, listed.is_some()) => Ok(()),
         }
     }
 
@@ -288,12 +290,12 @@ impl Server {
         self.workers.lock().entry(key).or_insert_with(new).clone()
     }
 
-    /// Returns when `identity` becomes listed. A validator may connect before it joins the
-    /// committee, and is then disconnected so that it reconnects as a node.
-    async fn becomes_listed(&self, identity: Option<VerifyingKey>) {
+    /// Returns when `identity` becomes listed, or ceases to be. A validator may be connected when it
+    /// joins or leaves the committee, and is then disconnected so that it reconnects as what it is.
+    async fn listing_changes(&self, identity: Option<VerifyingKey>, is_listed: bool) {
         let Some(identity) = identity else { return std::future::pending().await };
-        while (self.listing)(&identity).is_none() {
-            tokio::time::sleep(LISTING_POLL).await;
+        while (self.listing)(&identity).is_some() == is_listed {
+            tokio::time::sleep(if is_listed { UNLISTING_POLL } else { LISTING_POLL }).await;
         }
     }
 
