@@ -23,6 +23,8 @@ use crate::{
 /// After each reply, a validator is not polled for this many times as long as the reply took to
 /// verify.
 const PAUSE_PER_COST: u32 = 100;
+/// The bound on that pause, since this process may itself have been paused while it verified.
+const LONGEST_PAUSE: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Extends `committees` with the handovers that `source` has now. It reads further pages only while
 /// each one advances along this node's own chain, so the source cannot prolong it.
@@ -170,7 +172,8 @@ impl SharedChain {
                 }
                 began.elapsed()
             });
-            sleep(TIMERS.change_poll.max(check.await.unwrap_or_default() * PAUSE_PER_COST)).await;
+            let pause = check.await.unwrap_or_default() * PAUSE_PER_COST;
+            sleep(pause.clamp(TIMERS.change_poll, LONGEST_PAUSE)).await;
         }
     }
 }

@@ -138,8 +138,12 @@ impl RotationTask {
             for (from, last) in answered {
                 if let Some(peer) = peers.get_mut(&from) {
                     // The slower a peer answers, the less often it is asked, so polling cannot deepen an overload.
-                    let slowness =
-                        2 * peer.asked.elapsed().saturating_sub(2 * TIMERS.rotation_poll);
+                    // No peer takes longer than the timeout: the rest was a pause of this validator's own.
+                    let took = peer
+                        .asked
+                        .elapsed()
+                        .min(tidewater_aggregator::TIMERS.rotation_request_timeout);
+                    let slowness = 2 * took.saturating_sub(2 * TIMERS.rotation_poll);
                     let pause = if last.is_some() {
                         slowness
                     } else {
