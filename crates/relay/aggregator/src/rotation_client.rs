@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_connector::pb::{RotationMessage, rotation_client::RotationClient};
 use tidewater_net::{Channel, Dialer};
-use tidewater_protocol::{Bytes, Decode, Encode, Genesis, MAX_MEMBERS};
+use tidewater_protocol::{Bytes, Decode, Encode, Genesis, Proposal};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::timing::TIMERS;
@@ -14,12 +14,12 @@ use crate::{CommitteeChain, Reply, Request};
 /// The most members in a proposal that is decoded. Keys are slow to decode, and a Byzantine member
 /// may send many.
 pub fn largest_proposal(genesis: &Genesis) -> usize {
-    (8 * genesis.committee.len()).clamp(64, MAX_MEMBERS)
+    genesis.most_members()
 }
 
-/// The most bytes in a request or a reply.
+/// The most bytes in a request or a reply. A report on the most proposals is shorter.
 pub fn largest_message(genesis: &Genesis) -> usize {
-    1152 * largest_proposal(genesis)
+    Proposal::most_bytes(largest_proposal(genesis))
 }
 
 /// Sends `request` and returns the encoded reply, or `None` if the validator gives none in time.

@@ -9,7 +9,7 @@ use alloc::vec::Vec;
 
 use crate::{Committee, MAX_LEDGERS, MAX_MEMBERS, VerifyError, canonical};
 
-const MAX_ADDRESS: usize = 255;
+pub(crate) const MAX_ADDRESS: usize = 255;
 
 /// One validator's number and network address.
 #[derive(Clone, Debug, PartialEq, Eq)]

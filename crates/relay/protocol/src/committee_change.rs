@@ -7,8 +7,8 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, CompactSignature, Digest, Encode, Epoch, Genesis, NetworkId,
-    SignerBitmap, ValidatorIndex, VerifyError, VoteSignature, canonical,
+    Addresses, Committee, CompactSignature, Digest, Encode, Epoch, Genesis, MAX_ADDED_BYTES,
+    MAX_MEMBERS, NetworkId, SignerBitmap, ValidatorIndex, VerifyError, VoteSignature, canonical,
 };
 
 /// An unverified BLS aggregate of a quorum's signatures over one digest.
@@ -60,7 +60,38 @@ pub struct Proposal {
 
 canonical!(struct Proposal { epoch, current, next, addresses });
 
+impl Genesis {
+    /// The most members that this network's validators accept in a proposal. Keys are slow to
+    /// decode, so whoever reads a proposal from an untrusted peer decodes no more than these.
+    pub fn most_members(&self) -> usize {
+        (8 * self.committee.len()).clamp(64, MAX_MEMBERS)
+    }
+}
+
 impl Proposal {
+    /// The most bytes in a sound proposal of so many members, with its approvals or commit votes.
+    /// Every limit on a message that holds a proposal follows from this.
+    pub const fn most_bytes(members: usize) -> usize {
+        let (member, address) = (256, 8 + crate::addresses::MAX_ADDRESS);
+        // Each added replica has a key of 32 bytes among the entries, and an address.
+        let added = MAX_ADDED_BYTES + MAX_ADDED_BYTES / 32 * address;
+        1024 + members * (member + address) + added
+    }
+
+    /// Checks that operators may approve the proposal: it is sound, and every validator and relayer
+    /// will decode it. A decision that nobody can read would end all changes.
+    pub fn check_approvable(
+        &self,
+        genesis: &Genesis,
+        current: &Committee,
+    ) -> Result<(), VerifyError> {
+        let found = self.next.len();
+        if found > genesis.most_members() {
+            return Err(VerifyError::CommitteeSize { found });
+        }
+        self.check(genesis, current)
+    }
+
     /// The digest that identifies the proposal in approvals and votes.
     pub fn digest(&self, network: NetworkId) -> Digest {
         let names = (self.epoch, self.current, self.next.digest());
@@ -114,7 +145,7 @@ impl ApprovedProposal {
         // Section 6: a quorum approved. This is checked first, so that only a quorum can make us
         // verify proofs of possession.
         self.approvals.verify(current, &digest)?;
-        self.proposal.check(genesis, current)
+        self.proposal.check_approvable(genesis, current)
     }
 }
 

@@ -9,6 +9,9 @@ use crate::{
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
 pub const MAX_SUBMISSION_BYTES: usize = 2 << 20;
 
+// A ledger takes every decided change.
+const _: () = assert!(crate::Proposal::most_bytes(crate::MAX_MEMBERS) <= MAX_SUBMISSION_BYTES);
+
 /// An input for a ledger to verify and apply.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "deliveries, the common kind, are nearly as large")]

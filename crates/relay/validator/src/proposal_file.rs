@@ -153,7 +153,7 @@ impl ProposalFile {
     ) -> Result<Proposal, VerifyError> {
         let (next, addresses) = committee_of(&self.members, &self.ledgers, &self.assets)?;
         let proposal = Proposal { epoch: self.epoch, current: current.digest(), next, addresses };
-        proposal.check(genesis, current).map(|()| proposal)
+        proposal.check_approvable(genesis, current).map(|()| proposal)
     }
 
     /// The proposal with its aggregated approvals, if a quorum of `current` has validly approved.

@@ -18,9 +18,9 @@ use crate::{
     replicas::{Quorums, ReplicaError, Replicas, Stub},
 };
 
-/// The bound on a reply, which fits a recovery and [`EPOCHS_PER_READ`] epochs of the largest
-/// committees.
-const LARGEST_REPLY: usize = 4 << 20;
+/// The bound on a reply, in proposals of the largest size. It fits a recovery, and the changes and
+/// handovers of [`EPOCHS_PER_READ`] epochs.
+const PROPOSALS_PER_REPLY: usize = 2 * EPOCHS_PER_READ + 1;
 /// The most handovers that are read for one proof. They are not verified yet.
 const MAX_HANDOVERS: usize = 4096;
 /// About how long the caller takes to verify one handover.
@@ -65,7 +65,9 @@ impl GrpcLedger {
         }
         let request = pb::HandoversRequest { from_epoch: from.0, era: era.map(|era| era.0) };
         let request_fn = |stub: Stub| async move {
-            let stub = stub.max_decoding_message_size(LARGEST_REPLY);
+            let largest =
+                tidewater_protocol::Proposal::most_bytes(self.replicas.genesis.most_members());
+            let stub = stub.max_decoding_message_size(PROPOSALS_PER_REPLY * largest);
             let mut reply = stub.relay().handovers(request).await?.into_inner();
             reply.certified.truncate(EPOCHS_PER_READ);
             reply.awaited.truncate(EPOCHS_PER_READ);

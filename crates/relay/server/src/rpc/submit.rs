@@ -116,8 +116,12 @@ impl<L: FinalChain> SubmitStream<L> {
             self.frontend.tip()?;
         }
         // Only BLS keys are slow to decode, and no submission holds more than one committee.
-        let members = ledger.with_host(|host| host.relay_state().committee().len());
-        let max_keys = if self.connection.identity.is_some() { MAX_MEMBERS } else { 2 * members };
+        // Anybody may carry any committee that the validators can decide on.
+        let public = ledger.with_host(|host| {
+            let state = host.relay_state();
+            state.genesis().most_members().max(2 * state.committee().len())
+        });
+        let max_keys = if self.connection.identity.is_some() { MAX_MEMBERS } else { public };
         self.connection.query(move || Submission::with_keys_up_to(max_keys, bytes)).await
     }
 
