@@ -196,6 +196,8 @@ impl RotationTask {
                 .map_err(Error::file(&self.anchor_path))?;
             anchor.iter().for_each(|anchor| self.core.adopt(anchor));
         }
+        // The core first learns the time, so that it knows which proposals can make room.
+        self.core.advance(self.began.elapsed(), now_ms(), &key);
         let taken = self.take_proposals().map_err(Error::file(self.proposals.folder()))?;
         self.core.advance(self.began.elapsed(), now_ms(), &key);
         let store = |state: &[u8]| rotation_file::write(&self.state_path, network, state);

@@ -9,7 +9,7 @@
 //!
 //! A member casts no prepare vote for a proposal whose approvals have expired, unless it has a prepare
 //! certificate. Expiry only withholds votes, so no clock affects safety. An expired proposal is still kept
-//! and passed on: votes for it may have spoilt an attempt, and every member must know to time out.
+//! and passed on, until a full list needs its place: votes for it may have spoilt an attempt, and every member must know to time out.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -73,6 +73,8 @@ pub(super) struct Agreement {
     began: Option<Duration>,
     /// The indices of the proposals that could still get this member's vote at the last step.
     candidates: Vec<usize>,
+    /// The Unix time of the last step, in milliseconds.
+    now_ms: u64,
     /// Each member's latest vote of each phase. Signatures are checked together, once they are a quorum.
     votes: BTreeMap<(Phase, ValidatorIndex), PhaseVote>,
     /// The members that sent an invalid signature. Their reports are ignored.
@@ -97,6 +99,7 @@ impl Agreement {
             state,
             began: None,
             candidates: Vec::new(),
+            now_ms: 0,
             votes,
             faulty: BTreeSet::new(),
             wanted_attempts: BTreeMap::new(),
@@ -117,20 +120,38 @@ impl Agreement {
         let (digest, expires_ms) =
             (approved.proposal.digest(self.genesis.network), approved.expires_ms);
         let position = self.position(digest);
+        let is_full = self.state.proposals.len() >= MAX_PROPOSALS;
+        let evicted = is_full.then(|| self.evictable()).flatten();
         let State { proposals, report, .. } = &mut self.state;
         match position {
             Some(index) if proposals[index].expires_ms < expires_ms => {
                 approved.verify(&self.genesis, &self.committee)?;
                 (report.proposals[index].expires_ms, proposals[index]) = (expires_ms, approved);
             }
-            None if proposals.len() < MAX_PROPOSALS => {
+            None if !is_full || evicted.is_some() => {
                 approved.verify(&self.genesis, &self.committee)?;
+                if let Some(index) = evicted {
+                    proposals.remove(index);
+                    report.proposals.remove(index);
+                    self.candidates.iter_mut().filter(|it| **it > index).for_each(|it| *it -= 1);
+                }
                 report.proposals.push(ProposalStatus { digest, expires_ms, prepared: None });
                 proposals.push(approved);
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// The proposal that a full list drops for a new one: the longest held of those that have expired,
+    /// have no prepare certificate and lack this member's prepare vote. No lock rests on such a one, and
+    /// peers offer it again if it gains a certificate.
+    fn evictable(&self) -> Option<usize> {
+        let Report { proposals, prepare, .. } = &self.state.report;
+        proposals.iter().position(|it| {
+            let has_vote = prepare.is_some_and(|vote| vote.proposal == it.digest);
+            it.expires_ms <= self.now_ms && it.prepared.is_none() && !has_vote
+        })
     }
 
     /// Takes another member's prepare certificate for a proposal, if it is higher than the known one.
@@ -176,6 +197,7 @@ impl Agreement {
             now_ms < self.state.proposals[index].expires_ms || self.prepared_in(index).is_some()
         };
         self.candidates = self.indices().filter(is_candidate).collect();
+        self.now_ms = now_ms;
         if self.candidates.is_empty() {
             self.began = None;
             return None;

@@ -46,8 +46,14 @@ impl DurableRotation {
                 self.chain.change(*reached).cloned().map(Offer::Change)
             }
             Some(Reply::Undecided(_, _, theirs)) => {
-                let mut own = self.agreement.report.proposals.iter().zip(&self.agreement.proposals);
-                own.find_map(|(ours, approved)| {
+                let State { report, proposals, .. } = &self.agreement;
+                let mut own = Vec::from_iter(report.proposals.iter().zip(proposals));
+                // A peer with a full list always lacks some expired proposal, so those come last.
+                own.sort_by_key(|(it, _)| {
+                    let has_vote = report.prepare.is_some_and(|vote| vote.proposal == it.digest);
+                    std::cmp::Reverse((it.prepared.is_some(), has_vote, it.expires_ms))
+                });
+                own.into_iter().find_map(|(ours, approved)| {
                     match theirs.proposals.iter().find(|it| it.digest == ours.digest) {
                         Some(held) if held.expires_ms >= ours.expires_ms => {
                             let lacks_certificate =
