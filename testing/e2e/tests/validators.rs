@@ -134,7 +134,7 @@ fn an_aggregate_is_made_though_needed_validators_hear_of_blocks_in_bursts() {
 }
 
 #[test]
-fn a_validator_does_not_start_without_the_record_of_its_keys_votes() {
+fn a_validator_without_the_record_of_its_keys_votes_signs_only_checkpoints() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
     workspace.run(&format!("nodes stop {VICTIM}"));
@@ -152,9 +152,16 @@ fn a_validator_does_not_start_without_the_record_of_its_keys_votes() {
         String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap()
     };
 
-    _ = fs::remove_file(record(0));
-    let said = complaint();
-    assert!(said.contains("rotation: it is missing") && !record(0).exists(), "{said}");
+    let host = workspace.host();
+    fs::remove_file(record(0)).unwrap();
+    fs::remove_file(record(0).with_added_extension("copy")).unwrap();
+    workspace.run("nodes stop validator/1");
+    workspace.run(&format!("nodes start {VICTIM}"));
+    pay(&workspace);
+    let said = metrics(host.metrics(VICTIM.parse().unwrap()).unwrap());
+    assert!(said.contains("validator_rotation_record_lost 1") && !record(0).exists(), "{said}");
+
+    workspace.run(&format!("nodes stop {VICTIM}"));
     fs::copy(record(1), record(0)).unwrap();
     let said = complaint();
     assert!(said.contains("cannot use") && said.contains("vote.key.rotation"), "{said}");

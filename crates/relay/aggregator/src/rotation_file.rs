@@ -36,19 +36,69 @@ impl TrustAnchor {
     }
 }
 
-/// The state that the holder of `key` stored at `path`, or `None` if it has never stored one.
-/// The file was made with the key, so a missing one is an error: the key may have voted.
-pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Result<Option<Bytes>> {
-    match fs::read(path) {
-        Ok(file) if file == keyfile::unused_rotation_record(key).as_bytes() => Ok(None),
-        Ok(file) => {
-            durable_file::sync_name(path).and_then(|()| decode(file.into(), network)).map(Some)
+/// What the holder of a vote key has recorded of its votes on the next committee.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Record {
+    /// The key has stored nothing yet.
+    Unused,
+    /// The state that was stored last.
+    Stored(Bytes),
+    /// Both copies are missing or damaged. The record was made with the key, so the key may have voted.
+    Lost,
+}
+
+/// The two copies of the record at `path`, in the order in which they are written.
+fn copies(path: &Path) -> [PathBuf; 2] {
+    [path.into(), path.with_added_extension("copy")]
+}
+
+/// Reads the record of `key` from the first intact copy. Another version or network is an error.
+pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Result<Record> {
+    let mut record = Record::Lost;
+    for copy in copies(path) {
+        match fs::read(copy) {
+            // The file that was made with the key may have been put back beside a later copy.
+            Ok(file) if file == keyfile::unused_rotation_record(key).as_bytes() => {
+                record = Record::Unused;
+            }
+            Ok(file) if keyfile::is_unused_rotation_record(&file) => {
+                return Err(io::Error::other("it is the record of another vote key"));
+            }
+            Ok(file) if checked_body(&file).is_some() => {
+                return decode(file.into(), network).map(Record::Stored);
+            }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
         }
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Err(io::Error::other(
-            "it is missing, and the vote key must not be used without it: see \"Changing the committee\" in docs/operations.md",
-        )),
-        Err(error) => Err(error),
     }
+    Ok(record)
+}
+
+/// Replaces both copies of a record. No vote leaves before both hold it, so either is enough.
+pub fn write_record(path: &Path, network: NetworkId, state: &[u8]) -> io::Result<()> {
+    copies(path).iter().try_for_each(|copy| write(copy, network, state))
+}
+
+/// Writes both copies of a record that was just read. A crash may have left them different or
+/// unsynced, and one may be damaged.
+pub fn repair_record(
+    path: &Path,
+    network: NetworkId,
+    key: &PublicKey,
+    record: &Record,
+) -> io::Result<()> {
+    match record {
+        Record::Stored(state) => write_record(path, network, state),
+        Record::Unused => copies(path).iter().try_for_each(|copy| {
+            durable_file::create_private(copy, keyfile::unused_rotation_record(key).as_bytes())
+        }),
+        Record::Lost => Ok(()),
+    }
+}
+
+fn checked_body(file: &[u8]) -> Option<&[u8]> {
+    let (checksum, body) = file.split_first_chunk()?;
+    (Digest::of(body).0 == *checksum).then_some(body)
 }
 
 /// Replaces the file at `path` atomically.
@@ -67,14 +117,7 @@ pub fn read(path: &Path, network: NetworkId) -> io::Result<Option<Bytes>> {
 
 fn decode(file: Bytes, network: NetworkId) -> io::Result<Bytes> {
     let invalid = |why: &str| io::Error::new(io::ErrorKind::InvalidData, why);
-    let body = match file.split_first_chunk() {
-        Some((checksum, body)) if Digest::of(body).0 == *checksum => file.slice_ref(body),
-        _ => {
-            return Err(invalid(
-                "it is damaged: see \"Changing the committee\" in docs/operations.md",
-            ));
-        }
-    };
+    let body = file.slice_ref(checked_body(&file).ok_or_else(|| invalid("it is damaged"))?);
     if !body.starts_with(&VERSION.to_bytes()) {
         return Err(invalid("it has a version that this program does not know"));
     }

@@ -60,7 +60,7 @@ pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
     create(&rotation_record_path(path), &unused_rotation_record(&key.public_key()))
 }
 
-/// Where the holder of a vote key records its votes on the next committee. The key is unusable without it.
+/// Where the holder of a vote key records its votes on the next committee. Without it, the key signs only checkpoints.
 pub fn rotation_record_path(vote_key: &Path) -> PathBuf {
     vote_key.with_added_extension("rotation")
 }
@@ -68,6 +68,14 @@ pub fn rotation_record_path(vote_key: &Path) -> PathBuf {
 /// Returns the contents of a rotation record that no validator has written to yet.
 pub fn unused_rotation_record(key: &PublicKey) -> String {
     format!("tidewater rotation record 1: no votes by {key}\n")
+}
+
+/// Whether `file` is the [unused record](unused_rotation_record) of any key.
+pub fn is_unused_rotation_record(file: &[u8]) -> bool {
+    let last_word = str::from_utf8(file).ok().and_then(|it| it.split_whitespace().next_back());
+    let key = last_word.and_then(|it| hex::decode(it).ok());
+    let key = key.and_then(|it| tidewater_protocol::Decode::from_bytes(it.into()).ok());
+    key.is_some_and(|key| file == unused_rotation_record(&key).as_bytes())
 }
 
 /// Reads what [`write_vote_key`] wrote.

@@ -144,6 +144,9 @@ pub async fn run(
             "Damaged write-ahead logs that are kept in the data folder",
         )
         .set(VoteLogFile::count_damaged(&log_path) as i64);
+    metrics
+        .gauge("validator_rotation_record_lost", "Whether it can vote on no change of committee")
+        .set(rotation_task.as_ref().is_some_and(RotationTask::has_lost_its_record).into());
     tracing::info!(listen = %config.listen, "the validator is up");
 
     let service = ValidatorServer::new(Service(node.clone()));

@@ -30,7 +30,9 @@ use super::{Error, Node};
 use crate::timing::TIMERS;
 use crate::{DurableRotation, ProposalInbox, Rotation, Signer};
 use tidewater_aggregator::{
-    Offer, Reply, Request, TrustAnchor, largest_proposal, rotation_client::exchange, rotation_file,
+    Offer, Reply, Request, TrustAnchor, largest_proposal,
+    rotation_client::exchange,
+    rotation_file::{self, Record},
 };
 
 /// How many more peers are dialled in each poll, so that the handshakes do not hold up votes on checkpoints.
@@ -82,8 +84,20 @@ impl RotationTask {
     ) -> Result<Self, Error> {
         let state_path = keyfile::rotation_record_path(vote_key);
         let key = signer.public_key();
-        let core = rotation_file::read_record(&state_path, genesis.network, &key)
-            .and_then(|stored| Rotation::open(genesis, key, stored));
+        let core = rotation_file::read_record(&state_path, genesis.network, &key).and_then(|record| {
+            let core = match &record {
+                Record::Unused => Rotation::open(genesis, key, None)?,
+                Record::Stored(state) => Rotation::open(genesis, key, Some(state.clone()))?,
+                Record::Lost => {
+                    tracing::error!(
+                        file = %state_path.display(),
+                        "this file and its copy are missing or damaged, so this validator signs checkpoints but votes on no change of committee: have it replaced by a new candidate"
+                    );
+                    Rotation::without_record(genesis, key)
+                }
+            };
+            rotation_file::repair_record(&state_path, genesis.network, &key, &record).map(|()| core)
+        });
         let mut task = Self {
             genesis: genesis.clone(),
             core: core.map_err(Error::file(&state_path))?,
@@ -95,6 +109,11 @@ impl RotationTask {
         };
         signer.on_chain(task.step(signer.key())?.chain());
         Ok(task)
+    }
+
+    /// Whether the validator has lost the record of its votes on the next committee.
+    pub fn has_lost_its_record(&self) -> bool {
+        self.core.abstains()
     }
 
     /// Runs until the validator retires or a file fails.
@@ -200,7 +219,7 @@ impl RotationTask {
         self.core.advance(self.began.elapsed(), now_ms(), &key);
         let taken = self.take_proposals().map_err(Error::file(self.proposals.folder()))?;
         self.core.advance(self.began.elapsed(), now_ms(), &key);
-        let store = |state: &[u8]| rotation_file::write(&self.state_path, network, state);
+        let store = |state: &[u8]| rotation_file::write_record(&self.state_path, network, state);
         let synced = self.core.sync(store).map_err(Error::file(&self.state_path))?;
         // A file that cannot be removed is read again, which is harmless.
         taken.into_iter().for_each(|path| _ = std::fs::remove_file(path));
@@ -211,6 +230,9 @@ impl RotationTask {
     /// proposal for an epoch that this validator has not reached stays in the inbox.
     fn take_proposals(&mut self) -> io::Result<Vec<PathBuf>> {
         let mut taken = Vec::new();
+        if self.core.abstains() {
+            return Ok(taken);
+        }
         for (path, read) in self.proposals.list()? {
             let offered = match read {
                 Ok(approved) if approved.proposal.epoch > self.core.epoch() => continue,

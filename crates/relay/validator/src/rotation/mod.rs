@@ -25,6 +25,8 @@ pub struct Rotation {
     agreement: Option<Agreement>,
     /// When this validator learned that it has left the committee, in Unix milliseconds.
     dropped_at_ms: Option<u64>,
+    /// Whether it has lost the record of its votes, and so may cast no more of them.
+    abstains: bool,
     synced: Option<Arc<DurableRotation>>,
 }
 
@@ -40,10 +42,23 @@ impl Rotation {
             return Err(io::Error::other("it is the record of another vote key"));
         }
         let chain = CommitteeChain::restore(genesis.clone(), anchor, changes);
-        let mut rotation = Self { key, chain, agreement: None, dropped_at_ms, synced: None };
+        let mut rotation =
+            Self { key, chain, agreement: None, dropped_at_ms, abstains: false, synced: None };
         rotation.begin_epoch(state);
         rotation.synced = Some(Arc::new(rotation.snapshot()));
         Ok(rotation)
+    }
+
+    /// The state of a validator that has lost what it stored. It cannot know in which epochs it has
+    /// voted, so it takes no part in any agreement, and stores nothing. It learns the chain again.
+    pub fn without_record(genesis: &Arc<Genesis>, key: PublicKey) -> Self {
+        let chain = CommitteeChain::from_genesis(genesis);
+        Self { key, chain, agreement: None, dropped_at_ms: None, abstains: true, synced: None }
+    }
+
+    /// Whether it was made [without its record](Self::without_record).
+    pub fn abstains(&self) -> bool {
+        self.abstains
     }
 
     /// The newest epoch of its chain.
@@ -125,10 +140,18 @@ impl Rotation {
         if let Some(unchanged) = self.synced.as_ref().filter(is_same) {
             return Ok(unchanged.clone());
         }
-        store(
-            &(self.key, new.chain.anchor(), new.chain.changes(), &new.agreement, new.dropped_at_ms)
-                .to_bytes(),
-        )?;
+        if !self.abstains {
+            store(
+                &(
+                    self.key,
+                    new.chain.anchor(),
+                    new.chain.changes(),
+                    &new.agreement,
+                    new.dropped_at_ms,
+                )
+                    .to_bytes(),
+            )?;
+        }
         Ok(self.synced.insert(Arc::new(new)).clone())
     }
 
@@ -145,7 +168,7 @@ impl Rotation {
 
     fn begin_epoch(&mut self, state: State) {
         let (genesis, current) = (self.chain.genesis().clone(), self.chain.current());
-        let signer = current.index_of(&self.key);
+        let signer = current.index_of(&self.key).filter(|_| !self.abstains);
         self.agreement =
             signer.map(|signer| Agreement::new(genesis, current.clone(), signer, state));
     }
