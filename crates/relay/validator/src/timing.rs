@@ -33,6 +33,8 @@ pub struct Timers {
     pub pruned_retry: Duration,
     /// How soon a source is asked again whether a handover's certificate has reached it.
     pub handover_certificate_poll: Duration,
+    /// How often each source is asked for its handovers, whatever its checkpoints say.
+    pub change_poll: Duration,
 }
 
 /// The timers' values.
@@ -51,4 +53,5 @@ pub const TIMERS: Timers = Timers {
     vote_retry: Duration::from_millis(50),
     pruned_retry: Duration::from_secs(2),
     handover_certificate_poll: Duration::from_millis(200),
+    change_poll: Duration::from_secs(2),
 };

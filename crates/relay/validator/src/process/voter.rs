@@ -205,7 +205,15 @@ impl Voter {
                 }
             }
         };
-        tokio::join!(voting, handing_over);
+        // Checkpoints grow with each ledger that joins, until they exceed the limit that follows from
+        // the ledgers known here. So a change must be learned without reading one.
+        let learning_changes = async {
+            loop {
+                sleep(TIMERS.change_poll).await;
+                self.vote(source, Voting::handovers(source.ledger())).await;
+            }
+        };
+        tokio::join!(voting, handing_over, learning_changes);
     }
 
     /// Runs `voting` to its end, and asks the source whatever it needs.
