@@ -1,7 +1,8 @@
 //! Which records the ledger's owner may prune (connector.proto, `releases`).
 //!
 //! A message is released only once its outcome has been known for a retention period, and its leaf after
-//! a longer one, since a validator that was offline needs a consistency proof from what it last signed.
+//! a longer one and the end of its epoch, since a validator that was offline needs a consistency proof
+//! from what it last signed.
 //! A message without an outcome is released too, once `lane_limit` later ones are confirmed.
 //! Nothing is released during a dispute, when governors may need old messages to repair a lane.
 
@@ -83,7 +84,9 @@ impl Retention {
         let week_s = 7 * 24 * 60 * 60;
         if let Some(mark) = expired(&mut self.leaves, config.proof_retention_s.unwrap_or(week_s)) {
             // A consistency proof from a size needs the page of the last leaf within that size.
-            let prefix = |(to, end): (_, u64)| Log::Leaves(to).before(end.saturating_sub(1));
+            let prefix = |(to, end): (_, u64)| {
+                Log::Leaves(to).before(end.min(relay.proofs_needed_from(to)).saturating_sub(1))
+            };
             prefixes.extend(lanes(&mark).into_iter().map(prefix));
         }
         prefixes.retain(|it| it.before > self.released.get(&it.log).copied().unwrap_or(0));

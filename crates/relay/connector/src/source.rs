@@ -84,6 +84,11 @@ pub trait Source: Send + Sync {
         newest.map(|it| it.finality).ok_or(LedgerError::NotYet)
     }
 
+    /// Like [`Self::newest`], but on a quorum's word, so that no one replica can make it old.
+    async fn newest_of_quorum(&self) -> Result<VerifiedHeader, LedgerError> {
+        self.newest().await
+    }
+
     /// Returns the final header at `height`.
     async fn header_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError>;
 

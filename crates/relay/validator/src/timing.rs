@@ -35,6 +35,8 @@ pub struct Timers {
     pub handover_certificate_poll: Duration,
     /// How often each source is asked for its handovers, whatever its checkpoints say.
     pub change_poll: Duration,
+    /// How far behind its source a validator with no signing history may cast its first vote.
+    pub first_vote_age: Duration,
 }
 
 /// The timers' values.
@@ -54,4 +56,5 @@ pub const TIMERS: Timers = Timers {
     pruned_retry: Duration::from_secs(2),
     handover_certificate_poll: Duration::from_millis(200),
     change_poll: Duration::from_secs(2),
+    first_vote_age: Duration::from_secs(10),
 };

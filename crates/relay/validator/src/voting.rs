@@ -107,6 +107,20 @@ impl Voting {
         Self { source, offers: Vec::new(), skips_older: false, has_asked_for_handovers: false }
     }
 
+    /// The checkpoint on which it has yet to vote, unless that is a handover, which is needed at any age.
+    pub fn ordinary_checkpoint(&self) -> Option<&Header> {
+        self.offers.first().map(|it| it.block.header()).filter(|it| it.next.is_none())
+    }
+
+    /// Whether `checkpoint` is too old for a first vote on a source that has reached `newest`. Every
+    /// later vote needs a proof from the first. An idle source's last checkpoint is never too old.
+    pub fn is_stale(checkpoint: &Header, newest: &Header) -> bool {
+        let age =
+            std::time::Duration::from_millis(newest.time_ms.saturating_sub(checkpoint.time_ms));
+        let is_old = age > crate::timing::TIMERS.first_vote_age;
+        checkpoint.era < newest.era || is_old && checkpoint.outbound != newest.outbound
+    }
+
     /// Advances until it needs an answer from the source, or ends. `reply` answers the previous
     /// query, if there was one. `is_published` says whether a vote on a header can still be served,
     /// and so need not be made again.

@@ -55,6 +55,8 @@ impl Maintenance {
             let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
             let relay = self.ledger.state.read().relay_state().clone();
             let prune_ms = if relay.is_disputed_since(long_ago_ms) { long_ago_ms } else { now_ms };
+            let needed = relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to));
+            self.ledger.store.keep_proofs_from(needed.collect());
             self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
             if self.progress.is_voting() && self.ledger.store.discard_replaced(ledger_ms)? {
                 tracing::info!("the store is repaired, and the damaged files are removed");

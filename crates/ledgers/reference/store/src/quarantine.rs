@@ -61,13 +61,19 @@ impl Quarantined {
         let is_old_enough = store.oldest() <= old.oldest()
             || matches!(store.header(store.oldest())?, Lookup::Found(it) if it.time_ms <= horizon_ms);
         let old_ms = horizon_ms.saturating_sub(store.options.proof_retention_ms / 2);
-        let has_archive = |(new, old): (Arc<LaneLog>, Arc<LaneLog>)| {
+        let has_archive = |(destination, (new, old)): (usize, (Arc<LaneLog>, Arc<LaneLog>))| {
             new.oldest_archived_page() <= old.oldest_archived_page()
                 || old.size() == 0
                 || new.is_archived_back_to(old_ms)
+                    && new.oldest_archived_page() <= store.first_needed_page(destination)
         };
-        let has_archives =
-            store.current().lanes().into_iter().zip(old.current().lanes()).all(has_archive);
+        let has_archives = store
+            .current()
+            .lanes()
+            .into_iter()
+            .zip(old.current().lanes())
+            .enumerate()
+            .all(has_archive);
         Ok(is_old_enough && has_archives && store.first_unsealed() > old.committed())
     }
 }

@@ -29,6 +29,8 @@ pub struct Store {
     /// The lock for background work. It guards the list of obsolete files, which are removed a few
     /// at a time.
     pub(crate) background: Mutex<Vec<String>>,
+    /// See [`Self::keep_proofs_from`].
+    proofs_needed_from: Mutex<Vec<u64>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
@@ -57,6 +59,7 @@ impl Store {
             current: RwLock::new(Arc::new(current)),
             committing: Mutex::default(),
             background: Mutex::default(),
+            proofs_needed_from: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
         }
@@ -170,9 +173,23 @@ impl Store {
         current.history.write_indexes()?;
         current.prune(self.horizon_ms(now_ms), keep)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
-        current.lanes().iter().try_for_each(|lane| lane.expire_archive(expired_ms))?;
+        for (destination, lane) in current.lanes().iter().enumerate() {
+            lane.expire_archive(expired_ms, self.first_needed_page(destination))?;
+        }
         self.blocks.prune(current.history.view().oldest())?;
         std::iter::from_fn(|| replaced.pop()).take(2).try_for_each(|name| self.root.remove(&name))
+    }
+
+    /// Keeps, and backfills, the consistency proofs from these sizes of the lanes on, however old
+    /// they are. The sizes are by destination, and hold until the next call.
+    pub fn keep_proofs_from(&self, sizes: Vec<u64>) {
+        *self.proofs_needed_from.lock() = sizes;
+    }
+
+    /// The first page of a lane whose Merkle nodes must not expire.
+    pub(crate) fn first_needed_page(&self, destination: usize) -> u64 {
+        let size = self.proofs_needed_from.lock().get(destination).copied();
+        size.map_or(u64::MAX, |size| size.saturating_sub(1) / crate::outbox::PAGE_MESSAGES)
     }
 
     /// The retention period of the history.

@@ -30,6 +30,10 @@ impl Source for GrpcLedger {
         self.replicas.tip().await
     }
 
+    async fn newest_of_quorum(&self) -> Result<VerifiedHeader, LedgerError> {
+        self.replicas.newest().await
+    }
+
     async fn header_at(&self, height: Height) -> Result<VerifiedHeader, LedgerError> {
         let request_fn = |stub: Stub| async move {
             let stub = stub.max_decoding_message_size(self.replicas.largest_checkpoint_reply());

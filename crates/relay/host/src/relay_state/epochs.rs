@@ -167,6 +167,13 @@ impl Epochs {
         self.current_changes().iter().rev().map(EpochChange::next).chain([first])
     }
 
+    /// The header after which no checkpoint's epoch has a certified handover: the last handover that
+    /// is certified with all before it, or the start of the era. `None` if that is genesis.
+    pub fn last_finished(&self) -> Option<&Header> {
+        let certified = self.current_changes().iter().take_while(|it| !it.awaits_certificate());
+        certified.last().map(|it| &it.header).or(self.recoveries.last().map(|it| &it.header))
+    }
+
     /// The current committee, and each earlier one of this era whose members may still need this
     /// ledger at `now_ms`: to sign its handover, or to see that final before their deadline.
     pub fn serving_committees<'a>(

@@ -140,6 +140,14 @@ impl RelayState {
         self.epochs.committees(&self.config)
     }
 
+    /// The size of the lane to `destination` from which consistency proofs must be kept, whatever
+    /// their age. A validator needs one from the last checkpoint that it signed, until that epoch's
+    /// handover is certified.
+    pub fn proofs_needed_from(&self, destination: LedgerId) -> u64 {
+        let head = self.epochs.last_finished().and_then(|it| it.outbound.get(destination.index()));
+        head.map_or(0, |head| head.size)
+    }
+
     /// Whether `identity` is a validator's that this ledger still serves as a node at `now_ms`: a
     /// member's, or a leaver's until its handover is certified and its deadline has passed.
     pub fn lists_validator(

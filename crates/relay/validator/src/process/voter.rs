@@ -219,6 +219,15 @@ impl Voter {
     /// Runs `voting` to its end, and asks the source whatever it needs.
     pub async fn vote(&self, source: &dyn Source, mut voting: Voting) -> VotingOutcome {
         let is_published = |it: &Header| self.votes.find(it.ledger, it.height).is_some();
+        // With no signing history the rules allow any checkpoint, so the validator catches up first.
+        if self.with_signer(|it| Some(it.newest(source.ledger()).is_none())) == Some(true)
+            && let Some(checkpoint) = voting.ordinary_checkpoint()
+        {
+            let Ok(newest) = source.newest_of_quorum().await else { return VotingOutcome::NotYet };
+            if Voting::is_stale(checkpoint, newest.header()) {
+                return VotingOutcome::Skipped;
+            }
+        }
         let mut reply = None;
         loop {
             let step = self.with_signer(|signer| Some(voting.step(signer, reply, is_published)));

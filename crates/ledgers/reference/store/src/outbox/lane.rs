@@ -183,13 +183,14 @@ impl LaneLog {
     }
 
     /// Removes the oldest chunks of the archive, if they were pruned before `horizon_ms`. The newest
-    /// of those stays, and shows that nothing within the retention is missing.
-    pub fn expire_archive(&self, horizon_ms: u64) -> Result<()> {
+    /// of those stays, and shows that nothing within the retention is missing. So does all from `needed_page` on.
+    pub fn expire_archive(&self, horizon_ms: u64, needed_page: u64) -> Result<()> {
         loop {
             let mut tail = self.tail.write();
             let is_next_expired = tail.archive.get(1).is_some_and(|it| it.pruned_ms < horizon_ms);
-            let expired =
-                tail.archive.pop_front_if(|it| is_next_expired && it.pruned_ms < horizon_ms);
+            let expired = tail.archive.pop_front_if(|it| {
+                is_next_expired && it.pruned_ms < horizon_ms && it.pages.end <= needed_page
+            });
             drop(tail);
             let Some(file) = expired else { return Ok(()) };
             self.volume.remove(&chunk_name(&self.volume, self.lane, &file))?;

@@ -15,6 +15,7 @@ mod recovery;
 
 pub use archive::{ArchiveChunk, CHUNK_PAGES};
 pub use lane::{Boundaries, LaneLog, LanePosition};
+pub use page::MESSAGES as PAGE_MESSAGES;
 pub use reader::Reader;
 
 /// The first message that a lane must keep: the start of the page with the first unacknowledged

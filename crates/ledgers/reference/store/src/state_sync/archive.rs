@@ -27,9 +27,12 @@ pub async fn backfill_archive(
     let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
     let mut outcome = Backfill::Complete;
     for (destination, lane) in (0..).map(LedgerId).zip(current.lanes()) {
-        if !lane.is_archived_back_to(old_ms) {
+        let needed_page = store.first_needed_page(destination.index());
+        let is_complete =
+            || lane.is_archived_back_to(old_ms) && lane.oldest_archived_page() <= needed_page;
+        if !is_complete() {
             let end = backfill_lane(store, &sources, destination, old_ms, now_ms).await?;
-            if !lane.is_archived_back_to(old_ms) {
+            if !is_complete() {
                 outcome = outcome.min(end);
             }
         }

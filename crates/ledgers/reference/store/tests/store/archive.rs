@@ -67,3 +67,23 @@ fn the_proofs_survive_the_loss_of_every_disk_in_turn_despite_a_byzantine_peer() 
         pruned_store = store;
     }
 }
+
+#[test]
+fn the_proofs_of_an_unfinished_epoch_never_expire_and_are_backfilled() {
+    let (store, much_later_ms) =
+        (start(&played(HEIGHTS).0).unwrap(), 9 * options().proof_retention_ms);
+    store.keep_proofs_from(vec![0; PARTNER.index() + 1]);
+    store.prune(LATER_MS, &[]).unwrap();
+    store.prune(LATER_MS + much_later_ms, &[]).unwrap();
+    assert_proves_all_without_the_first_message(&store);
+
+    let (restored, peers) = (played(0).1, ThreePeers::new(&store, [Honest, Honest, Honest]));
+    block_on(restore(&restored, &peers, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
+    restored.keep_proofs_from(vec![0; PARTNER.index() + 1]);
+    block_on(backfill_archive(&restored, &peers, &GENESIS, 0, LATER_MS + much_later_ms)).unwrap();
+    assert_proves_all_without_the_first_message(&restored);
+
+    store.keep_proofs_from(vec![head(55, PARTNER).size; PARTNER.index() + 1]);
+    store.prune(LATER_MS + much_later_ms, &[]).unwrap();
+    assert!(!proves(&store, 1, HEIGHTS) && proves(&store, 55, HEIGHTS));
+}
