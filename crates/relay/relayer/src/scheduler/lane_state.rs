@@ -5,6 +5,9 @@
 //! cursor if it does not follow. The destination must buffer a delivery that arrives a little
 //! early.
 //!
+//! A destination refuses a certificate from too far ahead of its clock, and on a busy source the newest
+//! one always is. So a lane that makes no progress keeps to an older certificate until that is used up.
+//!
 //! Small deliveries of new messages travel in bundles. Large deliveries, those that were read from
 //! the source, and retransmissions travel alone and get a result.
 
@@ -31,6 +34,11 @@ const SMALL_GAP: u64 = 2048;
 pub(super) struct LaneState {
     lane: Lane,
     certified: Option<(VerifiedCertificate, TreeHead)>,
+    /// The certificate of the first retransmission whose messages are not all applied yet, and whether a
+    /// second retransmission has made the lane keep to it.
+    overdue: Option<((VerifiedCertificate, TreeHead), bool)>,
+    /// The oldest certificate that was submitted by itself, and whose acknowledgement has not arrived.
+    unacknowledged: Option<VerifiedCertificate>,
     inbound: Option<InboundLane>,
     /// Every message before this one is applied, uploaded, or about to be read.
     sent: Sequence,
@@ -53,6 +61,8 @@ impl LaneState {
         Self {
             lane,
             certified: None,
+            overdue: None,
+            unacknowledged: None,
             inbound: None,
             sent: Sequence(0),
             held: Sequence(0),
@@ -75,6 +85,17 @@ impl LaneState {
         self.inbound.map_or(Sequence(size), |inbound| inbound.cursor)..Sequence(size)
     }
 
+    /// The certificate under which messages are delivered now.
+    fn in_use(&self) -> Option<&(VerifiedCertificate, TreeHead)> {
+        let kept = self.overdue.as_ref().filter(|(_, is_kept)| *is_kept);
+        kept.map(|(certified, _)| certified).or(self.certified.as_ref())
+    }
+
+    /// The pending messages that this certificate covers.
+    fn deliverable(&self) -> Range<Sequence> {
+        self.pending_messages().start..Sequence(self.in_use().map_or(0, |(_, head)| head.size))
+    }
+
     pub fn on_batch(&mut self, now: Duration, batch: BatchWithProof, head: TreeHead) {
         self.message_cache.insert(now, batch, head);
     }
@@ -88,6 +109,7 @@ impl LaneState {
             .is_some_and(|(it, _)| it.checkpoint().era != certified.checkpoint().era)
         {
             self.message_cache = MessageCache::default();
+            (self.overdue, self.unacknowledged) = (None, None);
         }
         self.certified = head.map(|head| (certified.clone(), *head));
     }
@@ -102,7 +124,9 @@ impl LaneState {
             self.restart_from(inbound.cursor);
             self.backlog.count_as_lost();
             self.retransmit = RetransmitTimer::default();
+            (self.overdue, self.unacknowledged) = (None, None);
         }
+        self.overdue.take_if(|((_, head), _)| head.size <= inbound.cursor.0);
         if inbound.acknowledged > before.acknowledged {
             self.acknowledge_at = None;
         }
@@ -110,7 +134,7 @@ impl LaneState {
     }
 
     pub fn on_claim(&mut self, now: Duration, response: ClaimResponse) {
-        self.backlog.on_claim(now, response, self.sent..self.pending_messages().end);
+        self.backlog.on_claim(now, response, self.sent..self.deliverable().end);
     }
 
     pub fn on_submit_result(&mut self, sequences: &Range<Sequence>, result: &SubmitResult) {
@@ -140,12 +164,10 @@ impl LaneState {
     pub fn advance(&mut self, now: Duration, actions: &mut Vec<Action>) -> Option<Delivery> {
         let cursor = self.inbound.map_or(Sequence(0), |inbound| inbound.cursor);
         self.message_cache.evict(now, cursor);
-        let admitted =
-            self.certified.clone().filter(|(certified, _)| self.is_acceptable(certified));
-        let (certified, head) = admitted?;
+        let newest = self.certified.clone().filter(|(it, _)| self.is_acceptable(it))?;
 
         if self.is_paused() {
-            actions.extend(self.acknowledgement(now, &certified));
+            self.acknowledge(now, &newest.0, actions);
             return None;
         }
 
@@ -154,13 +176,17 @@ impl LaneState {
             if self.draining { self.backlog.extra_timeout() } else { Duration::ZERO };
         let retransmission = self.retransmit.retransmission(
             now,
-            self.pending_messages(),
+            self.deliverable(),
             use_long_timeout,
             extra_timeout,
         );
         if retransmission.is_some() {
             self.restart_from(cursor);
+            self.overdue =
+                Some(self.overdue.take().map_or((newest.clone(), false), |it| (it.0, true)));
         }
+        let (certified, head) = self.in_use()?.clone();
+        let retransmission = retransmission.map(|it| it.start..it.end.min(Sequence(head.size)));
         self.sent = self.sent.max(cursor);
         // If a retransmission did not move the cursor, later uploads would be lost as well.
         let mut bundled = None;
@@ -189,8 +215,29 @@ impl LaneState {
                 max_messages: self.backlog.read_limit(),
             });
         }
-        actions.extend(self.acknowledgement(now, &certified));
+        self.acknowledge(now, &newest.0, actions);
         bundled
+    }
+
+    /// Appends the acknowledgement that is due. An earlier one that has had no effect goes first, since
+    /// the destination's clock reaches it sooner.
+    fn acknowledge(
+        &mut self,
+        now: Duration,
+        newest: &VerifiedCertificate,
+        actions: &mut Vec<Action>,
+    ) {
+        let Some(due) = self.acknowledgement(now, newest) else { return };
+        let (to, known) = (self.lane.destination, self.inbound.map_or(0, |it| it.acknowledged));
+        self.unacknowledged.take_if(|it| {
+            it.checkpoint().applied.get(to.index()).is_none_or(|head| head.size <= known)
+        });
+        let earlier = self.unacknowledged.get_or_insert_with(|| newest.clone());
+        if earlier.checkpoint() != newest.checkpoint() {
+            let alone = Submission::Acknowledgement(earlier.certificate().clone());
+            actions.push(Action::Submit(to, Box::new(alone)));
+        }
+        actions.push(due);
     }
 
     fn restart_from(&mut self, cursor: Sequence) {

@@ -304,3 +304,18 @@ fn a_paused_lane_costs_no_uploads_or_reads_and_drains_when_it_resumes() {
     sim.paused = None;
     sim.drain();
 }
+
+#[test]
+fn a_busy_source_whose_clock_is_ahead_is_delayed_and_not_stopped() {
+    for (excess, messages) in [(SECOND / 10, 4), (SECOND, 4), (SECOND, 400), (3 * SECOND, 4)] {
+        let (mut sim, interval) = (SimulatedLane::new(1), SECOND / 10);
+        sim.too_early_for = excess;
+        let longest_wait = 2 * excess + 3 * SECOND;
+        for _ in 0..200 {
+            sim.publish(messages);
+            sim.run(interval);
+            let waited = interval * ((sim.size() - sim.client.cursor().0) / messages) as u32;
+            assert!(waited <= longest_wait, "{waited:?}, with an excess of {excess:?}");
+        }
+    }
+}

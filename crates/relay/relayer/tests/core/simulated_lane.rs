@@ -45,6 +45,9 @@ pub struct SimulatedLane {
     pub paused: Option<tidewater_protocol::Pause>,
     pub latency: Duration,
     pub now: Duration,
+    /// For how long the destination refuses each new certificate, because the source's clock is ahead.
+    pub too_early_for: Duration,
+    cut_times: BTreeMap<Height, Duration>,
     /// Everything that was uploaded.
     pub uploads: Vec<Submission>,
     pub reads: usize,
@@ -73,6 +76,8 @@ impl SimulatedLane {
             paused: None,
             latency: STEP,
             now: Duration::ZERO,
+            too_early_for: Duration::ZERO,
+            cut_times: BTreeMap::new(),
             uploads: Vec::new(),
             reads: 0,
             cut_at: 0,
@@ -92,6 +97,7 @@ impl SimulatedLane {
             self.source.send(LANE.destination, &number.to_be_bytes());
         }
         let header = self.source.cut();
+        self.cut_times.insert(header.height, self.now);
         let size = self.size();
         let gained = std::mem::replace(&mut self.cut_at, size)..size;
         let streamed = (1..=5_000).contains(&messages);
@@ -186,6 +192,10 @@ impl SimulatedLane {
 
     /// Processes an upload as the destination's replicas would. An honest upload is never invalid.
     pub fn take(&mut self, submission: Submission) {
+        let cut = submission.certificate().and_then(|it| self.cut_times.get(&it.checkpoint.height));
+        if cut.is_some_and(|cut| self.now < *cut + self.too_early_for) {
+            return;
+        }
         let certify = |client: &LightClient, certificate: &Certificate| {
             certificate.verify(client.committee_for(&certificate.checkpoint)?)
         };
