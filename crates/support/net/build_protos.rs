@@ -18,10 +18,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             );
         }
     }
+    // The codec chooses its bound by a message's name.
+    let mut config = tonic_prost_build::Config::new();
+    config.enable_type_names();
     tonic_prost_build::configure()
         .build_transport(false)
         .bytes(".")
         .codec_path("tidewater_net::Codec")
-        .compile_fds(files)?;
+        .compile_fds_with_config(files, config)?;
     Ok(())
 }

@@ -10,16 +10,21 @@
 use std::marker::PhantomData;
 
 use bytes::Buf;
-use prost::Message;
 use prost::encoding::{DecodeContext, WireType, decode_key, skip_field};
+use prost::{Message, Name};
 use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
 use tonic_prost::{ProstCodec, ProstEncoder};
 
-/// The most items in one list of any message.
+/// The most items in one list of any message, except a block's events.
 pub const MAX_ITEMS: usize = 1 << 16;
-/// The most fields in a message: one full list, and a few fields beside it.
-const MAX_FIELDS: usize = MAX_ITEMS + 16;
+/// The replies that list all events of a block. Only the block's size limits their number, and a
+/// final block must be readable whatever its leader put in it. No server decodes these.
+const EVENT_LISTS: [&str; 2] = ["FinalBlock", "BlockReply"];
+/// The most items in those. It allows a block of 16 MiB an event for every four bytes.
+const MAX_EVENTS: usize = 1 << 22;
+/// The most fields in a message beside one full list.
+const OTHER_FIELDS: usize = 16;
 
 /// The codec for a call that sends `T` and receives `U`.
 pub struct Codec<T, U>(PhantomData<(T, U)>);
@@ -30,7 +35,9 @@ impl<T, U> Default for Codec<T, U> {
     }
 }
 
-impl<T: Message + 'static, U: Message + Default + 'static> tonic::codec::Codec for Codec<T, U> {
+impl<T: Message + 'static, U: Message + Name + Default + 'static> tonic::codec::Codec
+    for Codec<T, U>
+{
     type Encode = T;
     type Decode = U;
     type Encoder = ProstEncoder<T>;
@@ -45,19 +52,19 @@ impl<T: Message + 'static, U: Message + Default + 'static> tonic::codec::Codec f
     }
 }
 
-impl<T, U: Message + Default> Decoder for Codec<T, U> {
+impl<T, U: Message + Name + Default> Decoder for Codec<T, U> {
     type Item = U;
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
-        check_fields(&bytes)?;
+        check_fields(&bytes, if EVENT_LISTS.contains(&U::NAME) { MAX_EVENTS } else { MAX_ITEMS })?;
         U::decode(&bytes[..]).map(Some).map_err(malformed)
     }
 }
 
-fn check_fields(mut bytes: &[u8]) -> Result<(), Status> {
-    for _ in 0..=MAX_FIELDS {
+fn check_fields(mut bytes: &[u8], items: usize) -> Result<(), Status> {
+    for _ in 0..=items + OTHER_FIELDS {
         if bytes.is_empty() {
             return Ok(());
         }
@@ -68,7 +75,7 @@ fn check_fields(mut bytes: &[u8]) -> Result<(), Status> {
         }
         skip_field(kind, tag, &mut bytes, DecodeContext::default()).map_err(malformed)?;
     }
-    Err(Status::invalid_argument(format!("a list holds at most {MAX_ITEMS} items")))
+    Err(Status::invalid_argument(format!("a list holds at most {items} items")))
 }
 
 fn malformed(error: prost::DecodeError) -> Status {
