@@ -261,6 +261,15 @@ impl Epochs {
         if awaits_recovery && change.proposal.next.added() != committee.added() {
             return Err(VerifyError::AwaitsRecovery);
         }
+        // Section 6, "Recovery": leavers erase their keys after the handover, and a recovery that keeps
+        // this committee would need them again.
+        if self
+            .pending
+            .as_ref()
+            .is_some_and(|it| it.recovery.committee.digest() == committee.digest())
+        {
+            return Err(VerifyError::AwaitsRecovery);
+        }
         self.decided = Some(change.clone());
         Ok(true)
     }

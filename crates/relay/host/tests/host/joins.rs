@@ -335,3 +335,14 @@ fn a_proof_from_before_a_join_stays_valid_with_either_register() {
         assert!(proof.verify(genesis).is_ok() && header.verify(genesis).is_ok());
     }
 }
+
+#[test]
+fn no_change_ends_an_epoch_to_which_a_pending_recovery_would_return() {
+    let mut net = Network::new();
+    let sitting = net.of(A).relay_state().committee().clone();
+    for (ledger, named, is_held) in [(A, sitting, true), (B, committee(4..8), false)] {
+        let change = Submission::CommitteeChange(net.change_to(ledger, &committee(2..6)));
+        let both = vec![net.order_recovery(ledger, &named).into(), change.into()];
+        assert_eq!(net.execute_block(ledger, true, both).header.next.is_none(), is_held);
+    }
+}
