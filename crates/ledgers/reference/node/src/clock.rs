@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use crate::ledger_time::corrected_ms;
+use crate::ledger_time::{BlockTimeBound, corrected_ms};
 use crate::p2p::peers::Peers;
+use crate::progress::Progress;
 use crate::runtime::workers::Workers;
 
 #[derive(Clone)]
@@ -18,11 +19,19 @@ pub struct LedgerClock {
     max_skew_ms: u64,
     /// How far the validators' median clock is ahead of this machine's, once that is known.
     validators_offset_ms: Arc<Mutex<Option<i64>>>,
+    /// What bounds the time until then. `None` for a replica that never asks the validators.
+    bound: Option<Arc<(Arc<Progress>, Mutex<BlockTimeBound>)>>,
 }
 
 impl LedgerClock {
-    pub fn new(local: Workers, peers: Peers, max_skew_ms: u64) -> Self {
-        Self { local, peers, max_skew_ms, validators_offset_ms: Arc::default() }
+    pub fn new(
+        local: Workers,
+        peers: Peers,
+        max_skew_ms: u64,
+        bounded_by: Option<Arc<Progress>>,
+    ) -> Self {
+        let bound = bounded_by.map(|progress| Arc::new((progress, Mutex::default())));
+        Self { local, peers, max_skew_ms, validators_offset_ms: Arc::default(), bound }
     }
 
     /// This machine's uncorrected time since the Unix epoch, for measuring intervals.
@@ -34,7 +43,14 @@ impl LedgerClock {
     pub fn time_ms(&self) -> u64 {
         let validators_ms = *self.validators_offset_ms.lock();
         let replicas_ms = self.peers.ahead_ms(self.correction_ms());
-        self.local_plus(corrected_ms(replicas_ms, validators_ms, self.max_skew_ms))
+        let bound_ms = self.bound.as_deref().filter(|_| validators_ms.is_none()).and_then(
+            |(progress, bound)| {
+                let block_ms = progress.executed().time_ms;
+                bound.lock().offset_ms(self.local_plus(0), block_ms)
+            },
+        );
+        let offset_ms = corrected_ms(replicas_ms, validators_ms, self.max_skew_ms);
+        self.local_plus(offset_ms.min(bound_ms.unwrap_or(i64::MAX)))
     }
 
     /// This machine's time in Unix milliseconds, corrected if the validators show that it is wrong.

@@ -2,12 +2,38 @@
 //!
 //! Header timestamps never decrease, so a ledger whose time jumps ahead cannot return. Its time is
 //! therefore the median of its replicas' clocks only while the validators' median agrees with that.
+//! Until the validators have answered, it is also bounded by [`BlockTimeBound`].
 
 use std::collections::VecDeque;
 
 /// Returns `own_ms`, or the validators' offset if the two differ by more than `skew_ms`.
 pub fn corrected_ms(own_ms: i64, validators_ms: Option<i64>, skew_ms: u64) -> i64 {
     validators_ms.filter(|theirs| theirs.abs_diff(own_ms) > skew_ms).unwrap_or(own_ms)
+}
+
+/// The latest time that a replica uses while no validator has confirmed any wall clock: that of the
+/// blocks which it has seen, advanced by its monotonic clock.
+#[derive(Default)]
+pub struct BlockTimeBound {
+    /// How far that time is ahead of the monotonic clock.
+    offset_ms: Option<i64>,
+}
+
+/// The allowance for the age of the first block. It is granted once, since a step for each block
+/// would add up to any leap.
+const FIRST_STEP_MS: i64 = 1000;
+
+impl BlockTimeBound {
+    /// Takes the newest block's time, and returns the bound as an offset from `monotonic_ms`. Genesis
+    /// has no time, and bounds nothing.
+    pub fn offset_ms(&mut self, monotonic_ms: u64, block_ms: u64) -> Option<i64> {
+        if block_ms > 0 {
+            let seen_ms = block_ms.wrapping_sub(monotonic_ms).cast_signed();
+            let first_ms = seen_ms.saturating_add(FIRST_STEP_MS);
+            self.offset_ms = Some(self.offset_ms.map_or(first_ms, |known| known.max(seen_ms)));
+        }
+        self.offset_ms
+    }
 }
 
 /// Measures the age of blocks on the monotonic clock, so that a wrong wall clock cannot cause early
@@ -56,6 +82,21 @@ mod tests {
         assert_eq!(corrected_ms(0, Some(-HOUR_MS), 2000), -HOUR_MS);
         assert_eq!(corrected_ms(HOUR_MS, Some(5), 2000), 5);
         assert_eq!(corrected_ms(7, None, 2000), 7);
+    }
+
+    #[test]
+    fn blocks_that_are_dated_at_the_bound_never_push_it_ahead() {
+        let (mut bound, true_ms, wrong_ms) =
+            (BlockTimeBound::default(), 5000, 5000 + HOUR_MS as u64);
+        assert_eq!(bound.offset_ms(wrong_ms, 0), None);
+        let mut block_ms = true_ms;
+        for elapsed_ms in (0..600_000).step_by(40) {
+            let offset_ms = bound.offset_ms(wrong_ms + elapsed_ms, block_ms).unwrap();
+            block_ms = (wrong_ms + elapsed_ms).saturating_add_signed(offset_ms);
+            assert_eq!(block_ms, true_ms + elapsed_ms + 1000);
+        }
+        // It follows a block that the others have made final.
+        assert_eq!(bound.offset_ms(wrong_ms, wrong_ms + 7), Some(7));
     }
 
     #[test]

@@ -90,14 +90,16 @@ impl Replica {
         let (fatal_errors, mut failed) = mpsc::channel(1);
         let (timing, wakeups) = (Timing::new(config.checkpoint_ms), Arc::<Wakeups>::default());
         let workers = Workers::new(context.child("workers"));
+        let progress = Arc::new(Progress::new(state.header(), view, nonce, wakeups.clone()));
         let replica = Self {
             mempool: Arc::new(Mutex::new(Mempool::new(&state))),
-            progress: Arc::new(Progress::new(state.header(), view, nonce, wakeups.clone())),
+            progress: progress.clone(),
             pacemaker: Arc::new(Mutex::new(Pacemaker::new(timing, replicas.len()))),
             clock: LedgerClock::new(
                 workers.clone(),
                 peers.clone(),
                 genesis.ledger(id)?.max_clock_skew_ms,
+                validators.is_some().then_some(progress),
             ),
             ledger: Arc::new(Ledger {
                 config,
