@@ -24,6 +24,7 @@ mod node_name;
 mod queue_limit;
 mod reconnect;
 mod reply_body;
+mod resolver;
 mod route;
 mod runtime_thread;
 mod send_queue;

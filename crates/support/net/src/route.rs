@@ -3,18 +3,22 @@
 //! Connection attempts overlap, so a network that heals is used at once, however long its round trip.
 //! A node that refuses connections costs one system call for each dial, and a frozen one one handshake.
 
-use std::{io, net::IpAddr, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpSocket, TcpStream, lookup_host},
+    net::{TcpSocket, TcpStream},
     time::{Instant, MissedTickBehavior, interval, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use crate::{Contact, CpuShare, CpuThrottle, idle_timeout::IdleTimeoutSocket};
+use crate::{Contact, CpuShare, CpuThrottle, idle_timeout::IdleTimeoutSocket, resolver::resolve};
 
 /// The time between overlapping connection attempts. TCP would resend a lost SYN only after a
 /// second.
@@ -60,10 +64,11 @@ impl Route {
 
     async fn attempt(&self) -> io::Result<IdleTimeoutSocket> {
         let first_hop = self.proxy.as_ref().unwrap_or(&self.contact.address);
+        let addresses = resolve(first_hop).await?;
         let began = Instant::now();
         let mut socket = match self.local {
-            Some(local) => connect_from(local, first_hop).await?,
-            None => TcpStream::connect(first_hop).await?,
+            Some(local) => connect_from(local, &addresses).await?,
+            None => TcpStream::connect(&addresses[..]).await?,
         };
         socket.set_nodelay(true)?;
         if self.proxy.is_some() {
@@ -73,10 +78,10 @@ impl Route {
     }
 }
 
-async fn connect_from(local: IpAddr, remote: &str) -> io::Result<TcpStream> {
+async fn connect_from(local: IpAddr, remote: &[SocketAddr]) -> io::Result<TcpStream> {
     let socket = if local.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.bind((local, 0).into())?;
-    let remote = lookup_host(remote).await?.find(|it| it.is_ipv4() == local.is_ipv4());
+    let remote = remote.iter().copied().find(|it| it.is_ipv4() == local.is_ipv4());
     socket.connect(remote.ok_or(io::ErrorKind::AddrNotAvailable)?).await
 }
 
