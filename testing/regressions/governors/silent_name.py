@@ -1,4 +1,4 @@
-"""A host that is lost together with its name in the DNS stops no lane. Library: repro/governors.
+"""A host that is lost together with its name in the DNS stops no lane.
 
 The network has the shape of packaging/topology.toml: four named hosts, "any one of which may be lost". The script moves into a
 network namespace of its own, where it is the name server. West is stopped, and questions about its name get no answer, as when

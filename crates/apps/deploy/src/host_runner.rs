@@ -26,6 +26,7 @@ pub struct HostRunner {
     /// The earliest time at which each exited node may be restarted.
     restart_at: BTreeMap<NodeName, Instant>,
     published: BTreeMap<NodeName, u32>,
+    has_started: bool,
     _lock: HostLock,
 }
 
@@ -42,8 +43,10 @@ impl HostRunner {
         let (supervisor, binary) =
             (Supervisor::of_host(!host.databases().is_empty())?, binary.to_owned());
         let (restart_at, published) = Default::default();
-        let mut runner = Self { host, binary, supervisor, restart_at, published, _lock };
+        let mut runner =
+            Self { host, binary, supervisor, restart_at, published, has_started: false, _lock };
         runner.reconcile()?;
+        runner.has_started = true;
         Ok(runner)
     }
 
@@ -62,7 +65,14 @@ impl HostRunner {
             if self.host.is_stopped(name) {
                 self.supervisor.kill(name);
             } else if !running.contains_key(&name) && !self.restart_at.contains_key(&name) {
-                self.supervisor.start(name, self.host.launch(name, &self.binary))?;
+                match self.supervisor.start(name, self.host.launch(name, &self.binary)) {
+                    // Once the host is up, one node that cannot be started must not end the others.
+                    Err(error) if self.has_started => {
+                        tracing::warn!(%name, %error, "cannot start this node; trying again");
+                        self.restart_at.insert(name, now + RESTART_DELAY);
+                    }
+                    started => started?,
+                }
             }
         }
         let pids = self.supervisor.pids();
