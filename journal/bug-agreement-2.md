@@ -13,6 +13,7 @@ replacing a member. Which decided changes are valid is unchanged.
 
 **Tests.** `a_change_that_the_validators_decide_can_be_read_from_them`, `an_expired_proposal_blocks_no_other_however_large_it_is` and
 `no_proposal_is_approved_that_its_readers_would_not_decode` in `stalled_changes`, and `unlisted_relayer_and_larger_committee.py` in `testing/regressions/stall`.
+`the_public_cannot_have_a_large_committee_decoded` asserted that 64 members are refused, which was this bug. It now asserts that of 65.
 
 **Cost.** A message of the agreement may have 0.6 to 1.1 MB. With 40 founders a stranger can make a ledger decode 320 keys in place of 80, within the public's share of the
 processor. Not measured. A recovery to a committee above the bound, and more than twice the ledger's own, still needs a listed key.

@@ -79,7 +79,8 @@ fn the_public_cannot_have_a_large_committee_decoded() {
     let workspace = Workspace::new();
     let _up = workspace.up(SMALL);
     let dir = workspace.network_dir();
-    let members = Vec::from_iter((0..64).map(tidewater_protocol::testing::member));
+    // One more than any proposal of this network may have.
+    let members = Vec::from_iter((0..65).map(tidewater_protocol::testing::member));
     let change = (4u8, 0u64, tidewater_protocol::Digest::default(), members);
     let submission = tidewater_protocol::Encode::to_bytes(&change);
     let replica = &dir.network().replica_contacts(LedgerId(0))[0];
