@@ -46,7 +46,7 @@ pub enum PeerClass {
 /// Where the bytes that a connection holds are.
 #[derive(Clone, Copy)]
 pub enum Flow {
-    /// Read from the socket, and not yet part of a whole message.
+    /// Read from the socket, and not yet by a call.
     In,
     /// In a call's buffers, or with a service that is working on them.
     Kept,

@@ -1,8 +1,7 @@
 //! Memory accounting for a connection, wherever in the HTTP/2 and gRPC layers its bytes wait.
 //!
 //! A request's bytes count from the socket until their call ends, and a reply's from its encoding
-//! until its buffer is freed. Framing is estimated, so the count drifts upwards. At worst an old
-//! connection is evicted once when memory is short.
+//! until its buffer is freed.
 
 use std::{
     io::{self, IoSlice},
@@ -18,11 +17,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tonic::{Status, codegen::StdError};
 
 use super::connection_limiter::{ConnectionPermit, Flow};
+use super::unread_frames::UnreadFrames;
 use crate::framing::{MAX_FRAME, MessageBoundaries};
 
-const FRAME_HEADER: usize = 9;
-/// About what the headers and the closing frame of a call take, once compressed.
-const CALL_HEADERS: usize = 64;
 /// About what an open gRPC call keeps in memory, however small its messages.
 const CALL_BYTES: usize = 16 << 10;
 /// No service takes a longer message, envelope included.
@@ -30,12 +27,12 @@ const LONGEST_MESSAGE: usize = MAX_FRAME + 1024;
 
 pub struct MeteredSocket<S> {
     socket: S,
-    permit: Arc<ConnectionPermit>,
+    frames: Arc<UnreadFrames>,
 }
 
 impl<S> MeteredSocket<S> {
-    pub fn new(socket: S, permit: Arc<ConnectionPermit>) -> Self {
-        Self { socket, permit }
+    pub fn new(socket: S, frames: Arc<UnreadFrames>) -> Self {
+        Self { socket, frames }
     }
 }
 
@@ -45,12 +42,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredSocket<S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.permit.is_evicted() {
+        if self.frames.permit.is_evicted() {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        self.permit.charge(Flow::In, buffer.filled().len() - before);
+        self.frames.on_received(&buffer.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }
@@ -97,13 +94,15 @@ struct Usage {
     /// A call's buffers keep the size of the largest message that has passed through them.
     largest_request: usize,
     largest_reply: usize,
+    /// What has come of the request's next message.
+    incomplete: usize,
     /// The bytes of the reply's frames that have not been freed.
     unsent: usize,
 }
 
 impl Usage {
     fn bytes(&self) -> usize {
-        self.largest_request + self.largest_reply.max(self.unsent)
+        self.largest_request + self.incomplete + self.largest_reply.max(self.unsent)
     }
 }
 
@@ -133,28 +132,33 @@ impl Drop for Call {
 /// The body of a gRPC request, which yields only whole messages.
 ///
 /// tonic reserves a message's announced length as soon as it sees the prefix. Here a message takes
-/// memory only as its bytes arrive, and those are charged at the socket.
+/// memory only as its bytes arrive, and those are charged.
 pub struct MeteredRequest<B> {
     body: B,
     call: Arc<Call>,
+    frames: Arc<UnreadFrames>,
     boundaries: MessageBoundaries,
     /// What has come of the next message.
     incomplete: BytesMut,
 }
 
 impl<B> MeteredRequest<B> {
-    pub fn new(body: B, call: Arc<Call>) -> Self {
-        call.permit.release(Flow::In, CALL_HEADERS);
+    pub fn new(body: B, call: Arc<Call>, frames: Arc<UnreadFrames>) -> Self {
         call.update(|it| it.largest_request = CALL_BYTES);
-        Self { body, call, boundaries: MessageBoundaries::default(), incomplete: BytesMut::new() }
+        Self {
+            body,
+            call,
+            frames,
+            boundaries: MessageBoundaries::default(),
+            incomplete: BytesMut::new(),
+        }
     }
 
     /// Returns the messages that `data` completes, and keeps the rest.
     fn complete(&mut self, mut data: Bytes) -> Option<Bytes> {
         let completed = self.boundaries.completed_by(&data);
-        self.call.permit.release(Flow::In, FRAME_HEADER + completed);
+        self.frames.on_read(data.len());
         let whole = (completed > 0).then(|| {
-            self.call.update(|it| it.largest_request = it.largest_request.max(completed));
             let last_part = data.split_to(completed - self.incomplete.len());
             if self.incomplete.is_empty() {
                 return last_part;
@@ -163,6 +167,10 @@ impl<B> MeteredRequest<B> {
             std::mem::take(&mut self.incomplete).freeze()
         });
         self.incomplete.extend_from_slice(&data);
+        self.call.update(|it| {
+            (it.largest_request, it.incomplete) =
+                (it.largest_request.max(completed), self.incomplete.len());
+        });
         whole
     }
 }
@@ -205,7 +213,7 @@ impl<B: Body<Data = Bytes, Error: Into<StdError>> + Unpin> Body for MeteredReque
 
 impl<B> Drop for MeteredRequest<B> {
     fn drop(&mut self) {
-        self.call.permit.release(Flow::In, self.incomplete.len());
+        self.call.update(|it| it.incomplete = 0);
     }
 }
 
@@ -286,11 +294,19 @@ mod tests {
             .admit([127, 0, 0, 1].into(), PeerClass::Public)
     }
 
+    fn request<B>(body: B, permit: &Arc<ConnectionPermit>) -> MeteredRequest<B> {
+        MeteredRequest::new(
+            body,
+            Call::new(permit.clone()),
+            UnreadFrames::new(permit.clone(), true),
+        )
+    }
+
     /// The data that a request yields of `chunks`, until it waits for more.
     fn passed_on(chunks: std::slice::Chunks<u8>) -> Vec<Bytes> {
         let frames = chunks.map(|it| Ok::<_, Infallible>(Frame::data(Bytes::copy_from_slice(it))));
         let body = StreamBody::new(stream::iter(frames).chain(stream::pending()));
-        let mut request = MeteredRequest::new(body, Call::new(connection()));
+        let mut request = request(body, &connection());
         std::iter::from_fn(|| request.frame().now_or_never()??.unwrap().into_data().ok()).collect()
     }
 
@@ -306,7 +322,7 @@ mod tests {
     #[test]
     fn calls_that_have_sent_nothing_are_charged() {
         let permit = connection();
-        let open = |_| MeteredRequest::new(Empty::<Bytes>::new(), Call::new(permit.clone()));
+        let open = |_| request(Empty::<Bytes>::new(), &permit);
         (0..=ALLOWED / CALL_BYTES).map(open).for_each(drop);
         assert!(!permit.is_evicted());
         let _open = Vec::from_iter((0..=ALLOWED / CALL_BYTES).map(open));

@@ -11,6 +11,7 @@ mod connection_limiter;
 mod http1;
 mod meter;
 mod quota;
+mod unread_frames;
 
 use std::{
     collections::HashMap,
@@ -48,6 +49,7 @@ use self::{
     connection_limiter::{ConnectionLimiter, ConnectionPermit, PeerClass, origin},
     meter::{Call, MeteredReply, MeteredRequest, MeteredSocket},
     quota::Workers,
+    unread_frames::UnreadFrames,
 };
 use crate::{
     RuntimeThread,
@@ -313,11 +315,13 @@ impl Server {
         // A tokio socket is bound to the runtime that created it, so it is recreated in this one.
         let socket = stream.get_mut().0;
         *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+        let frames = UnreadFrames::new(permit.clone(), !caller.is_listed);
         let service = service_fn(|mut request: http::Request<Incoming>| {
             request.extensions_mut().insert(quota.clone());
             request.extensions_mut().insert(caller);
             let call = Call::new(permit.clone());
-            let request = request.map(|body| MeteredRequest::new(body, call.clone()));
+            let request =
+                request.map(|body| MeteredRequest::new(body, call.clone(), frames.clone()));
             let response = self.routes.clone().call(request);
             async move { response.await.map(|r| r.map(|body| MeteredReply::new(body, call))) }
         });
@@ -330,7 +334,7 @@ impl Server {
             .max_header_list_size(4096)
             .keep_alive_interval(PING)
             .keep_alive_timeout(PING)
-            .serve_connection(TokioIo::new(MeteredSocket::new(stream, permit.clone())), service)
+            .serve_connection(TokioIo::new(MeteredSocket::new(stream, frames.clone())), service)
             .await
             .map_err(io::Error::other)
     }
