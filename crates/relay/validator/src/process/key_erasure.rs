@@ -26,6 +26,13 @@ pub(super) fn has_happened(config: &Config) -> io::Result<bool> {
     match key {
         Ok(key) if key.public_key().to_string() != public_key => Ok(false),
         Ok(_) => durable_file::erase(&config.vote_key).map(|()| true),
+        // The zeros of an erasure that was cut short may be only in the kernel's cache.
+        Err(_)
+            if std::fs::read(&config.vote_key)
+                .is_ok_and(|it| it.first().is_none_or(|byte| *byte == 0)) =>
+        {
+            durable_file::erase(&config.vote_key).map(|()| true)
+        }
         Err(_) => Ok(true),
     }
 }
