@@ -1,22 +1,28 @@
 //! Crash-safe file operations. Every file and folder that matters is made here.
 //!
-//! A file is written as `NAME.draft`, synced and renamed, so a crash or a failed write leaves the old
+//! A file is written as `NAME.tidewater-draft`, synced and renamed, so a crash or a failed write leaves the old
 //! contents or the new ones. POSIX makes a name durable only when its folder is synced, and a folder
 //! that exists may never have been. So each function syncs every ancestor before it returns.
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 const PRIVATE: u32 = 0o600;
 
-/// Creates or replaces `path`. A file that is replaced keeps its permissions, and a symbolic link is
+/// Creates or replaces `path`. A file that is replaced keeps its permissions and, where possible, its owner and group, and a symbolic link is
 /// followed. A device or a pipe, such as `/dev/stdout`, is only written to.
 pub fn create(path: &Path, contents: &[u8]) -> io::Result<()> {
     match fs::metadata(path) {
         Ok(old) if !old.is_file() => fs::write(path, contents),
-        Ok(old) => Draft::new(path, Some(old.mode() & 0o777))?.commit(contents),
+        Ok(old) => {
+            let draft = Draft::new(path, Some(old.mode() & 0o777))?;
+            // Only root may give a file away, but any member of a group may keep that.
+            _ = fchown(&draft.file, Some(old.uid()), Some(old.gid()))
+                .or_else(|_| fchown(&draft.file, None, Some(old.gid())));
+            draft.commit(contents)
+        }
         Err(_) => Draft::new(path, None)?.commit(contents),
     }
 }
@@ -92,7 +98,7 @@ fn sync_folder(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// A new, empty `NAME.draft`. It is locked, so that the writers of one file take turns.
+/// A new, empty `NAME.tidewater-draft`. It is locked, so that the writers of one file take turns.
 struct Draft {
     file: File,
     path: PathBuf,
@@ -103,7 +109,7 @@ struct Draft {
 impl Draft {
     fn new(target: &Path, mode: Option<u32>) -> io::Result<Self> {
         let target = if target.is_symlink() { fs::canonicalize(target)? } else { target.into() };
-        let path = target.with_added_extension("draft");
+        let path = target.with_added_extension("tidewater-draft");
         let mut options = File::options();
         options.write(true).create_new(true).mode(mode.unwrap_or(0o666));
         loop {

@@ -28,12 +28,20 @@ fn concurrent_writers_never_mix_their_contents_or_fail() {
 fn a_new_file_is_private_despite_an_abandoned_draft_and_is_never_replaced() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("key");
-    fs::write(folder.path().join("key.draft"), "left by a crash").unwrap();
+    fs::write(folder.path().join("key.tidewater-draft"), "left by a crash").unwrap();
     create_new_private(&path, b"one").unwrap();
     assert_eq!(create_new_private(&path, b"two").unwrap_err().kind(), ErrorKind::AlreadyExists);
     assert_eq!(fs::read(&path).unwrap(), b"one");
     assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn a_persons_own_draft_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("order.draft"), "signed").unwrap();
+    create(&folder.path().join("order"), b"another").unwrap();
+    assert_eq!(fs::read(folder.path().join("order.draft")).unwrap(), b"signed");
 }
 
 #[test]
