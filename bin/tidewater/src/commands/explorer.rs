@@ -26,7 +26,7 @@ pub fn run(Args { gateway, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     block_on_threads(THREADS, async {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
-        out.result(&json!({ "network": network.id(), "http": url }), text)?;
+        out.announce(&json!({ "network": network.id(), "http": url }), text);
         tidewater_gateway::serve(listener, network, dir.dialer().clone(), None).await?;
         Ok(ExitCode::SUCCESS)
     })

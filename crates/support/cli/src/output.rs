@@ -22,6 +22,13 @@ impl Output {
         self.item(value, text).map(drop)
     }
 
+    /// Prints the result of a command that goes on serving, and that a full disk must not end.
+    pub fn announce(self, value: &impl Serialize, text: impl Display) {
+        if let Err(error) = self.result(value, text) {
+            tracing::warn!(%error, "cannot write to standard output");
+        }
+    }
+
     /// Prints one item of a stream. Returns false if the pipe is closed.
     pub fn item(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<bool> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };

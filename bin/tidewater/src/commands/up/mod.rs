@@ -181,7 +181,8 @@ impl Up {
         text.extend(tips.iter().map(|tip| format!("  {}\n", self.args.dir_arg.suggest(tip))));
         text += "Ctrl-C stops every node.";
         let result = json!({ "network": id, "dir": self.dir.folder(), "logs": logs, "pids": pids, "http": url, "ledgers": external });
-        self.display.print_above(|| self.out.result(&result, text))
+        self.display.print_above(|| self.out.announce(&result, text));
+        Ok(())
     }
 }
 
