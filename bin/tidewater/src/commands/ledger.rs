@@ -103,12 +103,15 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     };
     let settings = ReplicaSettings::default();
     let joining = JoiningLedger { id, name: name.clone(), plan, accounts, placements, settings };
-    let candidate = LedgerCandidate { number: id, ledger: joining.create(dir)? };
-
     let path = args.out.unwrap_or_else(|| format!("{name}.ledger").into());
     let file = path.display();
-    tidewater_net::durable_file::create(&path, versioned_toml::to_string(&candidate)?.as_bytes())
-        .with_context(|| format!("cannot write {file}"))?;
+    let ledger = joining.create_with(dir, |ledger| {
+        let text =
+            versioned_toml::to_string(&LedgerCandidate { number: id, ledger: ledger.clone() })?;
+        tidewater_net::durable_file::create(&path, text.as_bytes())
+            .with_context(|| format!("cannot write {file}"))
+    })?;
+    let candidate = LedgerCandidate { number: id, ledger };
     let mut nodes = kind.nodes(id, candidate.ledger.replicas.len() as u16);
     nodes.retain(|&name| host.config(name).exists());
     let configs = Vec::from_iter(nodes.iter().map(|&name| host.config(name)));

@@ -181,18 +181,37 @@ impl Host {
     /// Creates the keys and configuration of a validator that is not in genesis, on a free local
     /// port.
     pub fn add_validator(&self, number: u16) -> Result<ValidatorEntry> {
-        self.add_validator_at(number, &Placement::free(Ipv4Addr::LOCALHOST.into(), 1)?[0])
+        self.add_validator_with(number, None, |_| Ok(()))
     }
 
     /// Creates the keys and configuration of a validator that is not in genesis.
     pub fn add_validator_at(&self, number: u16, placement: &Placement) -> Result<ValidatorEntry> {
-        let name = NodeName::Validator(number);
-        let keys = PublicKeys::make(&self.folder, [name])?;
+        self.add_validator_with(number, Some(placement.clone()), |_| Ok(()))
+    }
+
+    /// Does the same, by default on a free loopback port, and calls `publish` before it writes the
+    /// configuration. Until then, it can be repeated after a failure.
+    pub fn add_validator_with<E: From<Error>>(
+        &self,
+        number: u16,
+        placement: Option<Placement>,
+        publish: impl FnOnce(&ValidatorEntry) -> std::result::Result<(), E>,
+    ) -> std::result::Result<ValidatorEntry, E> {
+        let free = || Placement::free(Ipv4Addr::LOCALHOST.into(), 1).map(|mut it| it.remove(0));
+        let (name, placement) = (NodeName::Validator(number), placement.map_or_else(free, Ok)?);
+        let keys = PublicKeys::make_or_reuse(&self.folder, [name], |it| self.is_unused(it))?;
+        let member = keys.member(name, &placement.address)?;
+        publish(&member)?;
         files::write(
             &self.config(name),
-            node_config::text(name, placement, ReplicaSettings::default()),
+            node_config::text(name, &placement, ReplicaSettings::default()),
         )?;
-        keys.member(name, &placement.address)
+        Ok(member)
+    }
+
+    /// Whether a node has neither a configuration nor data here.
+    pub(crate) fn is_unused(&self, name: NodeName) -> bool {
+        !self.config(name).exists() && !self.data(name).exists()
     }
 
     /// Whether a process holds this host's lock.

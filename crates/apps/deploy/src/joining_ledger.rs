@@ -42,6 +42,26 @@ impl JoiningLedger {
 
     /// Writes its files to the host of `dir`, and returns its public entry.
     pub fn create(&self, dir: &NetworkDir) -> Result<LedgerEntry> {
+        self.create_with(dir, |_| Ok(()))
+    }
+
+    /// Does the same, and calls `publish` before it writes any configuration. Until then, it can be
+    /// repeated after a failure.
+    pub fn create_with<E: From<Error>>(
+        &self,
+        dir: &NetworkDir,
+        publish: impl FnOnce(&LedgerEntry) -> std::result::Result<(), E>,
+    ) -> std::result::Result<LedgerEntry, E> {
+        let entry = self.create_keys(dir)?;
+        publish(&entry)?;
+        Ok(self.configure(dir, entry)?)
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = (NodeName, &Placement)> {
+        (0..).map(|index| NodeName::Replica(self.id, index)).zip(&self.placements)
+    }
+
+    fn create_keys(&self, dir: &NetworkDir) -> Result<LedgerEntry> {
         let (id, host) = (self.id, dir.own_host_or_new()?);
         let names =
             Vec::from_iter((0..self.placements.len() as u16).map(|it| NodeName::Replica(id, it)));
@@ -57,11 +77,10 @@ impl JoiningLedger {
         for folder in [dir.folder(), host.folder()] {
             files::write(&Network::keys_path(&folder.join(NETWORK_FILE), id), &account_keys)?;
         }
-        let keys = PublicKeys::make(host.folder(), names.clone())?;
-        let nodes = || names.iter().copied().zip(&self.placements);
-        let replicas = nodes().map(|(name, placement)| keys.replica(name, &placement.address));
+        let keys = PublicKeys::make_or_reuse(host.folder(), names, |it| host.is_unused(it))?;
+        let replicas = self.nodes().map(|(name, placement)| keys.replica(name, &placement.address));
         let default_skew_ms = dir.network().file().parameters.max_clock_skew_ms;
-        let entry = LedgerEntry {
+        Ok(LedgerEntry {
             name: self.name.clone(),
             kind: kind.registered(),
             addresses: Default::default(),
@@ -76,7 +95,11 @@ impl JoiningLedger {
             governor_quorum: self.plan.governor_quorum.unwrap_or(governors.len() as u16 / 2 + 1),
             governors,
             replicas: replicas.collect::<Result<_>>()?,
-        };
+        })
+    }
+
+    fn configure(&self, dir: &NetworkDir, entry: LedgerEntry) -> Result<LedgerEntry> {
+        let (id, kind, host) = (self.id, self.plan.kind, dir.own_host_or_new()?);
         // The configurations come last, because `up` starts a node as soon as it has one.
         if kind == Kind::Postgres && self.plan.database.is_none() {
             let (name, placement) = (NodeName::Database(id), &Self::local_placements(1)?[0]);
@@ -84,7 +107,8 @@ impl JoiningLedger {
             host.write_missing_url_file(id)?;
             host.configure(name, &self.plan, placement, self.settings)?;
         }
-        nodes().try_for_each(|(name, it)| host.configure(name, &self.plan, it, self.settings))?;
+        self.nodes()
+            .try_for_each(|(name, it)| host.configure(name, &self.plan, it, self.settings))?;
         Ok(entry)
     }
 
@@ -106,7 +130,10 @@ impl JoiningLedger {
         let faucet = faucet(dir, "its governors")?;
         let create = |index| {
             let key = faucet.governor(self.id, index);
-            keyfile::write_signing_key(&governor_key(dir.folder(), self.id, index), &key)?;
+            let path = governor_key(dir.folder(), self.id, index);
+            if !keyfile::read_signing_key(&path).is_ok_and(|it| it.seed() == key.seed()) {
+                keyfile::write_signing_key(&path, &key)?;
+            }
             Ok(key.verifying_key())
         };
         (0..Faucet::GOVERNORS).map(create).collect()

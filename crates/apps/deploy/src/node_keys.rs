@@ -30,20 +30,42 @@ struct NodePublicKeys {
 impl PublicKeys {
     /// Generates these nodes' secret keys in a host's directory. It never overwrites a key.
     pub fn make(host: &Path, names: impl IntoIterator<Item = NodeName>) -> Result<Self> {
+        Self::make_or_reuse(host, names, |_| false)
+    }
+
+    /// Like [`Self::make`], but takes the keys that a failed attempt has left for a node that `may_reuse` them.
+    pub(crate) fn make_or_reuse(
+        host: &Path,
+        names: impl IntoIterator<Item = NodeName>,
+        may_reuse: impl Fn(NodeName) -> bool,
+    ) -> Result<Self> {
         files::folder(host)?;
         files::private_folder(&host.join("keys"))?;
         let mut keys = BTreeMap::new();
         for name in names.into_iter().filter(|name| !matches!(name, NodeName::Database(_))) {
-            let identity = SigningKey::from_seed(rand::random());
-            keyfile::write_signing_key(&host.join(identity_file(name)), &identity)?;
-            if matches!(name, NodeName::Replica(..)) {
-                keyfile::write_first_start_marker(&host.join(identity_file(name)))?;
-            }
-            let votes = matches!(name, NodeName::Validator(_));
-            let vote = votes.then(|| VoteKey::from_seed(rand::random()));
-            if let Some(vote) = &vote {
-                keyfile::write_vote_key(&host.join(vote_file(name)), vote)?;
-            }
+            let [identity_path, vote_path] =
+                [identity_file(name), vote_file(name)].map(|it| host.join(it));
+            let identity = if may_reuse(name) && identity_path.exists() {
+                keyfile::read_signing_key(&identity_path)?
+            } else {
+                let identity = SigningKey::from_seed(rand::random());
+                keyfile::write_signing_key(&identity_path, &identity)?;
+                if matches!(name, NodeName::Replica(..)) {
+                    keyfile::write_first_start_marker(&identity_path)?;
+                }
+                identity
+            };
+            let vote = match name {
+                NodeName::Validator(_) if may_reuse(name) && vote_path.exists() => {
+                    Some(keyfile::read_vote_key(&vote_path)?)
+                }
+                NodeName::Validator(_) => {
+                    let vote = VoteKey::from_seed(rand::random());
+                    keyfile::write_vote_key(&vote_path, &vote)?;
+                    Some(vote)
+                }
+                _ => None,
+            };
             let public = NodePublicKeys {
                 identity: identity.verifying_key(),
                 key: vote.as_ref().map(VoteKey::public_key),

@@ -32,14 +32,12 @@ pub fn make(args: Args, dir: &NetworkDir, out: Output) -> Result<()> {
         bail!("only a validator can join the committee: give a name like validator/40");
     };
     let host = dir.own_host_or_new()?;
-    let member = match &args.address {
-        Some(placement) => host.add_validator_at(number, placement)?,
-        None => host.add_validator(number)?,
-    };
     let path = args.out.unwrap_or_else(|| format!("validator-{number}.member").into());
     let (file, config) = (path.display(), host.config(args.name));
-    tidewater_net::durable_file::create(&path, versioned_toml::to_string(&member)?.as_bytes())
-        .with_context(|| format!("cannot write {file}"))?;
+    let member = host.add_validator_with(number, args.address, |member| {
+        tidewater_net::durable_file::create(&path, versioned_toml::to_string(member)?.as_bytes())
+            .with_context(|| format!("cannot write {file}"))
+    })?;
     let start = match host.is_running() {
         true => "`tidewater up` starts it in a moment.".to_owned(),
         false => format!("Start it now with `tidewater validator --config {}`.", config.display()),
