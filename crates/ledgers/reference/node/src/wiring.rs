@@ -81,6 +81,7 @@ impl Replica {
         let (Some((me, _)), Some(scheme)) = (me, SigningScheme::new(&config, &key)) else {
             return Err(FatalError::ForeignKey(id));
         };
+        wal.claim(&key.verifying_key()).map_err(FatalError::Wal)?;
         let peers = Peers::new(links, me, replicas.len() as u16, context.next_u64());
         let state = load_state(&config, &store)?;
         let view = view_at(&store, state.header().height)?;

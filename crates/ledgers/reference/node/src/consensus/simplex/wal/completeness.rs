@@ -2,17 +2,18 @@
 //!
 //! A new or damaged log is incomplete, and stays so across restarts until the rejoin protocol has
 //! bounded the views of the lost votes (see [`crate::sync::rejoin`]). The record is one more blob,
-//! in a partition that the engine does not use.
+//! in a partition that the engine does not use. Another names the key whose votes the log holds.
 
 use std::io;
 
 use bytes::Bytes;
-use tidewater_protocol::{Decode, Encode};
+use tidewater_protocol::{Decode, Encode, VerifyingKey};
 
 use super::{Blobs, ConsensusWal, Key};
 use crate::view::View;
 
 const KEY: Key = (Bytes::from_static(b"replica"), Bytes::from_static(b"complete-after"));
+const OWNER: Key = (Bytes::from_static(b"replica"), Bytes::from_static(b"owner"));
 
 impl Blobs {
     fn complete_after(&self) -> Option<View> {
@@ -42,6 +43,29 @@ impl ConsensusWal {
         let mut blobs = self.blobs.lock();
         blobs.contents.insert(KEY, view.to_bytes().into());
         blobs.changed.insert(KEY);
+        drop(blobs);
+        self.sync()
+    }
+
+    /// Durably makes this the log of `key`. A copy of another replica's log has none of that key's
+    /// votes, so it is emptied and counts as lost.
+    pub(crate) fn claim(&self, key: &VerifyingKey) -> io::Result<()> {
+        let mut blobs = self.blobs.lock();
+        match blobs.contents.get(&OWNER) {
+            Some(owner) if *owner == key.0 => return Ok(()),
+            Some(_) => {
+                tracing::error!(
+                    "the consensus log is another replica's; rejoining as with a lost one"
+                );
+                let foreign = std::mem::take(&mut blobs.contents);
+                blobs.changed.extend(foreign.into_keys());
+                blobs.contents.insert(KEY, None::<View>.to_bytes().into());
+                blobs.durable = None;
+            }
+            None => {}
+        }
+        blobs.contents.insert(OWNER, key.0.into());
+        blobs.changed.insert(OWNER);
         drop(blobs);
         self.sync()
     }
