@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tidewater_ledger_store::Scrubber;
+use tidewater_ledger_store::state_sync::Backfill;
 
 use crate::clock::LedgerClock;
 use crate::error::FatalError;
@@ -23,7 +24,7 @@ const SCRUB_BYTES: u64 = 1 << 20;
 /// it should be repaired before another replica fails.
 const FIRST_SCRUB_BYTES: u64 = 16 << 20;
 /// The extra retention during a dispute, when governors may need old data to repair a forged lane.
-const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
+pub const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
 
 pub struct Maintenance {
     pub ledger: Arc<Ledger>,
@@ -58,7 +59,11 @@ impl Maintenance {
             let needed = relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to));
             self.ledger.store.keep_proofs_from(needed.collect());
             self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
-            if self.progress.is_voting() && self.ledger.store.discard_replaced(ledger_ms)? {
+            let is_backfilled = self.ledger.store.backfill() != Backfill::Unfinished;
+            if self.progress.is_voting()
+                && is_backfilled
+                && self.ledger.store.discard_replaced(ledger_ms)?
+            {
                 tracing::info!("the store is repaired, and the damaged files are removed");
             }
         }

@@ -7,6 +7,7 @@
 use bytes::Buf;
 
 use crate::frame::{FrameFile, OVERHEAD};
+use crate::log::TEMP_SUFFIX;
 use crate::volume::{self, PERMANENT, Volume};
 use crate::{Error, Result, Store};
 
@@ -52,6 +53,10 @@ impl Scrubber {
                 file => file?,
             };
             let (end, is_done) = match name.strip_prefix("offsets") {
+                // A backfilled segment's pages get their name after its offsets.
+                Some(numbers) if names.contains(&format!("pages{numbers}{TEMP_SUFFIX}")) => {
+                    continue;
+                }
                 Some(numbers) => offsets(&volume, &file, numbers, start, budget)?,
                 None => frames(&file, is_complete(name, &names), start, budget)?,
             };

@@ -1,11 +1,15 @@
-//! The task that fetches the history and the consistency proofs from before a restored snapshot.
+//! The task that fetches the history, the acknowledged messages and the consistency proofs from before
+//! a restored snapshot.
 //!
 //! The replica votes and answers meanwhile, but is not [ready](Replica::is_ready). It has a task of
 //! its own, so that a slow peer cannot keep the replica from pruning and scrubbing.
 
+use tidewater_ledger_state::RelayState;
 use tidewater_ledger_store::state_sync::{self, Backfill};
+use tidewater_protocol::LedgerId;
 
 use crate::error::FatalError;
+use crate::maintenance::DISPUTE_MS;
 use crate::p2p::state_sync_client::{StateSyncClient, TransferTimeout};
 use crate::replica::Replica;
 use crate::runtime::Runtime;
@@ -20,7 +24,11 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
         let client = StateSyncClient { clock: &context, peers, timeout: &timeout };
         let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
         state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
-        state_sync::backfill_archive(store, &client, genesis, peers.me(), now_ms).await?;
+        let keep = ledger.with_recent_relay_state(|relay| lanes_to_keep(relay, now_ms));
+        if state_sync::backfill_messages(store, &client, genesis, peers.me(), now_ms, &keep).await?
+        {
+            state_sync::backfill_archive(store, &client, genesis, peers.me(), now_ms).await?;
+        }
         timeout.on_attempt_ended(store.backfill() != Backfill::Unfinished);
         if (before, store.backfill()) == (Backfill::Unfinished, Backfill::Gap) {
             tracing::warn!(
@@ -31,4 +39,12 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
         context.sleep(TIMERS.maintenance_interval).await;
     }
     Ok(())
+}
+
+/// The lanes whose messages the peers keep beyond the retention: all of them during a dispute.
+fn lanes_to_keep(relay: &RelayState, now_ms: u64) -> Vec<LedgerId> {
+    match relay.is_disputed_since(now_ms.saturating_sub(DISPUTE_MS)) {
+        true => (0..).map(LedgerId).take(relay.light_clients().len()).collect(),
+        false => relay.lanes_to_keep(),
+    }
 }

@@ -106,7 +106,12 @@ fn a_ledger_proves_its_first_checkpoint_after_pruning_it_and_losing_every_disk_i
         };
         cluster.pay_through(0).await;
         let first = trail(cluster, 0);
-        while trail(cluster, 0).size < 150 {
+        // A new disk gets back the messages that its peers hold, so they must have pruned the first.
+        let holds_first = |cluster: &Cluster, index: usize| {
+            let store = cluster.replica(index).store();
+            store.read_messages(HERE, Sequence(0)..Sequence(1), 1, 100).unwrap().found().is_some()
+        };
+        while trail(cluster, 0).size < 150 || (0..4).any(|index| holds_first(cluster, index)) {
             cluster.pay_through(0).await;
         }
         for index in 0..4 {

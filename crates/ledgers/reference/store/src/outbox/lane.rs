@@ -159,9 +159,7 @@ impl LaneLog {
         };
         let mut offsets = Vec::with_capacity(pages.len() * 8);
         for page in pages {
-            let page_header = (&page.before, page.upper_nodes(), page.boundaries);
-            offsets.extend(active.pages.push(&page_header).to_be_bytes());
-            active.pages.push(&page.batch);
+            offsets.extend(page.push_to(&mut active.pages).to_be_bytes());
         }
         active.pages.flush()?;
         active.offsets.write((first - active.first) * 8, &offsets)?;
@@ -203,6 +201,12 @@ impl LaneLog {
         let tail = self.tail.read();
         tail.oldest_archived_page() == 0
             || tail.archive.front().is_some_and(|oldest| oldest.pruned_ms < time_ms)
+    }
+
+    /// Whether the lane has Merkle nodes from before its oldest message. No older message can then
+    /// be added.
+    pub fn has_archive(&self) -> bool {
+        !self.tail.read().archive.is_empty()
     }
 
     /// The first page from which the lane can prove consistency.

@@ -8,6 +8,7 @@
 
 mod archive;
 mod lane;
+mod older_segment;
 mod page;
 mod pruning;
 mod reader;
@@ -15,6 +16,7 @@ mod recovery;
 
 pub use archive::{ArchiveChunk, CHUNK_PAGES};
 pub use lane::{Boundaries, LaneLog, LanePosition};
+pub use older_segment::OlderSegment;
 pub use page::MESSAGES as PAGE_MESSAGES;
 pub use reader::Reader;
 

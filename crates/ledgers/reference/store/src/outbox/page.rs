@@ -5,6 +5,8 @@
 
 use tidewater_protocol::{Digest, Frontier, Lane, MessageBatch, Sequence};
 
+use crate::log::Log;
+
 /// The level of the node that spans one page.
 pub const LEVEL: u8 = 6;
 pub const MESSAGES: u64 = 1 << LEVEL;
@@ -62,6 +64,13 @@ impl Page {
     /// The nodes that a full page completes from [`LEVEL`] up.
     pub fn upper_nodes(&self) -> &[Digest] {
         &self.nodes[2 * MESSAGES as usize - 2..]
+    }
+
+    /// Buffers a full page's two frames, and returns the offset of the first.
+    pub fn push_to(&self, log: &mut Log) -> u64 {
+        let offset = log.push(&(&self.before, self.upper_nodes(), self.boundaries));
+        log.push(&self.batch);
+        offset
     }
 
     /// The approximate memory that the page uses.

@@ -1,8 +1,7 @@
 //! Backfills the history from before a restored snapshot, newest first, so that receipts and
 //! notices survive the loss of every replica's disk in turn.
 //!
-//! Each header must be the parent of the one above it, so one honest peer is enough. Acknowledged
-//! messages are not fetched, but their transactions and events are.
+//! Each header must be the parent of the one above it, so one honest peer is enough.
 
 use tidewater_ledger_state::AccountNames;
 use tidewater_protocol::{Encode, Genesis, Header, Height};
@@ -29,16 +28,17 @@ pub enum Backfill {
 #[derive(Default)]
 pub struct Backfilled {
     pub history: Backfill,
+    pub messages: Backfill,
     pub archive: Backfill,
 }
 
 impl Store {
-    /// How far [`backfill`] and [`super::backfill_archive`] have come since the store was opened or
-    /// restored from a snapshot.
+    /// How far the history, the messages and the archive have been backfilled since the store was
+    /// opened or restored from a snapshot.
     pub fn backfill(&self) -> Backfill {
         let current = self.current();
-        let Backfilled { history, archive } = *current.backfilled.lock();
-        history.min(archive)
+        let Backfilled { history, messages, archive } = *current.backfilled.lock();
+        history.min(messages).min(archive)
     }
 }
 

@@ -32,7 +32,7 @@ pub(super) struct PeerSet<'a, P> {
     rotation: Mutex<VecDeque<u16>>,
     /// The total response time of each peer.
     time_used: Mutex<BTreeMap<u16, Duration>>,
-    faults: usize,
+    pub faults: usize,
 }
 
 impl<'a, P: Peers> PeerSet<'a, P> {
@@ -101,6 +101,17 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         self.ask_in_turn(request, verify).await.map_err(|lacking| {
             if lacking == self.others.len() { Backfill::Gap } else { Backfill::Unfinished }
         })
+    }
+
+    /// How many peers return messages for `request`, without verifying them. The quarantined stores
+    /// are trusted, and count for all.
+    pub async fn count_holders(&self, request: Request) -> usize {
+        let holds = |response: &Response| matches!(response, Response::Messages(_));
+        if holds(&serve_quarantined(self.store, &request)) {
+            return usize::MAX;
+        }
+        let answers = self.others.iter().map(|&peer| self.peers.ask(peer, request.clone()));
+        join_all(answers).await.into_iter().flatten().filter(holds).count()
     }
 
     /// Fails with the number of peers that lack the data. An invalid response counts too, since its

@@ -130,16 +130,24 @@ async fn fetch_messages(
     first: u64,
     head: &TreeHead,
 ) -> Option<(Frontier, BatchWithProof)> {
-    let verify = |response| {
-        let Response::Messages(proven) = response else { return None };
-        let batch = &proven.messages;
-        // A response must be full, or a peer could stall the sync by sending a few valid messages
-        // at a time.
-        let is_full =
-            batch.end().0 == head.size || batch.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
-        let fits = is_full && batch.lane() == lane && batch.first().0 == first;
-        (fits && proven.verify(head).is_ok()).then_some((proven.proof.frontier(first)?, proven))
-    };
-    let range = Sequence(first)..Sequence(head.size);
-    sources.fetch(Request::Messages { destination: lane.destination, range }, verify).await
+    let (destination, range) = (lane.destination, Sequence(first)..Sequence(head.size));
+    let verify = |response| verify_messages(response, lane, first, head);
+    sources.fetch(Request::Messages { destination, range }, verify).await
+}
+
+/// Verifies a response to a request for the messages from `first` up to `head`.
+pub(super) fn verify_messages(
+    response: Response,
+    lane: Lane,
+    first: u64,
+    head: &TreeHead,
+) -> Option<(Frontier, BatchWithProof)> {
+    let Response::Messages(proven) = response else { return None };
+    let batch = &proven.messages;
+    // A response must be full, or a peer could stall the sync by sending a few valid messages at a
+    // time.
+    let is_full =
+        batch.end().0 == head.size || batch.packed().len() + 4 + MAX_BODY > RESPONSE_BYTES;
+    let fits = is_full && batch.lane() == lane && batch.first().0 == first;
+    (fits && proven.verify(head).is_ok()).then_some((proven.proof.frontier(first)?, proven))
 }

@@ -1,0 +1,76 @@
+//! Tests that a state sync keeps the acknowledged messages that are within the retention.
+
+use futures::executor::block_on;
+use tidewater_ledger_store::state_sync::{
+    Backfill, backfill, backfill_archive, backfill_messages, restore,
+};
+use tidewater_ledger_store::{Fault, Result, Scrubber, Store};
+use tidewater_protocol::Sequence;
+
+use crate::audit::audit;
+use crate::chain::*;
+use crate::peers::Behaviour::*;
+use crate::peers::ThreePeers;
+
+fn recover(store: &Store, peers: &ThreePeers, now_ms: u64) -> Result<Backfill> {
+    block_on(async {
+        restore(store, peers, &GENESIS, &Default::default(), 0).await?;
+        backfill(store, peers, &GENESIS, &Default::default(), 0, now_ms).await?;
+        if backfill_messages(store, peers, &GENESIS, 0, now_ms, &[]).await? {
+            backfill_archive(store, peers, &GENESIS, 0, now_ms).await?;
+        }
+        Ok(store.backfill())
+    })
+}
+
+fn oldest_message(store: &Store) -> u64 {
+    let size = head(store.committed().0, PARTNER).size;
+    let read = |it| store.read_messages(PARTNER, Sequence(it)..Sequence(size), size, 1).unwrap();
+    (0..size).find(|it| read(*it).found().is_some()).unwrap()
+}
+
+#[test]
+fn acknowledged_messages_survive_the_loss_of_every_disk_in_turn_despite_a_byzantine_peer() {
+    let (_, mut holder) = played(55);
+    for byzantine in [InflatesClaims, FlipsBits(1), SendsOneAtATime, Silent] {
+        let ((disk, store), peers) =
+            (played(0), ThreePeers::new(&holder, [byzantine, Honest, Honest]));
+        block_on(restore(&store, &peers, &GENESIS, &Default::default(), 0)).unwrap();
+        assert!(oldest_message(&store) > 0);
+        assert_eq!(recover(&store, &peers, 0).unwrap(), Backfill::Complete);
+        Scrubber::default().step(&store, 1 << 30).and_then(|()| audit(&store)).unwrap();
+        disk.crash(0);
+        holder = start(&disk).unwrap();
+        play(&holder, 55).and_then(|()| audit(&holder)).unwrap();
+        assert_eq!(oldest_message(&holder), 0);
+    }
+}
+
+#[test]
+fn a_restored_store_gets_every_message_that_its_pruned_peers_have_kept() {
+    let ((_, pruned), (_, store), now_ms) = (played(55), played(0), RETENTION_MS + 30_000);
+    pruned.prune(now_ms, &[]).unwrap();
+    let peers = ThreePeers::new(&pruned, [Silent, Honest, Honest]);
+    assert_eq!(recover(&store, &peers, now_ms).unwrap(), Backfill::Complete);
+    assert!(oldest_message(&pruned) > 0);
+    assert_eq!(oldest_message(&store), oldest_message(&pruned));
+    audit(&store).unwrap();
+}
+
+#[test]
+fn a_crash_at_any_step_of_the_backfill_leaves_a_sound_store_that_completes_it() {
+    let (_, holder) = played(55);
+    let peers = ThreePeers::new(&holder, [Honest; 3]);
+    for at in 0.. {
+        let (disk, store) = played(0);
+        disk.fail_after(at, Fault::Crash);
+        if recover(&store, &peers, 0).is_ok() {
+            return;
+        }
+        disk.crash(at);
+        let store = start(&disk).unwrap();
+        assert_eq!(recover(&store, &peers, 0).unwrap(), Backfill::Complete);
+        Scrubber::default().step(&store, 1 << 30).and_then(|()| audit(&store)).unwrap();
+        assert_eq!(oldest_message(&store), 0);
+    }
+}
