@@ -344,7 +344,7 @@ impl Pipeline {
 }
 
 /// Loads the decision that was committed with the newest block, if the block that it names is
-/// stored.
+/// stored, or else a newer one from a quarantined store.
 ///
 /// A replica may have signed headers for which it has no finality proof. Only this decision shows
 /// peers that lost their data that those blocks are final, so that they do not decide conflicting
@@ -355,10 +355,13 @@ pub fn stored_decision(
     rng: &mut impl Runtime,
 ) -> Result<Option<Decision>, FatalError> {
     let bytes = store.decision(store.committed())?.found();
-    let Some(decision) = bytes.and_then(|bytes| scheme.read_decision(rng, bytes)) else {
-        return Ok(None);
-    };
-    Ok(store.block(&decision.block())?.map(|_| decision))
+    let mut decisions = Vec::new();
+    if let Some(decision) = bytes.and_then(|bytes| scheme.read_decision(rng, bytes)) {
+        decisions.extend(store.block(&decision.block())?.map(|_| decision));
+    }
+    let quarantined = store.quarantined_decisions().into_iter();
+    decisions.extend(quarantined.filter_map(|bytes| scheme.read_decision(rng, bytes)));
+    Ok(decisions.into_iter().max_by_key(Decision::view))
 }
 
 fn cause_of(ended: Result<Result<(), FatalError>, commonware_runtime::Error>) -> FatalError {

@@ -5,6 +5,9 @@ use std::path::PathBuf;
 
 use tidewater_protocol::{Height, LedgerId, NetworkId};
 
+/// The operating system's error for a sector that cannot be read.
+const EIO: i32 = 5;
+
 /// The result of a store operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -61,12 +64,13 @@ impl Error {
         Self::Disk { file: file.to_owned(), cause }
     }
 
-    /// Classifies a read error. The store reads only what it has written, so missing data is
-    /// corruption.
+    /// Classifies a read error. The store reads only what it has written, so missing or
+    /// unreadable data is corruption.
     pub(crate) fn reading(file: &str, cause: io::Error) -> Self {
         match cause.kind() {
             io::ErrorKind::NotFound => Self::corrupt(file, "it is missing"),
             io::ErrorKind::UnexpectedEof => Self::corrupt(file, "it is too short"),
+            _ if cause.raw_os_error() == Some(EIO) => Self::corrupt(file, cause),
             _ => Self::disk(file, cause),
         }
     }

@@ -77,7 +77,7 @@ impl Log {
 
     /// Visits each intact frame of a damaged file, searching byte by byte after an invalid one.
     pub fn salvage(frames: &FrameFile, mut visit: impl FnMut(u64, Bytes)) -> Result<()> {
-        let (contents, mut at) = (contents(frames)?, 0);
+        let (contents, mut at) = (readable_contents(frames)?, 0);
         while at < contents.len() {
             match payload_at(frames, &contents, at) {
                 Some(payload) => {
@@ -162,6 +162,24 @@ fn walk(
 fn contents(frames: &FrameFile) -> Result<Bytes> {
     let size = usize::try_from(frames.size()?);
     frames.bytes(0, size.map_err(|huge| Error::corrupt(&frames.name, huge))?)
+}
+
+/// A file's contents, with zeros in place of each sector that cannot be read.
+fn readable_contents(frames: &FrameFile) -> Result<Bytes> {
+    const SECTOR: usize = 512;
+    match contents(frames) {
+        Err(error) if error.is_corruption() => {}
+        whole => return whole,
+    }
+    let mut contents = vec![0; frames.size()? as usize];
+    for (offset, sector) in (0..).step_by(SECTOR).zip(contents.chunks_mut(SECTOR)) {
+        match frames.bytes(offset, sector.len()) {
+            Ok(bytes) => sector.copy_from_slice(&bytes),
+            Err(error) if error.is_corruption() => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(contents.into())
 }
 
 /// The range of the payload, if an intact frame begins at `at`.

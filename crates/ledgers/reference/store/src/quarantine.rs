@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_protocol::Height;
 
 use crate::block_log::BlockLog;
@@ -23,6 +24,9 @@ const PREFIX: &str = "damaged-";
 
 /// The limit on quarantined stores. A disk that reaches it is failing, and must not be filled up.
 const MAX_QUARANTINED: usize = 4;
+
+/// How many of a quarantined store's newest heights are searched for a decision.
+const DECISIONS_TRIED: usize = 256;
 
 /// The newest data that a replica's quarantined stores can supply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -118,6 +122,18 @@ impl Store {
             sealed: Height(stores().map(|it| it.first_unsealed().0 - 1).max().unwrap_or(0)),
             snapshot: stores().filter_map(Self::snapshot_height).max().unwrap_or_default(),
         })
+    }
+
+    /// The newest decision that can be read from each quarantined store. A block that was executed
+    /// and not yet sealed can be shown to be final in no other way.
+    pub fn quarantined_decisions(&self) -> Vec<Bytes> {
+        let newest = |old: &Self| {
+            let heights = (old.oldest().0..=old.committed().0).rev().take(DECISIONS_TRIED);
+            heights
+                .filter_map(|it| old.decision(Height(it)).ok()?.found())
+                .find(|it| !it.is_empty())
+        };
+        self.quarantined.read().iter().flat_map(|it| &it.store).filter_map(newest).collect()
     }
 
     /// Copies the unsealed blocks from the quarantined stores. The replica may have voted for them,

@@ -118,10 +118,14 @@ impl Volume {
     /// Performs a query. Every query must use this. Readers hold no lock against pruning, so a
     /// query that fails while files are being removed is retried, and then finds that its data was
     /// pruned.
+    ///
+    /// Pruning hides a file just before it counts the removal. A query that falls between the two is
+    /// run once more, and can fail again only for the next file, by when this one has been counted.
     pub fn read<T>(&self, query: impl Fn() -> Result<T>) -> Result<T> {
         loop {
             let removals = self.shared.removals.load(SeqCst);
-            match query() {
+            let again = |error: Error| if error.is_corruption() { query() } else { Err(error) };
+            match query().or_else(again) {
                 Err(_) if self.shared.removals.load(SeqCst) != removals => {}
                 Err(error) if error.is_corruption() => return Err(self.poison(error)),
                 answer => return answer,

@@ -2,9 +2,10 @@
 //!
 //! Each request goes to the peer that has used the least time so far, so a slow peer gets few
 //! requests. A peer that times out, lacks the data or sends invalid data is not asked again during
-//! for this snapshot, unless it reports that it is under repair. A backfill can last for hours, so
+//! during this sync, unless it reports that it is under repair. A backfill can last for hours, so
 //! it asks every peer again for each piece.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -50,9 +51,9 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         }
     }
 
-    /// The newest manifest that f + 1 peers offer, or that a quarantined store holds. Peers that do
-    /// not respond are dropped from the set.
-    pub async fn trusted_manifest(&mut self) -> Option<Manifest> {
+    /// The manifests that f + 1 peers offer or that a quarantined store holds, newest first. Peers
+    /// that do not respond are dropped from the set.
+    pub async fn trusted_manifests(&mut self) -> Vec<Manifest> {
         let asked = std::mem::take(self.rotation.get_mut());
         let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
         let mut offers = Vec::new();
@@ -71,13 +72,10 @@ impl<'a, P: Peers> PeerSet<'a, P> {
             Response::Manifests(own) => own,
             _ => Vec::new(),
         };
-        offers
-            .iter()
-            .flatten()
-            .filter(is_confirmed)
-            .chain(&own)
-            .max_by_key(|manifest| manifest.height)
-            .cloned()
+        let mut trusted = Vec::from_iter(offers.iter().flatten().filter(is_confirmed).chain(&own));
+        trusted.sort_by_key(|manifest| Reverse(manifest.height));
+        trusted.dedup();
+        trusted.into_iter().cloned().collect()
     }
 
     /// The first response that `verify` accepts, or `None` once every peer has been asked.

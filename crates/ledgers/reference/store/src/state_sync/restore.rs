@@ -25,7 +25,7 @@ use crate::{Result, Store};
 /// peer serves at once.
 const IN_PARALLEL: usize = 5;
 
-/// Installs the newest snapshot that f + 1 peers of replica `me` offer, with its block, its
+/// Installs the newest snapshot that f + 1 peers of replica `me` offer and can supply, with its block, its
 /// finality proof and its unacknowledged messages. Returns the snapshot's height.
 ///
 /// `None` means that the store is unchanged, because no newer snapshot is offered or the peers
@@ -38,28 +38,41 @@ pub async fn restore(
     me: u16,
 ) -> Result<Option<Height>> {
     let _restoring = store.restoring.lock().await;
-    let source = store.options.ledger;
     let mut sources = PeerSet::new(store, peers, genesis, me);
-    let manifest = sources.trusted_manifest().await;
-    let Some(manifest) = manifest.filter(|manifest| manifest.height > store.committed()) else {
-        return Ok(None);
-    };
-    let Some(tip) = fetch_tip(&sources, &manifest, genesis, names).await else { return Ok(None) };
-    let Some(state) = fetch_state(&sources, &manifest).await else { return Ok(None) };
+    let manifests = sources.trusted_manifests().await;
+    // The newest may be damaged in the same place on every replica.
+    for manifest in manifests.iter().filter(|it| it.height > store.committed()) {
+        if let Some(height) = restore_snapshot(store, &sources, manifest, genesis, names).await? {
+            return Ok(Some(height));
+        }
+    }
+    Ok(None)
+}
+
+async fn restore_snapshot(
+    store: &Store,
+    sources: &PeerSet<'_, impl Peers>,
+    manifest: &Manifest,
+    genesis: &Genesis,
+    names: &AccountNames,
+) -> Result<Option<Height>> {
+    let source = store.options.ledger;
+    let Some(tip) = fetch_tip(sources, manifest, genesis, names).await else { return Ok(None) };
+    let Some(state) = fetch_state(sources, manifest).await else { return Ok(None) };
     check_version(&state)?;
 
     let volume = store.next_generation()?;
     let lanes = tip.finality.header.outbound.iter().zip(&manifest.acknowledged);
     let restores = Vec::from_iter(lanes.zip(0..).map(|((head, &acknowledged), destination)| {
         let lane = Lane { source, destination: LedgerId(destination) };
-        restore_lane(&sources, store, &volume, lane, acknowledged, head)
+        restore_lane(sources, store, &volume, lane, acknowledged, head)
     }));
     let positions: Vec<_> = stream::iter(restores).buffered(IN_PARALLEL).try_collect().await?;
     let Some(positions) = positions.into_iter().collect::<Option<Vec<_>>>() else {
         return store.next_generation().map(|_| None);
     };
     History::write_segment(&volume, &[tip])?;
-    Snapshots::open(volume.clone())?.save(&manifest, &state, &positions, WriteSpeed::Full)?;
+    Snapshots::open(volume.clone())?.save(manifest, &state, &positions, WriteSpeed::Full)?;
     store.install(volume)
 }
 
