@@ -110,6 +110,13 @@ impl Router {
                 self.on_compact_block(quota, digest, *compact, size)
             }
             Frame::GetBlock(digest) => self.send_block(quota, digest),
+            Frame::GetAncestors { digest, heights } => self.on_worker(quota, move |router| {
+                match state_sync::serve_ancestors(&router.ledger.store, digest, heights) {
+                    Ok(blocks) => router.peers.send([peer], &Frame::Ancestors(blocks)),
+                    Err(error) => router.ledger.fail(error),
+                }
+            }),
+            Frame::Ancestors(blocks) => self.on_ancestors(quota, blocks, size),
             Frame::Signature { height, signature, again } => {
                 if height > self.progress.sealed_height() {
                     let _ = self
@@ -149,6 +156,17 @@ impl Router {
         } else {
             self.offer(peer, block, permit);
         }
+    }
+
+    fn on_ancestors(self: &Arc<Self>, quota: &PeerQuota, blocks: Vec<Block>, size: usize) {
+        let (peer, Some(permit)) = (quota.peer, quota.blocks.try_acquire(size)) else { return };
+        self.on_worker(quota, move |router| {
+            let blocks = blocks.into_iter().take(state_sync::RESPONSE_HEIGHTS);
+            let blocks = blocks.take_while(block_limits::fits);
+            let valid = blocks.map_while(|it| Candidate::new(&router.mempool, it).ok());
+            let arrival = Arrival::Ancestors(peer, valid.map(Arc::new).collect(), permit);
+            drop(router.driver.try_send(arrival));
+        });
     }
 
     /// Serves a block by digest, from the store or else from the consensus driver. The driver

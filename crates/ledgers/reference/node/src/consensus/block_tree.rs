@@ -24,8 +24,12 @@ pub struct Branch {
     pub end: BlockRef,
 }
 
-/// The digest of a block that must be fetched to complete a branch.
-pub struct Missing(pub Digest);
+/// A block that must be fetched to complete a branch.
+pub struct Missing {
+    pub digest: Digest,
+    /// The height of its child, unless it is the end of the branch.
+    pub child: Option<Height>,
+}
 
 struct Entry {
     candidate: Arc<Candidate>,
@@ -91,10 +95,11 @@ impl BlockTree {
     /// Returns the branch that ends in the notarized block `end`, and marks its blocks as
     /// confirmed.
     pub fn branch(&mut self, end: Digest) -> Result<Branch, Missing> {
-        let mut blocks = Vec::new();
+        let mut blocks = Vec::<Arc<Candidate>>::new();
         let mut digest = end;
         while digest != self.root.digest {
-            let entry = self.blocks.get_mut(&digest).ok_or(Missing(digest))?;
+            let child = blocks.last().map(|it| it.block.height);
+            let entry = self.blocks.get_mut(&digest).ok_or(Missing { digest, child })?;
             entry.unconfirmed = None;
             digest = entry.candidate.block.parent;
             blocks.push(entry.candidate.clone());

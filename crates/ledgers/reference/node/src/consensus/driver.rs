@@ -3,7 +3,7 @@
 //!
 //! The executor gets each decided block once, after its parent. The replica casts no finalize vote
 //! before the block is on its disk, and no vote at all while execution lags. The driver fetches
-//! single missing blocks, and leaves longer gaps to [`crate::sync::catch_up`].
+//! the missing blocks that have no finality proof, and leaves the others to [`crate::sync::catch_up`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +14,8 @@ use tidewater_protocol::{Digest, Height, VerifiedHeader};
 use tokio::sync::{mpsc, watch};
 
 use super::block_builder::{BlockBuilder, BuildResult, LeaderSlot};
-use super::block_tree::{BlockTree, Branch, Missing};
+use super::block_fetcher::BlockFetcher;
+use super::block_tree::{BlockTree, Branch};
 use super::block_writer::BlockWriter;
 use super::pacemaker::Pacemaker;
 use super::simplex::{Decision, EngineClock, Request};
@@ -36,6 +37,9 @@ use crate::view::View;
 
 /// The most bytes of decided blocks that may wait for the executor.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
+/// While the undecided blocks exceed this many bytes, only empty ones are added. The branch must go
+/// on growing, because finalize votes are not resent and so only a new block can decide it.
+const MAX_UNDECIDED_BYTES: usize = 4 * block_limits::BLOCK_BYTES;
 /// How far a block's timestamp may be ahead of the ledger's time.
 const MAX_SKEW_MS: u64 = 1000;
 const TICK_MS: u64 = 200;
@@ -44,6 +48,8 @@ const TICK_MS: u64 = 200;
 pub enum Arrival {
     /// A peer has proposed this block, or has sent it on request.
     Offered(u16, Arc<Candidate>, Permit),
+    /// A peer has sent a block and its ancestors on request, newest first.
+    Ancestors(u16, Vec<Arc<Candidate>>, Permit),
     /// A peer requests the block with this digest.
     Requested(Arc<PeerQuota>, Digest),
 }
@@ -80,9 +86,9 @@ pub struct ConsensusDriver<R> {
     learned_us: BTreeMap<View, u64>,
     /// The blocks whose signature checks and disk write have started.
     prepared: BTreeSet<(Height, Digest)>,
-    /// For each missing block, the time of the next request and the number of requests so far.
-    fetches: BTreeMap<Digest, (u64, usize)>,
-    missing: BTreeSet<Digest>,
+    fetcher: BlockFetcher,
+    /// A downloaded block whose ancestors have no finality proofs, and are being fetched.
+    after_gap: Option<Fetched>,
     wake_ms: u64,
     slot: LeaderSlot,
     /// The block size limit that was last passed to the mempool.
@@ -106,6 +112,8 @@ impl<R: Runtime> ConsensusDriver<R> {
         Self {
             context,
             writer: Arc::new(BlockWriter::new(deps.ledger.clone(), deps.wakeups.clone())),
+            fetcher: BlockFetcher::new(deps.peers.others().collect()),
+            after_gap: None,
             deps,
             jobs,
             tree,
@@ -113,8 +121,6 @@ impl<R: Runtime> ConsensusDriver<R> {
             requests: Vec::new(),
             learned_us: BTreeMap::new(),
             prepared: BTreeSet::new(),
-            fetches: BTreeMap::new(),
-            missing: BTreeSet::new(),
             wake_ms: 0,
             slot: LeaderSlot::default(),
             block_bytes: block_limits::BLOCK_BYTES,
@@ -146,7 +152,11 @@ impl<R: Runtime> ConsensusDriver<R> {
                 Some((candidate, proof)) = fetched.recv(), if self.has_room() => {
                     // The block may follow a snapshot that has just been restored.
                     self.sync_with_executor();
-                    self.dispatch(&candidate, FinalityBasis::Proof(proof));
+                    if candidate.block.height > self.dispatched.height.next() {
+                        self.after_gap = Some((candidate, proof));
+                    } else {
+                        self.dispatch(&candidate, FinalityBasis::Proof(proof));
+                    }
                 }
                 () = wakeups.work.notified() => {}
                 () = wakeups.progress.notified(), if self.is_blocked => {}
@@ -160,6 +170,10 @@ impl<R: Runtime> ConsensusDriver<R> {
         match arrival {
             Arrival::Offered(peer, candidate, _permit) => {
                 self.tree.insert_unconfirmed(peer, candidate)
+            }
+            Arrival::Ancestors(peer, batch, _permit) => {
+                let linked = self.fetcher.on_batch(peer, &batch);
+                linked.iter().for_each(|candidate| self.tree.insert(candidate.clone()));
             }
             Arrival::Requested(quota, digest) => {
                 if let Some(candidate) = self.tree.get(&digest) {
@@ -181,6 +195,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             >= tidewater_server::pool::limits::BLOCK_WEIGHT;
         let was_blocked = has_backlog || self.is_behind() || !self.has_room();
         self.sync_with_executor();
+        self.dispatch_gap();
         self.dispatch_decided();
         self.poll_pacemaker(now_ms);
         for request in std::mem::take(&mut self.requests) {
@@ -264,6 +279,24 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
     }
 
+    /// Dispatches the blocks before [`Self::after_gap`], which its finality proof shows to be final.
+    fn dispatch_gap(&mut self) {
+        self.after_gap.take_if(|(last, _)| last.block.height <= self.dispatched.height);
+        let Some((last, proof)) = self.after_gap.clone() else { return };
+        self.tree.insert(last.clone());
+        let Some(Branch { blocks, .. }) = self.branch(last.digest) else { return };
+        for candidate in blocks.iter().filter(|it| it.digest != last.digest) {
+            self.dispatch(candidate, FinalityBasis::Descendant);
+        }
+        self.dispatch(&last, FinalityBasis::Proof(proof));
+    }
+
+    /// Whether so many bytes of undecided blocks are held that no block with items may be added.
+    fn is_tree_full(&self) -> bool {
+        let decided = self.tree.bytes_through(self.dispatched.height);
+        self.tree.bytes_through(Height(u64::MAX)) - decided > MAX_UNDECIDED_BYTES
+    }
+
     /// Dispatches a decided block to the executor, if it is the next one and the queue has room.
     fn dispatch(&mut self, candidate: &Arc<Candidate>, basis: FinalityBasis) {
         if !self.dispatched.is_parent_of(&candidate.block) || !self.has_room() {
@@ -303,7 +336,7 @@ impl<R: Runtime> ConsensusDriver<R> {
     }
 
     fn branch(&mut self, end: Digest) -> Option<Branch> {
-        self.tree.branch(end).map_err(|Missing(digest)| self.missing.insert(digest)).ok()
+        self.tree.branch(end).map_err(|missing| self.fetcher.on_missing(missing)).ok()
     }
 
     /// Answers a request from the engine, or returns it to be retried in a later step.
@@ -360,6 +393,9 @@ impl<R: Runtime> ConsensusDriver<R> {
                 return None;
             }
         };
+        if self.is_tree_full() {
+            block.items.clear();
+        }
         let _span = tracing::debug_span!("propose", height = %block.height, view).entered();
         tracing::debug!(items = block.items.len(), "built a block");
         self.deps.peers.before_proposing(&mut block, branch.end.time_ms);
@@ -386,6 +422,9 @@ impl<R: Runtime> ConsensusDriver<R> {
             && block.recovery_nonces.len() <= self.deps.peers.others().count();
         let is_admitted = self.deps.waste.lock().admits(view, self.deps.clock.now());
         if !(fits && is_admitted && block.view == view) {
+            return Some(false);
+        }
+        if !block.items.is_empty() && self.is_tree_full() {
             return Some(false);
         }
         let branch = self.branch(parent)?;
@@ -420,24 +459,17 @@ impl<R: Runtime> ConsensusDriver<R> {
         branch.blocks.iter().all(|candidate| candidate.is_persisted())
     }
 
-    /// Requests each missing notarized block from one peer after another. The block is usually in
-    /// flight already, and a second copy would delay it, so the delays scale with the recent view
-    /// time.
     fn fetch(&mut self, now_ms: u64) {
-        let missing = std::mem::take(&mut self.missing);
-        self.fetches.retain(|digest, _| missing.contains(digest));
         if self.is_far_behind() {
-            return;
+            // Catch-up downloads the blocks, except those that lack finality proofs.
+            self.fetcher.clear();
+            let last = self.after_gap.as_ref().map(|(last, _)| last.digest);
+            last.into_iter().for_each(|last| drop(self.branch(last)));
         }
-        for digest in missing {
-            let wait_ms = self.deps.pacemaker.lock().fetch_delay().as_millis() as u64;
-            let (due_ms, asked) = self.fetches.entry(digest).or_insert((now_ms + wait_ms, 0));
-            if now_ms >= *due_ms {
-                let peer = self.deps.peers.others().cycle().nth(*asked % 64);
-                self.deps.peers.send(peer, &Frame::GetBlock(digest));
-                (*due_ms, *asked) = (now_ms + wait_ms * (2 + *asked as u64).min(16), *asked + 1);
-            }
-            self.wake_ms = self.wake_ms.min(*due_ms);
-        }
+        let Dependencies { peers, pacemaker, progress, .. } = &self.deps;
+        let delay_ms = pacemaker.lock().fetch_delay().as_millis() as u64;
+        let send = |peer, request| peers.send([peer], &request);
+        let due_ms = self.fetcher.poll(progress.executed().height, now_ms, delay_ms, send);
+        self.wake_ms = self.wake_ms.min(due_ms);
     }
 }

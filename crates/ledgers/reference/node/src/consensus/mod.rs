@@ -1,6 +1,7 @@
 //! Orders blocks with the Simplex BFT protocol.
 
 mod block_builder;
+mod block_fetcher;
 mod block_tree;
 mod block_writer;
 pub mod driver;

@@ -43,6 +43,8 @@ pub enum FinalityBasis {
     Decision(Arc<DecidedBranch>),
     /// A peer sent the block with its finality proof.
     Proof(VerifiedHeader),
+    /// A peer sent a descendant of the block with its finality proof.
+    Descendant,
 }
 
 /// Loads the ledger state from the newest snapshot, or from genesis if there is none.
@@ -115,6 +117,7 @@ impl Executor {
                             None
                         }
                         FinalityBasis::Proof(proof) => Some(proof),
+                        FinalityBasis::Descendant => None,
                     };
                     let tip = BlockRef::of_header(self.ledger.state.read().header());
                     if tip.is_parent_of(&candidate.block) {

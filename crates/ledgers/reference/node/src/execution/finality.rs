@@ -176,10 +176,23 @@ impl Sealer {
 
     /// Whether to skip a block's proof, which the peers may have pruned. This is allowed if the
     /// block is older than the retention period, and a later block's proof shows that it is final.
+    /// The proof of a handover or of an era's first header is awaited until the state holds it.
     fn may_skip_proof(&self, durable: &DurableBlock) -> bool {
         let horizon_ms = self.ledger.store.horizon_ms(self.clock.time_ms());
         durable.executed.header.time_ms <= horizon_ms
             && self.waiting.iter().any(|later| later.proof.is_some())
+            && !self.is_awaited_by_state(durable.block.height)
+    }
+
+    /// Whether the state must keep the proof at `height` for ever, and does not have it yet.
+    fn is_awaited_by_state(&self, height: Height) -> bool {
+        let state = self.ledger.state.read();
+        let relay = state.relay_state();
+        let handovers = relay.epoch_changes().iter().map(|it| (&it.header, &it.signed_header));
+        let recoveries = relay.recoveries().iter().map(|it| (&it.header, &it.signed_header));
+        handovers
+            .chain(recoveries)
+            .any(|(header, proof)| header.height == height && proof.is_none())
     }
 
     /// Assembles a finality proof. It batch-verifies a quorum of signatures, and checks them one by

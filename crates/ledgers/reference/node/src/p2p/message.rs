@@ -1,5 +1,6 @@
 //! The messages that the replicas of one ledger exchange, and their encoding.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,6 +23,15 @@ pub enum Frame {
     CompactBlock(Digest, Box<CompactBlock>),
     /// A request for the block with this digest.
     GetBlock(Digest),
+    /// A request for a block and its ancestors, whether or not they have finality proofs.
+    GetAncestors {
+        /// The newest block that is wanted.
+        digest: Digest,
+        /// The heights that are wanted, which end with that block's.
+        heights: Range<Height>,
+    },
+    /// The response to [`Frame::GetAncestors`], newest first. It may cover only the newest heights.
+    Ancestors(Vec<Block>),
     /// The sender's signature on a header whose block is on its disk.
     Signature {
         /// The block's height.
@@ -102,6 +112,8 @@ canonical!(enum Frame {
     6 => Request(number, request),
     7 => Response(number, response),
     8 => CompactBlock(digest, compact),
+    9 => GetAncestors { digest, heights },
+    10 => Ancestors(blocks),
 });
 
 impl Frame {
@@ -110,6 +122,7 @@ impl Frame {
         match self {
             Self::Block(_)
             | Self::CompactBlock(..)
+            | Self::Ancestors(_)
             | Self::Response(_, PeerResponse::StateSync(_)) => Class::Bulk,
             // A certificate can share the next write: a peer that got the votes has built it
             // already, and a vote or signature always follows.

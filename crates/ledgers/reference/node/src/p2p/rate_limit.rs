@@ -34,7 +34,11 @@ impl RateLimiter {
             Frame::Engine(Channel::Certificates, _) => (1, 500),
             Frame::Engine(Channel::Repairs, _) => (2, 500),
             Frame::Signature { .. } | Frame::Proof(_) => (3, 1000),
-            Frame::Block(_) | Frame::CompactBlock(..) | Frame::GetBlock(_) => (4, 1500),
+            Frame::Block(_)
+            | Frame::CompactBlock(..)
+            | Frame::GetBlock(_)
+            | Frame::GetAncestors { .. }
+            | Frame::Ancestors(_) => (4, 1500),
             Frame::Request(..) | Frame::Response(..) => return true,
         };
         self.pay(now, queue, price_us)

@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tidewater_ledger_state::events_head;
+use tidewater_ledger_state::{RelayState, events_head};
 use tidewater_ledger_store::Lookup;
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
-use tidewater_protocol::{Height, VerifiedHeader, VerifyError};
+use tidewater_protocol::{Era, Height, VerifiedHeader, VerifyError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::download::Download;
@@ -87,6 +88,9 @@ impl<R: Runtime> CatchUp<R> {
                 self.restore().await;
                 self.download(false, timeouts).await;
             }
+            if is_behind && self.dispatched() == before {
+                self.cross_gap(timeouts).await;
+            }
         }
     }
 
@@ -124,6 +128,29 @@ impl<R: Runtime> CatchUp<R> {
             answers.take(peers.others().count() - peers.faults()).count().await;
         }
         self.has_failed.load(Ordering::Relaxed)
+    }
+
+    /// Looks for the end of a run of blocks whose finality proofs the peers have skipped, and passes
+    /// the block there to the driver, which fetches the run by its parent links.
+    async fn cross_gap(&self, timeouts: &Timeouts) {
+        let after = self.dispatched().next();
+        let ahead =
+            self.sources().filter(|(peer, sealed)| *peer != self.peers.me() && *sealed > after);
+        let request = Request::NextSealed { after };
+        let answers = join_all(ahead.map(|(peer, _)| self.ask(peer, request.clone(), timeouts)));
+        let blocks =
+            Vec::from_iter(answers.await.into_iter().filter_map(|it| it.into_iter().next()));
+        let (ledger, mempool) = (self.ledger.clone(), self.mempool.clone());
+        // The lowest is taken, because the driver holds the whole run in memory.
+        let lowest = self.workers.run(move || {
+            let checked =
+                blocks.into_iter().flat_map(|it| check(&ledger, &mempool, it.block.height, it));
+            let later = checked.map(|(it, _)| it).filter(|(_, it)| it.header().height > after);
+            later.min_by_key(|(_, proof)| proof.header().height)
+        });
+        if let Some(lowest) = lowest.await {
+            let _ = self.driver.send(lowest).await;
+        }
     }
 
     async fn restore(&self) {
@@ -169,19 +196,12 @@ impl<R: Runtime> CatchUp<R> {
         Height(download.next() - 1)
     }
 
-    /// Requests `heights` from one source, and returns the valid prefix of the response, with
-    /// sizes.
-    async fn fetch(
-        &self,
-        peer: u16,
-        heights: Range<u64>,
-        timeouts: &Timeouts,
-    ) -> Vec<(Fetched, usize)> {
-        let request = Request::Blocks { heights: Height(heights.start)..Height(heights.end) };
-        let (ledger, mempool, workers) = (self.ledger.clone(), self.mempool.clone(), &self.workers);
+    /// Sends a request for blocks to one source, and returns them unverified.
+    async fn ask(&self, peer: u16, request: Request, timeouts: &Timeouts) -> Vec<HistoricBlock> {
         let response = if peer == self.peers.me() {
-            let ledger = ledger.clone();
-            Some(workers.run(move || state_sync::serve_quarantined(&ledger.store, &request)).await)
+            let ledger = self.ledger.clone();
+            let serve = move || state_sync::serve_quarantined(&ledger.store, &request);
+            Some(self.workers.run(serve).await)
         } else {
             let (request, asked_at) = (PeerRequest::StateSync(request), self.context.current());
             let response = self.peers.ask(&self.context, peer, request, timeouts.of(peer)).await;
@@ -193,6 +213,20 @@ impl<R: Runtime> CatchUp<R> {
             }
         };
         let Some(Response::Blocks(blocks)) = response else { return Vec::new() };
+        blocks
+    }
+
+    /// Requests `heights` from one source, and returns the valid prefix of the response, with
+    /// sizes.
+    async fn fetch(
+        &self,
+        peer: u16,
+        heights: Range<u64>,
+        timeouts: &Timeouts,
+    ) -> Vec<(Fetched, usize)> {
+        let request = Request::Blocks { heights: Height(heights.start)..Height(heights.end) };
+        let blocks = self.ask(peer, request, timeouts).await;
+        let (ledger, mempool, workers) = (self.ledger.clone(), self.mempool.clone(), &self.workers);
         let verify = move || {
             let rejected =
                 |error: &_| tracing::debug!(peer, %error, "a peer sent an invalid block");
@@ -235,6 +269,8 @@ enum InvalidBlock {
     Proof(#[from] VerifyError),
     #[error("its finality proof is not for this block at height {0}")]
     WrongHeader(Height),
+    #[error("it belongs to era {0}, which this ledger has left")]
+    OldEra(Era),
 }
 
 /// Verifies that a downloaded block is this ledger's final block at `height` (protocol.md, section
@@ -245,6 +281,11 @@ fn check(
     height: Height,
     historic: HistoricBlock,
 ) -> Result<(Fetched, usize), InvalidBlock> {
+    // Such a block is behind this replica, or in a history that the governors have given up.
+    let era = historic.finality.header.era;
+    if era < ledger.with_recent_relay_state(RelayState::era) {
+        return Err(InvalidBlock::OldEra(era));
+    }
     let proof = historic.finality.verify(ledger.genesis())?;
     let mut candidate = Candidate::new(mempool, historic.block)?;
     let (header, bytes) = (proof.header(), candidate.bytes);

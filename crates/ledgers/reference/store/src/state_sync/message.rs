@@ -50,6 +50,11 @@ pub enum Request {
         /// The page of the lane before which the nodes end.
         end: u64,
     },
+    /// Requests the first sealed block above a height whose finality proof was skipped.
+    NextSealed {
+        /// That height.
+        after: Height,
+    },
 }
 
 canonical!(enum Request {
@@ -59,6 +64,7 @@ canonical!(enum Request {
     3 => Blocks { heights },
     4 => History { from },
     5 => Archive { destination, end },
+    6 => NextSealed { after },
 });
 
 /// A peer's response, which is not yet verified. An honest peer never sends an empty list of
@@ -71,7 +77,8 @@ pub enum Response {
     Chunk(Bytes),
     /// Answers [`Request::Messages`].
     Messages(BatchWithProof),
-    /// Answers [`Request::Blocks`]. A block's events are omitted if they cannot be read.
+    /// Answers [`Request::Blocks`] and [`Request::NextSealed`]. A block's events are omitted if they
+    /// cannot be read.
     Blocks(Vec<HistoricBlock>),
     /// Answers [`Request::History`].
     History(Vec<HistoricBlock>),

@@ -24,7 +24,7 @@ pub use message::{RESPONSE_BYTES, RESPONSE_HEIGHTS, Request, Response};
 pub use messages::backfill_messages;
 pub use peer_set::Peers;
 pub use restore::restore;
-pub use serve::{serve, serve_quarantined};
+pub use serve::{serve, serve_ancestors, serve_quarantined};
 
 pub use crate::outbox::ArchiveChunk;
 pub use crate::snapshots::Manifest;

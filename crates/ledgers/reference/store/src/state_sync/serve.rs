@@ -1,12 +1,18 @@
 //! Serves state sync requests. The work for one request is bounded, and the caller limits their
 //! rate.
 
-use tidewater_protocol::{Encode, Height};
+use std::ops::Range;
+
+use tidewater_ledger_state::Block;
+use tidewater_protocol::{Digest, Encode, Height};
 
 use super::message::{RESPONSE_BYTES, RESPONSE_HEIGHTS};
 use super::{HistoricBlock, Manifest, Request, Response};
 use crate::snapshots::SNAPSHOTS_KEPT;
 use crate::{Lookup, Result, Store};
+
+/// How many heights are searched for the end of a gap in the finality proofs.
+const GAP_HEIGHTS: usize = 4096;
 
 /// Answers a request. An error means a local storage failure, and a request cannot cause one.
 /// During a repair, data that the new store lacks comes from the quarantined stores.
@@ -17,6 +23,28 @@ pub fn serve(store: &Store, request: &Request) -> Result<Response> {
         Response::Pruned | Response::NotYet => serve_quarantined(store, request),
         response => response,
     })
+}
+
+/// The stored block with `digest`, which is the last of `heights`, and as many of its ancestors in
+/// that range as fit in a response. They need no finality proofs, since each is its child's parent.
+pub fn serve_ancestors(
+    store: &Store,
+    mut digest: Digest,
+    heights: Range<Height>,
+) -> Result<Vec<Block>> {
+    let (mut blocks, mut bytes) = (Vec::new(), 0);
+    for height in (heights.start.0..heights.end.0).rev().take(RESPONSE_HEIGHTS).map(Height) {
+        let block = match store.block(&digest)? {
+            None if store.header(height)?.found().is_some_and(|it| it.block == digest) => {
+                store.block_at(height)?.found()
+            }
+            recent => recent,
+        };
+        let Some(block) = block.filter(|_| bytes < RESPONSE_BYTES) else { break };
+        (digest, bytes) = (block.parent, bytes + block.to_bytes().len());
+        blocks.push(block);
+    }
+    Ok(blocks)
 }
 
 /// Answers a request from the quarantined stores only.
@@ -76,6 +104,17 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
                 })
             };
             read_prefix(heights.start.0..heights.end.0, sealed)?.map(Response::Blocks)
+        }
+        Request::NextSealed { after } => {
+            let end = store.oldest_without_gap();
+            let near = (after.0.saturating_add(1)..end.0).take(GAP_HEIGHTS).map(Height);
+            let is_sealed = |it: &Height| matches!(store.finality(*it), Ok(Lookup::Found(_)));
+            match near.chain([end]).filter(|it| *it > after).find(is_sealed) {
+                Some(next) => {
+                    return answer(store, &Request::Blocks { heights: next..next.next() });
+                }
+                None => Lookup::NotYet,
+            }
         }
         Request::History { from } => {
             read_prefix((0..=from.0).rev(), |height| read_historic_block(store, height))?
