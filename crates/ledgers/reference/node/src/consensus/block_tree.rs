@@ -85,6 +85,14 @@ impl BlockTree {
         }
     }
 
+    /// The confirmed blocks that lose their height to the decided `winner`.
+    pub fn rivals_of<'a>(&'a self, winner: &'a Candidate) -> impl Iterator<Item = &'a Candidate> {
+        let confirmed = self.blocks.values().filter(|entry| entry.unconfirmed.is_none());
+        confirmed
+            .map(|entry| &*entry.candidate)
+            .filter(|it| it.block.height == winner.block.height && it.digest != winner.digest)
+    }
+
     /// The total size of the confirmed blocks up to `height`.
     pub fn bytes_through(&self, height: Height) -> usize {
         let entries = self.blocks.values().filter(|entry| entry.unconfirmed.is_none());

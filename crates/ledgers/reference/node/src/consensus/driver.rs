@@ -313,6 +313,10 @@ impl<R: Runtime> ConsensusDriver<R> {
             .is_ok()
         {
             self.dispatched = candidate.block_ref();
+            for rival in self.tree.rivals_of(candidate) {
+                let (view, now) = (rival.block.view, self.deps.clock.now());
+                self.deps.waste.lock().charge_lost(view, rival.bytes, candidate.block.view, now);
+            }
             self.deps.pacemaker.lock().on_notarized(&candidate.block);
             self.deps.progress.on_dispatched(self.dispatched.height);
         }

@@ -1,5 +1,5 @@
 //! A rate limiter (GCRA) for each leader's *waste*: the bytes in its decided blocks that had no
-//! effect.
+//! effect, and in its proposals that were stored and never decided.
 //!
 //! Execution skips invalid items and no budget counts them, but every replica stores them for the
 //! whole retention period. A leader that exceeds this limit therefore gets no votes. An honest
@@ -25,24 +25,40 @@ const BURST: Duration = Duration::from_secs(8);
 /// A delivery may repeat this many bytes of applied messages, plus as many as it has new ones.
 const OVERLAP_BYTES: usize = 1 << 10;
 
-/// The GCRA state of each leader, by replica index.
-pub struct WasteLimiter(Vec<Duration>);
+/// An honest leader's view can fail too, so only one in this many bytes of a lost proposal counts.
+const FAILED_VIEW_DISCOUNT: usize = 4;
+
+pub struct WasteLimiter {
+    /// The GCRA state of each leader, by replica index.
+    paid_until: Vec<Duration>,
+    /// What the ledger's users may send, as of the last charge.
+    budget_per_s: u64,
+}
 
 impl WasteLimiter {
     pub fn new(replicas: usize) -> Self {
-        Self(vec![Duration::ZERO; replicas])
+        Self { paid_until: vec![Duration::ZERO; replicas], budget_per_s: 0 }
     }
 
     /// Whether the leader of `view` is within its limit.
     pub fn admits(&self, view: View, now: Duration) -> bool {
-        self.0[usize::from(leader_of(view, self.0.len()))] <= now + BURST
+        self.paid_until[usize::from(leader_of(view, self.paid_until.len()))] <= now + BURST
     }
 
     /// Charges `bytes` to the leader of `view`. `budget_per_s` is what the ledger's users may send.
     pub fn charge(&mut self, view: View, bytes: usize, budget_per_s: u64, now: Duration) {
-        let leader = usize::from(leader_of(view, self.0.len()));
+        let leader = usize::from(leader_of(view, self.paid_until.len()));
         let seconds = bytes as f64 / budget_per_s.saturating_add(SPARE_BYTES_PER_S) as f64;
-        self.0[leader] = self.0[leader].max(now) + Duration::from_secs_f64(seconds);
+        self.paid_until[leader] =
+            self.paid_until[leader].max(now) + Duration::from_secs_f64(seconds);
+        self.budget_per_s = budget_per_s;
+    }
+
+    /// Charges a stored proposal of `view` that lost its height to a block of `winner`. Only a
+    /// Byzantine leader proposes two blocks in one view, and it pays in full.
+    pub fn charge_lost(&mut self, view: View, bytes: usize, winner: View, now: Duration) {
+        let bytes = if view == winner { bytes } else { bytes / FAILED_VIEW_DISCOUNT };
+        self.charge(view, bytes, self.budget_per_s, now);
     }
 }
 

@@ -10,14 +10,14 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Recipients};
+use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::{IoBuf, IoBufs};
 use commonware_utils::NZUsize;
-use commonware_utils::channel::ring;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::signing_scheme::SigningScheme;
+use super::violations::Violations;
 use super::vote_filter::VoteFilter;
 use super::wal::{ConsensusWal, Outgoing};
 use crate::p2p::message::{Channel, Frame};
@@ -64,11 +64,20 @@ pub(super) fn open(
     peers: Peers,
     wal: ConsensusWal,
     filter: &VoteFilter,
+    violations: &Violations,
     inbound: &InboundQueues,
 ) -> (Sender, Receiver) {
     let filter = (channel == Channel::Votes).then(|| filter.clone());
     let sender = Sender { channel, scheme: scheme.clone(), peers, wal, filter: filter.clone() };
-    (sender, Receiver { scheme: scheme.clone(), filter, messages: inbound.listen(channel) })
+    (
+        sender,
+        Receiver {
+            scheme: scheme.clone(),
+            filter,
+            violations: violations.clone(),
+            messages: inbound.listen(channel),
+        },
+    )
 }
 
 #[derive(Clone)]
@@ -126,6 +135,7 @@ impl CheckedSender for AddressedSender<'_> {
 pub(super) struct Receiver {
     scheme: SigningScheme,
     filter: Option<VoteFilter>,
+    violations: Violations,
     messages: mpsc::Receiver<(u16, Bytes)>,
 }
 
@@ -142,6 +152,7 @@ impl commonware_p2p::Receiver for Receiver {
     async fn recv(&mut self) -> io::Result<(PublicKey, IoBuf)> {
         while let Some((from, message)) = self.messages.recv().await {
             if let Some(key) = self.scheme.key(from)
+                && self.violations.admits(key)
                 && self.filter.as_ref().is_none_or(|it| it.may_receive(from, &message))
             {
                 return Ok((key.clone(), message.into()));
@@ -152,23 +163,5 @@ impl commonware_p2p::Receiver for Receiver {
 
     fn capacity(&self) -> NonZeroUsize {
         QUEUE_CAPACITY
-    }
-}
-
-/// Ignores the engine's requests to block a replica that violated the protocol. The offender may be
-/// an honest replica that lost its disk, and the ledger will need it again.
-#[derive(Clone)]
-pub(super) struct NeverBlock;
-
-impl Blocker for NeverBlock {
-    type PublicKey = PublicKey;
-
-    fn block(&mut self, peer: PublicKey) -> Feedback {
-        tracing::warn!(%peer, "a replica violated the consensus protocol");
-        Feedback::Ok
-    }
-
-    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
-        ring::channel(NonZeroUsize::MIN).1
     }
 }

@@ -16,6 +16,7 @@ use super::channels::{self, InboundQueues};
 use super::clock::EngineClock;
 use super::leaders::Leaders;
 use super::signing_scheme::{Decision, SigningScheme};
+use super::violations::Violations;
 use super::vote_filter::VoteFilter;
 use super::wal::{ConsensusWal, WalContext};
 use crate::p2p::message::Channel;
@@ -45,10 +46,11 @@ impl Engine {
     pub fn start(self, context: impl Runtime, start: Start, filter: VoteFilter) -> Handle<()> {
         let Self { scheme, wal, inbound, clock, reporter, timing } = self;
         let peers = reporter.peers.clone();
+        let violations = Violations::new(reporter.clock.clone());
         let config = simplex::Config {
             scheme: scheme.scheme().clone(),
             elector: Leaders::new(&scheme),
-            blocker: channels::NeverBlock,
+            blocker: violations.clone(),
             automaton: reporter.application.clone(),
             relay: reporter.application.clone(),
             reporter,
@@ -83,7 +85,15 @@ impl Engine {
         };
         let [votes, certificates, repairs] =
             [Channel::Votes, Channel::Certificates, Channel::Repairs].map(|it| {
-                channels::open(it, &scheme, peers.clone(), wal.clone(), &filter, &inbound)
+                channels::open(
+                    it,
+                    &scheme,
+                    peers.clone(),
+                    wal.clone(),
+                    &filter,
+                    &violations,
+                    &inbound,
+                )
             });
         let context = WalContext::new(context, wal, clock);
         simplex::Engine::new(context, config).start(votes, certificates, repairs)

@@ -10,6 +10,7 @@ mod clock;
 mod engine;
 mod leaders;
 mod signing_scheme;
+mod violations;
 mod vote_filter;
 mod wal;
 
