@@ -19,6 +19,8 @@ pub struct Timing {
     pub min_view_timeout: Duration,
     /// The maximum view timeout. The largest item must reach a quorum in this time.
     pub max_view_timeout: Duration,
+    /// The maximum view timeout, apart from round trips, while a view has no large block to carry.
+    pub light_view_timeout: Duration,
     /// A leader whose view failed is skipped until the next multiple of this in the ledger's time.
     pub skip_period_ms: u64,
     /// Blocks shrink until their size adds no more than this to a view.
@@ -41,6 +43,7 @@ impl Timing {
             queue_ms: 300 + 4 * checkpoint_ms,
             min_view_timeout: ms(50),
             max_view_timeout: ms(30_000),
+            light_view_timeout: ms(2000),
             skip_period_ms: 8000,
             block_time: ms(400),
             overload_window: ms(3000),

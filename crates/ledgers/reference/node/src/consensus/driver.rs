@@ -42,6 +42,8 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 const MAX_UNDECIDED_BYTES: usize = 4 * block_limits::BLOCK_BYTES;
 /// How far a block's timestamp may be ahead of the ledger's time.
 const MAX_SKEW_MS: u64 = 1000;
+/// A block of up to this many bytes takes no longer than a vote on any usable link.
+const LIGHT_BLOCK_BYTES: usize = 16 << 10;
 const TICK_MS: u64 = 200;
 
 /// A message about a block, from the router.
@@ -91,6 +93,8 @@ pub struct ConsensusDriver<R> {
     after_gap: Option<Fetched>,
     wake_ms: u64,
     slot: LeaderSlot,
+    /// The newest view that is notarized, or whose proposal is large or still on its way.
+    heavy_view: Option<View>,
     /// The block size limit that was last passed to the mempool.
     block_bytes: usize,
     /// Whether this replica leads the view, and would propose at once if a transaction arrived.
@@ -123,6 +127,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             prepared: BTreeSet::new(),
             wake_ms: 0,
             slot: LeaderSlot::default(),
+            heavy_view: None,
             block_bytes: block_limits::BLOCK_BYTES,
             is_idle: false,
             is_blocked: false,
@@ -232,6 +237,8 @@ impl<R: Runtime> ConsensusDriver<R> {
     fn poll_pacemaker(&mut self, now_ms: u64) {
         let now = self.deps.clock.now();
         let mut pacemaker = self.deps.pacemaker.lock();
+        let is_light = self.heavy_view < Some(pacemaker.view());
+        pacemaker.set_light(is_light);
         if pacemaker.poll(now) {
             self.deps.engine_clock.skip(self.deps.timing.engine_timeout());
         }
@@ -347,6 +354,12 @@ impl<R: Runtime> ConsensusDriver<R> {
     fn answer(&mut self, request: Request, now_ms: u64) -> Option<Request> {
         let abstains_through = self.deps.progress.voting_limits().abstains_through;
         let executed_view = self.deps.progress.executed_view();
+        match &request {
+            Request::Verify { view, block, .. } => self
+                .weigh(*view, self.tree.get(block).is_none_or(|it| it.bytes > LIGHT_BLOCK_BYTES)),
+            Request::Certify { view, .. } => self.weigh(*view, true),
+            Request::Propose { .. } => {}
+        }
         match request {
             Request::Propose { ref reply, .. } if reply.is_closed() => None,
             Request::Verify { ref reply, .. } | Request::Certify { ref reply, .. }
@@ -382,6 +395,12 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
     }
 
+    fn weigh(&mut self, view: View, is_heavy: bool) {
+        if self.heavy_view <= Some(view) {
+            self.heavy_view = is_heavy.then_some(view);
+        }
+    }
+
     fn propose(&mut self, view: View, parent: Digest, now_ms: u64) -> Option<Digest> {
         if self.slot.view != view {
             self.slot = LeaderSlot { view, since_ms: now_ms };
@@ -411,6 +430,7 @@ impl<R: Runtime> ConsensusDriver<R> {
             Some(compact) => Frame::CompactBlock(candidate.digest, compact.into()),
             None => Frame::Block(candidate.block.clone()),
         });
+        self.weigh(view, candidate.bytes > LIGHT_BLOCK_BYTES);
         self.deps.pacemaker.lock().on_proposed(view, candidate.bytes, self.deps.clock.now());
         self.prepare(&candidate, true);
         Some(candidate.digest)

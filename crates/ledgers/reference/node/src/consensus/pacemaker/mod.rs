@@ -8,6 +8,9 @@
 //! The timeout follows recent view times, so it grows until blocks are notarized. While more than f
 //! leaders are fast it stays under a second, and no wait that an attacker can cause grows as fast.
 //!
+//! A view gets the whole of a long timeout only while it has a large block to carry, or is notarized.
+//! Views that fail for want of a quorum therefore cannot raise the timeout far.
+//!
 //! Once f + 1 replicas have voted to skip a view, this replica does so too. No replica's long
 //! timeout can therefore hold up the others.
 //!
@@ -48,6 +51,10 @@ pub struct Pacemaker {
     /// The time at which the current view times out.
     deadline: Duration,
     has_timed_out: bool,
+    /// Whether the current view waits only for small messages.
+    is_light: bool,
+    /// The round trip to the peers when the current view began.
+    round_trip: Duration,
     /// The newest view that each replica has voted to skip, by the engine's participant index.
     skip_votes: Vec<View>,
     /// For each leader, how long its last view lasted beyond the time at which its block was due.
@@ -78,6 +85,8 @@ impl Pacemaker {
             due: Duration::ZERO,
             deadline: Duration::MAX,
             has_timed_out: false,
+            is_light: false,
+            round_trip: Duration::ZERO,
             skip_votes: vec![0; replicas],
             view_times: vec![Duration::ZERO; replicas],
             skipped: VecDeque::new(),
@@ -109,6 +118,22 @@ impl Pacemaker {
     pub fn timeout(&self) -> Duration {
         let timeout = self.timing.min_view_timeout + TIMEOUT_FACTOR * self.recent_view_time();
         timeout.min(self.timing.max_view_timeout)
+    }
+
+    /// The part of [`Self::timeout`] that the current view gets.
+    fn allowance(&self) -> Duration {
+        let light = self.timing.light_view_timeout + TIMEOUT_FACTOR * self.round_trip;
+        if self.is_light { self.timeout().min(light) } else { self.timeout() }
+    }
+
+    /// Records whether the current view waits only for small messages, and moves its deadline unless
+    /// the view is to be skipped.
+    pub fn set_light(&mut self, is_light: bool) {
+        let is_running = !self.has_timed_out && self.deadline == self.due + self.allowance();
+        self.is_light = is_light;
+        if is_running {
+            self.deadline = self.due + self.allowance();
+        }
     }
 
     /// How long to wait for a block, or for a compact block's messages, before requesting it.
@@ -198,7 +223,7 @@ impl Pacemaker {
         if view == self.view && !was_skipped {
             // A view outlasts its timeout only for lack of a quorum, which says nothing about the
             // links.
-            let taken = now.saturating_sub(self.due).min(self.timeout());
+            let taken = now.saturating_sub(self.due).min(self.allowance());
             self.view_times[usize::from(leader)] = taken;
         }
         self.block_size.on_view_end(view, end, now);
@@ -220,7 +245,7 @@ impl Pacemaker {
             self.skipped.clear();
         }
 
-        self.view = view + 1;
+        (self.view, self.is_light, self.round_trip) = (view + 1, false, round_trip);
         self.due = now + Duration::from_millis(self.due_ms(now_ms).saturating_sub(now_ms));
         self.deadline =
             if self.skipped.contains(&self.leader()) { now } else { self.due + self.timeout() };
@@ -254,7 +279,7 @@ impl Pacemaker {
         if is_over {
             self.has_timed_out = true;
             // The timeout is repeated later, in case the engine had not yet set its own timer.
-            self.deadline = now + self.timeout().max(self.timing.vote_retry);
+            self.deadline = now + self.allowance().max(self.timing.vote_retry);
         }
         is_over
     }
