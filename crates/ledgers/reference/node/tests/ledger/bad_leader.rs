@@ -72,7 +72,7 @@ fn a_leader_that_makes_a_replica_fetch_its_blocks_cannot_stretch_the_timeout() {
                     (Frame::Engine(..), _) => false,
                     _ => return Some(frame),
                 };
-                (is_proposal && to != left_out).then(|| divert.send((to, frame)));
+                (is_proposal && to != left_out).then(|| drop(divert.send((to, frame))));
                 None
             });
             let (mut held, mut released_ms, mut late_ms) = (Vec::new(), None, 0);
