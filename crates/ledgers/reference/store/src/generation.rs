@@ -9,10 +9,10 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use tidewater_protocol::{Frontier, Header, Height, Lane, LedgerId};
 
+use crate::backfill_progress::Backfilled;
 use crate::history::History;
 use crate::outbox::{self, LaneLog, LanePosition};
 use crate::snapshots::{Manifest, Snapshots, WriteSpeed};
-use crate::state_sync::Backfilled;
 use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 

@@ -13,6 +13,7 @@
 //! A [`Scrubber`] finds damage, and `quarantine` keeps a damaged store until it has been replaced.
 //! Nothing here starts a thread or reads a clock, so a simulation runs it on a [`MemoryDisk`].
 
+mod backfill_progress;
 mod block_log;
 mod disk;
 mod error;

@@ -9,28 +9,9 @@ use tidewater_protocol::{Encode, Genesis, Header, Height};
 use super::message::RESPONSE_HEIGHTS;
 use super::peer_set::PeerSet;
 use super::{Peers, Request, Response};
+use crate::backfill_progress::{Backfill, Backfilled};
 use crate::history::VerifiedBlock;
 use crate::{Lookup, Result, Store};
-
-/// How much a store holds of what it should retain from before its snapshot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Backfill {
-    /// A peer may have data that the store lacks.
-    #[default]
-    Unfinished,
-    /// Data is missing, and every peer has answered that it lacks it too.
-    Gap,
-    /// Nothing is missing.
-    Complete,
-}
-
-/// The best outcome of each kind of backfill since a generation was opened.
-#[derive(Default)]
-pub struct Backfilled {
-    pub history: Backfill,
-    pub messages: Backfill,
-    pub archive: Backfill,
-}
 
 impl Store {
     /// How far the history, the messages and the archive have been backfilled since the store was

@@ -17,8 +17,7 @@ mod restore;
 mod serve;
 
 pub use archive::backfill_archive;
-pub(crate) use backfill::Backfilled;
-pub use backfill::{Backfill, backfill};
+pub use backfill::backfill;
 pub use historic_block::HistoricBlock;
 pub use message::{RESPONSE_BYTES, RESPONSE_HEIGHTS, Request, Response};
 pub use messages::backfill_messages;
@@ -26,5 +25,6 @@ pub use peer_set::Peers;
 pub use restore::restore;
 pub use serve::{serve, serve_ancestors, serve_quarantined};
 
+pub use crate::backfill_progress::Backfill;
 pub use crate::outbox::ArchiveChunk;
 pub use crate::snapshots::Manifest;

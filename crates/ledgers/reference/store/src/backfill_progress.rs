@@ -1,0 +1,21 @@
+//! How far a store has come in fetching what it should retain from before a restored snapshot.
+
+/// How much a store holds of what it should retain from before its snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Backfill {
+    /// A peer may have data that the store lacks.
+    #[default]
+    Unfinished,
+    /// Data is missing, and every peer has answered that it lacks it too.
+    Gap,
+    /// Nothing is missing.
+    Complete,
+}
+
+/// The best outcome of each kind of backfill since a generation was opened.
+#[derive(Default)]
+pub struct Backfilled {
+    pub history: Backfill,
+    pub messages: Backfill,
+    pub archive: Backfill,
+}
