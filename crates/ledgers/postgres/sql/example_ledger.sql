@@ -58,7 +58,7 @@ $$;
 -- Gives accounts to one application's login, each with a rate limit. Only the owner may call it.
 create function ledger.assign(addresses text[], login text, bytes_per_s integer default 100000) returns void
 language sql set search_path = pg_catalog, pg_temp as $$
-    update ledger_private.accounts set login = assign.login, bytes_per_s = assign.bytes_per_s where address = any (addresses);
+    update ledger_private.accounts set login = assign.login, bytes_per_s = assign.bytes_per_s where address = any (addresses collate "C");
 $$;
 
 -- Returns an account, or null if there is none. It fails if the account is another login's.
@@ -115,6 +115,9 @@ create function ledger.pay(key text, sender text, destination text, recipient te
 language plpgsql security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off set jit = off
 set plan_cache_mode = force_generic_plan as $$
 declare
+    -- One argument's collation would otherwise apply to all of them, and conflict with the tables'.
+    sender text collate "C" := $2;
+    asset text collate "C" := $5;
     -- This comes first, so that no caller can hold another's idempotency key even for a moment.
     account ledger_private.accounts := ledger_private.own_account(sender);
     sent record := tidewater.send(key, sender, destination, recipient, asset, amount, reference, expires_at);

@@ -70,9 +70,17 @@ create function tidewater.send(
 returns table (id bigint, is_new boolean) rows 1
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 #variable_conflict use_column
+<<arg>>
 declare
-    max_data bigint := (select l.max_data from tidewater_private.ledgers l where l.name = send.destination);
-    decimals integer := (select a.decimals from tidewater_private.assets a where a.name = send.asset);
+    -- One argument's collation would otherwise apply to all of them, and conflict with the tables'.
+    key text collate "C" := $1;
+    sender text collate "C" := $2;
+    destination text collate "C" := $3;
+    recipient text collate "C" := $4;
+    asset text collate "C" := $5;
+    reference text collate "C" := $7;
+    max_data bigint := (select l.max_data from tidewater_private.ledgers l where l.name = arg.destination);
+    decimals integer := (select a.decimals from tidewater_private.assets a where a.name = arg.asset);
     bytes integer := length(tidewater_private.to_bytes(reference));
     hashed_key bytea;
     is_same boolean;
@@ -115,24 +123,24 @@ begin
 
     hashed_key := tidewater_private.hash(sender, key);
     insert into tidewater_private.sends as s (key, sender, destination, recipient, asset, amount, reference, expires_at)
-    values (send.key, send.sender, send.destination, send.recipient, send.asset,
-            round(send.amount, decimals), send.reference, send.expires_at)
+    values (arg.key, arg.sender, arg.destination, arg.recipient, arg.asset,
+            round(send.amount, decimals), arg.reference, send.expires_at)
     on conflict (sender, key) do nothing
     returning s.id into id;
     -- The insert has waited for any `prune` that was moving this key, so the check must follow it.
     is_new := found and not tidewater_private.is_pruned(hashed_key);
     if is_new then
         insert into tidewater_private.queue (destination, xid, send, bytes)
-        values (send.destination, pg_current_xact_id()::text::bigint, id, bytes);
+        values (arg.destination, pg_current_xact_id()::text::bigint, id, bytes);
         return next;
         return;
     elsif id is not null then
-        delete from tidewater_private.sends s where s.sender = send.sender and s.key = send.key;
+        delete from tidewater_private.sends s where s.sender = arg.sender and s.key = arg.key;
     end if;
 
     select s.id, (s.destination, s.recipient, s.asset, s.amount, s.reference, s.expires_at) is not distinct from
-                 (send.destination, send.recipient, send.asset, send.amount, send.reference, send.expires_at)
-    into id, is_same from tidewater_private.sends s where s.sender = send.sender and s.key = send.key;
+                 (arg.destination, arg.recipient, arg.asset, send.amount, arg.reference, send.expires_at)
+    into id, is_same from tidewater_private.sends s where s.sender = arg.sender and s.key = arg.key;
     if not found then
         select p.send, p.contents_hash = tidewater_private.contents_hash(destination, recipient, asset, amount, reference, expires_at)
         into id, is_same from tidewater_private.pruned_keys p where p.key_hash = hashed_key;

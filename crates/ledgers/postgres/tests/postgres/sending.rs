@@ -171,3 +171,18 @@ async fn an_application_reads_every_outcome_and_gets_its_value_back() {
     assert_eq!(run(&ledger.app, credits).await, "return|returned\nrefund|refused");
     assert_eq!(ledger.balance("alice").await, "970.00");
 }
+
+#[tokio::test]
+async fn an_arguments_collation_changes_nothing() {
+    let ledger = Ledger::start().await;
+    let invoices = "(select 'INV-1'::text collate ucs_basic as number offset 0) invoices";
+    let pay =
+        format!("select ledger.pay('a', 'alice', 'paris', 'c', 'EUR', 1, number) from {invoices}");
+    let send = format!(
+        "select id from {invoices}, tidewater.send(number, 'alice', 'paris', 'c', null, null)"
+    );
+    for (client, sql) in [(&ledger.app, pay), (&ledger.owner, send)] {
+        assert_eq!(run(client, &sql).await, run(client, &sql).await);
+    }
+    assert_eq!(ledger.balance("alice").await, "999.00");
+}
