@@ -43,7 +43,8 @@ impl Host {
         self.folder().join(url_file(ledger))
     }
 
-    /// Creates the servers that have never run, in parallel, and writes any missing URL file again.
+    /// Creates the servers that have never run, in parallel, upgrades the others, and writes any
+    /// missing URL file again.
     /// Fails if PostgreSQL is not installed, or if the data of a server that has run is missing.
     pub fn create_databases(&self, network: &Network) -> Result<()> {
         std::thread::scope(|scope| {
@@ -68,7 +69,40 @@ impl Host {
             self.create_database(network, (ledger, entry), address)?;
         }
         self.write_missing_url_file(ledger)?;
+        self.upgrade_database(ledger)?;
         files::remove(&marker)
+    }
+
+    /// Brings a server that an earlier release created, and its agent's login, up to date.
+    fn upgrade_database(&self, ledger: LedgerId) -> Result<()> {
+        let (server, url_file) = (self.database(ledger)?, self.url_file(ledger));
+        if !server.is_outdated() {
+            return Ok(());
+        }
+        let url = fs::read_to_string(&url_file).at(&url_file)?;
+        files::write_secret(&url_file, url.replace("//tidewater_agent:", "//ledger_agent:"))?;
+        self.with_server(NodeName::Database(ledger), &server, server.set_up())
+    }
+
+    /// Runs a server for as long as `work` takes.
+    fn with_server(
+        &self,
+        name: NodeName,
+        server: &LocalServer,
+        work: impl Future<Output = std::result::Result<(), tidewater_postgres::Error>>,
+    ) -> Result<()> {
+        let (supervisor, command) = (Supervisor::new()?, server.command());
+        let args = command.get_args().map(Into::into).collect();
+        let program = command.get_program().into();
+        supervisor.start(name, Launch { program, args, log: self.log(name) })?;
+
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.at(self.data(name))?.block_on(work).map_err(|error| {
+            supervisor
+                .unexpected_exits()
+                .first()
+                .map_or(error.into(), |exit| Error::Invalid(exit.to_string()))
+        })
     }
 
     pub(crate) fn write_missing_url_file(&self, ledger: LedgerId) -> Result<()> {
@@ -98,19 +132,7 @@ impl Host {
             fs::remove_dir_all(&draft).at(&draft)?;
         }
         let server = LocalServer::create(&draft, address)?;
-        let (supervisor, command) = (Supervisor::new()?, server.command());
-        let args = command.get_args().map(Into::into).collect();
-        let program = command.get_program().into();
-        supervisor.start(name, Launch { program, args, log: self.log(name) })?;
-
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        runtime.at(&data)?.block_on(set_up(&server, network, ledger, entry)).map_err(|error| {
-            supervisor
-                .unexpected_exits()
-                .first()
-                .map_or(error.into(), |exit| Error::Invalid(exit.to_string()))
-        })?;
-        drop(supervisor);
+        self.with_server(name, &server, set_up(&server, network, ledger, entry))?;
         files::rename_folder(&draft, &data)
     }
 }

@@ -20,7 +20,7 @@ use tokio_postgres::Client;
 use crate::{
     database::Database,
     error::Error,
-    schema::{InstallOptions, install},
+    schema::{InstallOptions, SCHEMA_VERSION, install},
     server_programs::ServerPrograms,
 };
 
@@ -54,6 +54,9 @@ struct Settings {
     address: SocketAddr,
     /// One password for each [`Login`].
     passwords: [String; 4],
+    /// The version of the schema that [`LocalServer::set_up`] last installed.
+    #[serde(default)]
+    schema_version: i32,
 }
 
 /// A server's directory. The server need not be running.
@@ -68,7 +71,8 @@ impl LocalServer {
     /// Runs `initdb` in a new directory, for a server that will listen on `address`.
     pub fn create(directory: &Path, address: SocketAddr) -> Result<Self, Error> {
         let passwords = [(); 4].map(|()| hex::encode(rand::random::<[u8; 16]>()));
-        let (settings, programs) = (Settings { address, passwords }, ServerPrograms::find()?);
+        let (settings, programs) =
+            (Settings { address, passwords, schema_version: 0 }, ServerPrograms::find()?);
         let server = Self { directory: directory.into(), settings, programs };
         server.initialize().map_err(|error| failure("create a server in", directory, error))?;
         Ok(server)
@@ -117,7 +121,7 @@ impl LocalServer {
     }
 
     fn url_of(&self, login: Login, name: &str) -> String {
-        let Settings { address, passwords } = &self.settings;
+        let Settings { address, passwords, .. } = &self.settings;
         let (role, password) = (login.role(), &passwords[login as usize]);
         format!("postgresql://{role}:{password}@{address}/{name}?sslmode=disable")
     }
@@ -196,7 +200,16 @@ impl LocalServer {
         self.connect(Login::Owner).await?.batch_execute(assign).await?;
         let options = InstallOptions { confine_apps: true, ..Default::default() };
         let as_superuser = Database::new(&self.url_of(Login::Superuser, "ledger"))?;
-        install(&as_superuser, options).await.map(drop)
+        install(&as_superuser, options).await?;
+        let settings = Settings { schema_version: SCHEMA_VERSION, ..self.settings.clone() };
+        let file = self.directory.join("server.json");
+        let write = || durable_file::create_private(&file, &serde_json::to_vec(&settings)?);
+        write().map_err(|error| failure("write", &file, error))
+    }
+
+    /// Whether, when it was opened, the server still needed this release's [`set_up`](Self::set_up).
+    pub fn is_outdated(&self) -> bool {
+        self.settings.schema_version < SCHEMA_VERSION
     }
 }
 

@@ -31,7 +31,7 @@ use tidewater_server::{
     CertificateCache, LiveState, PollListener, RelayService, poll_validators, submit_conflicts,
     submit_handover_proofs,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::history::HistoryService;
 use crate::last_signed::LastSigned;
@@ -46,6 +46,8 @@ use crate::{AgentError, Config, listener_lock};
 
 /// The pause between two sessions, and between two questions to the active agent.
 const RETRY: Duration = Duration::from_millis(250);
+/// How long a new agent waits for a record before it takes the lease without having checked one.
+const OWNER_CHECK: Duration = Duration::from_secs(10);
 /// How often a fenced agent doubles its wait for the other.
 const MAX_DOUBLINGS: u32 = 8;
 
@@ -98,6 +100,8 @@ struct Process<'a> {
     step_size: StepSize,
     /// How often this agent has been fenced before its first step, since either agent was active.
     lost_races: u32,
+    /// Whether a replay has shown that the store is this ledger's.
+    is_own_store: bool,
 }
 
 /// One thread for each class of caller, so that none can delay another, or a step.
@@ -158,7 +162,7 @@ impl<'a> Process<'a> {
             host_config,
             key,
         });
-        let (step_size, lost_races) = Default::default();
+        let (step_size, lost_races, is_own_store) = Default::default();
         Ok(Self {
             config,
             network,
@@ -169,6 +173,7 @@ impl<'a> Process<'a> {
             timings,
             step_size,
             lost_races,
+            is_own_store,
         })
     }
 
@@ -225,6 +230,13 @@ impl<'a> Process<'a> {
         let Agent { host_config, records, certificates, .. } = &*agent;
         // Nor must one that cannot sign.
         self.last_signed.read(&host_config.genesis, host_config.ledger)?;
+        // Nor must another network's. `Open` deals with a store that does not answer.
+        if !self.is_own_store
+            && let Ok(Err(error @ AgentError::BadRecord { .. })) =
+                timeout(OWNER_CHECK, State::check_owner(records)).await
+        {
+            return Err(error);
+        }
         let name = host_config.genesis.register.ledgers()[self.config.ledger.index()].name.clone();
         let open = OpenRequest { version: api::VERSION, lease, ledger: name };
         let last = with_timeout(records.connector.open(open)).await?;
@@ -232,6 +244,7 @@ impl<'a> Process<'a> {
         // The records seem broken if another agent has taken the lease and changed them meanwhile.
         with_timeout(records.connector.poll(PollRequest { lease })).await?;
         let (state, headers) = loaded?;
+        self.is_own_store = true;
         agent.metrics.registry.set_problem(None);
 
         let ledger = AgentLedger::new(agent.clone(), &state, headers);

@@ -80,6 +80,11 @@ pub struct State {
 pub struct Savepoint(Outcomes, Unreported, Retention, CommitRequest, Bytes, (u64, usize));
 
 impl State {
+    /// Fails if the store's first step was not written by this ledger. It needs no lease.
+    pub async fn check_owner(records: &Records) -> Result<(), AgentError> {
+        records.load::<(Bytes, Option<StepInput>)>(Log::Steps, 0, 1).await.map(drop)
+    }
+
     /// Replays the store, whose `last` step is known. Returns the replayed headers too.
     pub async fn load(
         config: Arc<HostConfig>,
