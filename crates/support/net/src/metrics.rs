@@ -1,5 +1,5 @@
 //! A process's `/metrics`, `/healthz` and `/readyz`, over plain HTTP.
-//! It has no authentication and no limits, so it belongs on a private address.
+//! Its connections and memory are bounded. It has no authentication and no CPU quota, so it belongs on a private address.
 
 use std::sync::{
     Arc, LazyLock,
@@ -16,6 +16,7 @@ use prometheus_client::{
 use tokio::net::TcpListener;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const ALLOWANCE: crate::Allowance = crate::Allowance { connections: 64, bytes: 16 << 20 };
 
 /// How often this process has found stored data damaged. [`crate::Metrics`] reports it.
 pub static DAMAGE: LazyLock<Counter> = LazyLock::new(Counter::default);
@@ -95,7 +96,7 @@ impl Metrics {
             .route("/healthz", get("ok\n"))
             .route("/readyz", get(async |State(metrics): State<Self>| metrics.readiness()))
             .route("/metrics", get(async |State(metrics): State<Self>| metrics.exposition()));
-        axum::serve(listener, routes.with_state(self)).await
+        match crate::serve_http1(listener, routes.with_state(self), ALLOWANCE).await {}
     }
 
     fn readiness(&self) -> (StatusCode, String) {
