@@ -15,5 +15,4 @@ The store's logs already put a secret salt and the offset under each checksum, a
 
 **Tests.** `log_injection`, `a_synced_vote_survives_two_torn_snapshots` in `random_signing`, and `no_payload_passes_for_a_record_wherever_it_lies_and_however_a_write_is_torn`.
 
-**Cost.** Records are up to 4% longer. The validator's log and the consensus log have version 4. A log of version 3 is refused by name and left unchanged,
-since it cannot be read without trusting what may be a payload. [operations.md](../docs/operations.md#damage-backups-and-clocks) says how to upgrade.
+**Cost.** Records are up to 4% longer. The validator's log and the consensus log have version 4. A log of version 3 is [converted](bug-power-12.md).

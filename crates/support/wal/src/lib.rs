@@ -7,6 +7,7 @@ mod error;
 mod format;
 mod log;
 mod record;
+mod version_3;
 
 pub use error::{Damage, WalError};
 pub use format::Format;

@@ -23,7 +23,8 @@ pub struct VoteLogFile(File);
 impl VoteLog<VoteLogFile> {
     /// Opens the log at `path`, or creates one. A damaged log is reported, and kept under another
     /// name. The validator then goes on with the records before the damage if they are complete,
-    /// and otherwise with an empty log. An error leaves the file unchanged.
+    /// and otherwise with an empty log. An intact log of version 3 is converted first. Otherwise an
+    /// error leaves the file unchanged.
     pub fn open_file(path: &Path, genesis: &Genesis) -> Result<Self, VoteLogError> {
         let open = || VoteLogFile::open(path, genesis.founding_ledgers());
         let file = open()?;
@@ -71,6 +72,12 @@ impl VoteLogFile {
         }
         let file = File::options().read(true).write(true).open(path)?;
         file.try_lock().map_err(|_| io::Error::other("another process is using it"))?;
+        if let Some(converted) = super::format(ledgers).convert_version_3(&fs::read(path)?) {
+            durable_file::create(path, &converted)?;
+            return Self::open(path, ledgers);
+        }
+        // A killed process may have renamed the file, so the name is always synced.
+        durable_file::sync_name(path)?;
         Ok(Self(file))
     }
 }

@@ -22,6 +22,7 @@ pub fn format(segment_len: usize) -> Format {
 }
 
 /// Opens the log on `disk`. If there is none, creates one whose only record is `empty_snapshot`.
+/// An intact log of version 3 is converted.
 pub fn open(
     disk: &dyn Disk,
     format: Format,
@@ -34,11 +35,14 @@ pub fn open(
     if names.iter().any(|name| OLDER_FILES.contains(&name.as_str())) {
         return Err(other_release("its format is older than version 3".to_owned()));
     }
-    if !names.iter().any(|name| name == FILE) {
+    let new_file = match names.iter().any(|name| name == FILE) {
+        true => format.convert_version_3(&LogFile(disk.open(FILE)?).read()?),
+        false => Some(format.new_file(empty_snapshot)),
+    };
+    if let Some(new_file) = new_file {
         let draft = disk.create(DRAFT)?;
         // Page by page, or the kernel would cache the file in large folios and sync each one whole.
-        for (offset, page) in (0..).step_by(PAGE).zip(format.new_file(empty_snapshot).chunks(PAGE))
-        {
+        for (offset, page) in (0..).step_by(PAGE).zip(new_file.chunks(PAGE)) {
             draft.write(offset, page)?;
         }
         draft.sync()?;
