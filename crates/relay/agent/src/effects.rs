@@ -4,7 +4,8 @@
 //! connector answers for a whole step at once. So a step's submissions are executed twice. The first
 //! pass, on a copy of the host, assumes that the ledger accepts everything, and collects the effects.
 //! The second uses the connector's refusals. A refusal only leaves more room under the limits, so
-//! the second pass reaches every effect of the first, in the same order.
+//! the second pass reaches every effect of the first, in the same order. [`crate::selection`] sees
+//! to it that it reaches no other.
 
 use bytes::Bytes;
 use tidewater_connector::api::{Effect, EffectKind, EffectRefusal, RefusalReason};
@@ -206,7 +207,7 @@ impl<F: FnMut(MessageId, &Body) -> Result<(), MessageError>> Ledger for Accounts
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use tidewater_host::{HostConfig, UncachedVerifier, budget::Cost};
+    use tidewater_host::{HostConfig, budget::Cost};
     use tidewater_protocol::testing::Testnet;
 
     use super::*;
@@ -223,30 +224,5 @@ pub(crate) mod tests {
             limits: Default::default(),
             max_local_cost: Cost::LARGEST,
         })
-    }
-
-    /// This records a known limit (protocol.md, section 10). The first transfer is a captured
-    /// ledger's, and the second an honest ledger's.
-    #[test]
-    fn a_transfer_that_the_connector_refuses_holds_locked_value_for_its_step() {
-        let (keys, asset) = (Testnet::new(4, 3), AssetId(0));
-        let home = keys.genesis.register.assets()[0].home;
-        let content = Content::Transfer { asset, amount: 100, reference: &[] };
-        let submissions = keys.genesis.ledger_ids().filter(|it| *it != home).map(|source| {
-            let mut source = keys.source(source);
-            source.send(home, &Body { from: b"a", to: b"b", expires_ms: None, content }.to_bytes());
-            let checkpoint = source.cut().checkpoint();
-            Submission::Delivery(source.delivery(&checkpoint, home, 0..1))
-        });
-        let (submissions, mut host) = (Vec::from_iter(submissions), host(&keys, home));
-        let planned = plan(&host, 1000, &submissions, &mut UncachedVerifier).messages;
-        let refusals = [EffectRefusal { index: 0, reason: RefusalReason::UnknownRecipient.into() }];
-        let mut block = host.begin_block(1000);
-        execute(&mut block, &submissions, &planned, &refusals, &mut UncachedVerifier);
-        let reasons = block.finish(Digest::default(), true).events.into_iter().filter_map(|it| {
-            if let Event::Applied(it) = it { Some(it.failures[0].reason) } else { None }
-        });
-        assert!(reasons.eq([MessageError::UnknownRecipient, MessageError::OverCap]));
-        assert_eq!(host.locked(asset), Some(100));
     }
 }

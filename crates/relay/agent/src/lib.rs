@@ -27,6 +27,7 @@ mod process;
 mod records;
 mod restore;
 mod retention;
+mod selection;
 mod sends;
 mod sequencer;
 mod state;

@@ -12,9 +12,8 @@ use std::time::Duration;
 use tidewater_connector::api::{AssetInfo, CommitRequest, ConnectorError, LedgerInfo, PollRequest};
 use tidewater_host::Verifier;
 use tidewater_protocol::{
-    Certificate, Committee, Delivery, Digest, InclusionProver, LedgerId, LimitChange,
-    ProvenDelivery, Register, Sequence, Submission, VerifiedCertificate, VerifiedHeader,
-    VerifyError,
+    Certificate, Committee, Delivery, Digest, LedgerId, LimitChange, ProvenDelivery, Register,
+    Submission, VerifiedCertificate, VerifiedHeader, VerifyError,
 };
 use tidewater_server::{LiveState, Runtime};
 use tokio::time::Instant;
@@ -22,6 +21,7 @@ use tokio::time::Instant;
 use crate::last_signed::LastSigned;
 use crate::ledger::AgentLedger;
 use crate::records::with_timeout;
+use crate::selection;
 use crate::sends::{self, Takes};
 use crate::state::{State, StepInput};
 use crate::step_size::StepSize;
@@ -174,19 +174,7 @@ impl Sequencer<'_> {
         };
         let mut selected = self.ledger.with_pool(|pool| pool.select(is_held, &[], STEP_BYTES));
         selected.retain(|it| !is_held(it));
-        // A limit order has a step to itself, since its effect depends on no refusal but its own.
-        if let Some(order @ Submission::LimitOrder(_)) = selected.first() {
-            return vec![order.clone()];
-        }
-        let (host, share) = (&self.state.host, self.lane_share().0 as u64);
-        let within_share = |submission| match submission {
-            Submission::Delivery(delivery) => {
-                let cursor = host.relay_state().light_client(delivery.lane().source)?.cursor();
-                shorten(delivery, cursor..Sequence(cursor.0 + share)).map(Submission::Delivery)
-            }
-            other => Some(other),
-        };
-        selected.into_iter().filter_map(within_share).collect()
+        selection::for_step(&self.state.host, selected, self.lane_share().0 as u64)
     }
 
     fn input(
@@ -279,18 +267,6 @@ impl Sequencer<'_> {
         }
         Ok(())
     }
-}
-
-/// Returns the part of a delivery that ends within `wanted`, with a new range proof if it is cut.
-fn shorten(delivery: Delivery, wanted: std::ops::Range<Sequence>) -> Option<Delivery> {
-    let range = delivery.range();
-    if range.end <= wanted.end {
-        return Some(delivery);
-    }
-    let part = Some(range.start.max(wanted.start)..wanted.end).filter(|it| !it.is_empty())?;
-    let head = *delivery.certificate.checkpoint.lane(delivery.lane().destination)?;
-    let batch = InclusionProver::new(&delivery.batch, head)?.prove_part(part)?;
-    Some(Delivery { batch, ..delivery })
 }
 
 /// Adds the other ledgers and the assets to a request.

@@ -43,7 +43,7 @@ fn a_paused_lane_fills_up_and_delays_no_other_and_loses_nothing() {
 }
 
 #[test]
-fn a_transfer_over_the_cap_is_refunded_though_a_refusal_in_its_step_would_have_left_room() {
+fn a_refused_transfer_takes_no_room_under_the_cap_and_one_over_the_cap_is_refunded() {
     let network = Network::start(2, |_| {});
     let relayer = "relayer/0".parse().unwrap();
     assert_eq!(network.outcome(0, notice(1, 1)), Delivered);
@@ -52,17 +52,19 @@ fn a_transfer_over_the_cap_is_refunded_though_a_refusal_in_its_step_would_have_l
     let sends = [
         Outgoing { recipient: "nobody".into(), ..transfer(1, 60) },
         transfer(1, 60),
+        transfer(1, 41),
         transfer(1, 40),
     ];
     let mut store = network.store(0);
     let ids = sends.map(|send| store.send(send));
     drop(store);
-    eventually(|| network.store(0).count(Stage::Numbered) == 3);
+    eventually(|| network.store(0).count(Stage::Numbered) == 4);
     network.start_node(relayer);
     network.audit();
-    let expected = [Refused("unknown_recipient".into()), Refused("over_cap".into()), Delivered];
+    let expected =
+        [Refused("unknown_recipient".into()), Delivered, Refused("over_cap".into()), Delivered];
     assert_eq!(ids.map(|id| network.store(0).stage(id)), expected);
-    assert_eq!((network.balance(0, "alice"), network.balance(1, "bob")), (-40, 40));
+    assert_eq!((network.balance(0, "alice"), network.balance(1, "bob")), (-100, 100));
 }
 
 #[test]
