@@ -64,6 +64,8 @@ pub enum MessageError {
     AppliedEarlier,
     #[error("the destination declined the message, as for a closed or blocked account")]
     Declined,
+    #[error("the contract's own message found its lane or its budget full: call again later")]
+    SendOverLimit,
 }
 
 canonical!(enum MessageError {
@@ -71,4 +73,5 @@ canonical!(enum MessageError {
     5 => Overflow, 6 => Trapped, 7 => OutOfFuel, 8 => OverCap, 9 => Suspended, 10 => OverLocked,
     12 => AppliedEarlier,
     11 => Declined,
+    13 => SendOverLimit,
 });

@@ -113,6 +113,7 @@ REASONS = (
     "OverLocked",
     "Declined",
     "AppliedEarlier",
+    "SendOverLimit",
 )
 
 

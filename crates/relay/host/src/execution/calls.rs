@@ -48,16 +48,19 @@ impl<T> BlockExecution<'_, T> {
                     (*ledger, &**contract, Content::Call { fuel, hops, input })
                 }
             };
+            self.host.limits.inbound(destination).ok_or(MessageError::Trapped)?;
+            // A full lane or budget is not the contract's fault, and passes. The call cannot wait for
+            // it, or one contract could hold up its whole lane.
             if !self.has_room(destination, 1)
                 || self.host.limits.backlogs[destination.index()].is_full()
             {
-                return Err(MessageError::Trapped);
+                return Err(MessageError::SendOverLimit);
             }
             if matches!(content, Content::Call { .. }) {
                 // A new call is charged to this ledger's budget too, since its reply runs here.
                 let costs =
                     [self.host.config.ledger, destination].map(|it| (it, content.cost().total));
-                self.admit(ledger.sponsor(body.to), &costs).or(Err(MessageError::Trapped))?;
+                self.admit(ledger.sponsor(body.to), &costs).or(Err(MessageError::SendOverLimit))?;
             }
             Ok(self.append(destination, &Body { from: body.to, to, expires_ms: None, content }))
         });

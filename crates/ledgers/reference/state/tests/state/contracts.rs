@@ -174,13 +174,13 @@ fn a_captured_ledger_cannot_flood_the_lane_between_two_others_through_a_contract
     // An honest source would have spread these calls over two minutes.
     let body = call(B, forwarder, MAX_FUEL, "").body(&ALICE.address()).to_bytes();
     let flood = Submission::Delivery(net.forge(&vec![body; 1000]));
-    let trapped = reasons(&net.execute(B, flood));
-    // One sponsor's burst is forwarded. The other calls trap, so the lane is not blocked.
+    let refused = reasons(&net.execute(B, flood));
+    // One sponsor's burst is forwarded. The other calls are refused, so the lane is not blocked.
     let forwarded = net.sent(B, C);
     assert!((8..=33).contains(&forwarded), "{forwarded}");
     assert_eq!(
-        (net.cursor(A, B), trapped),
-        (1000, vec![MessageError::Trapped; 1000 - forwarded as usize])
+        (net.cursor(A, B), refused),
+        (1000, vec![MessageError::SendOverLimit; 1000 - forwarded as usize])
     );
 }
 
@@ -213,7 +213,7 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
     };
     let replies: usize = (0..20).map(|_| sent_other_than_refusals(&ask(&mut net))).sum();
     assert_eq!(replies, 6, "a full backlog, which is 256,000 bytes at that rate");
-    assert_eq!(reasons(&ask(&mut net)), [MessageError::Trapped]);
+    assert_eq!(reasons(&ask(&mut net)), [MessageError::SendOverLimit]);
 
     net.deliver_all(B, A);
     net.execute(B, Submission::Acknowledgement(net.certificate(A)));

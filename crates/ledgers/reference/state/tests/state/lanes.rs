@@ -38,7 +38,7 @@ fn a_full_lane_takes_only_refusals_until_it_is_acknowledged() {
     net.send(B, [transfer(A, NOBODY, 1), call(A, NETTING, netting::FUEL, netting::report())]);
     assert_eq!(
         reasons(&net.deliver_all(B, A)),
-        [MessageError::UnknownRecipient, MessageError::Trapped]
+        [MessageError::UnknownRecipient, MessageError::SendOverLimit]
     );
     assert_eq!((net.sent(A, B), net.sent(A, C)), (4, 0));
 
