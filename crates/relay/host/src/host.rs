@@ -158,8 +158,11 @@ impl Host {
     /// Why the lane from `source` is paused, if it is.
     pub fn pause(&self, source: LedgerId) -> Option<Pause> {
         // limits.md, "The rules": refusals are exempt from the lane limit, so a source could fill the
-        // disk with them. Two honest ledgers cannot both reach this bound, so they never deadlock.
-        let is_flooded = self.unacknowledged(source)? > self.config.lane_limit.saturating_mul(2);
+        // disk with them. Two honest ledgers cannot both reach this bound, so they never deadlock. It
+        // leaves room for announcements, which are exempt too: each order causes at most one.
+        let announcements = self.limits.inbound(source)?.next_order();
+        let most = self.config.lane_limit.saturating_mul(2).saturating_add(announcements);
+        let is_flooded = self.unacknowledged(source)? > most;
         let pause = self.limits.inbound(source)?.pause();
         pause.or(is_flooded.then_some(Pause::UnacknowledgedRefunds))
     }
