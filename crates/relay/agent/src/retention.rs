@@ -103,7 +103,7 @@ mod tests {
     use super::*;
     use crate::effects;
 
-    /// The captured ledger acknowledges truly, but always withholds its own last message, so none of
+    /// The captured ledger acknowledges truly, but always withholds its own last messages, so none of
     /// its certificates settles anything. Each message that it does deliver causes a refusal.
     #[test]
     fn a_destination_that_never_settles_cannot_fill_the_store() {
@@ -112,7 +112,7 @@ mod tests {
         let config = Config::new("".into(), own, "".into(), ([127, 0, 0, 1], 0).into());
         let config = Config { retention_s: Some(0), ..config };
         let (mut captured, mut retention) = (keys.source(other), Retention::default());
-        captured.send(own, b"malformed");
+        (0..40).for_each(|_| _ = captured.send(own, b"malformed"));
         for sequence in 0..40 {
             captured.send(own, b"malformed");
             captured.applied[own.index()] = host.header().lane_head(other);

@@ -146,7 +146,7 @@ impl ProvenDelivery {
 
     /// The head of the lane's messages before `sequence`, which is within the batch or at its end.
     /// Only the batch's messages before `sequence` are hashed.
-    pub(crate) fn head_at(&self, sequence: Sequence) -> Option<TreeHead> {
+    pub fn head_at(&self, sequence: Sequence) -> Option<TreeHead> {
         let mut frontier = self.delivery().batch.proof.frontier(self.messages().first().0)?;
         let before = sequence.0.checked_sub(frontier.size())?;
         self.messages().leaf_hashes().take(before as usize).for_each(|leaf| frontier.append(leaf));

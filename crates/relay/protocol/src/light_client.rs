@@ -132,6 +132,11 @@ impl LightClient {
         self.last_acknowledgement.as_deref()
     }
 
+    /// The last [`RECENT_CERTIFICATES`] that were accepted since any adoption, oldest first.
+    pub fn recent(&self) -> impl Iterator<Item = &Certificate> {
+        self.recent.iter().map(Arc::as_ref)
+    }
+
     /// The certificates that this state rests on, for a monitor: the two that it keeps, that of its
     /// last handover, and then those of the `handovers` of this era, counted from the first.
     /// An empty range asks for the [`RECENT_CERTIFICATES`] in place of that page.

@@ -12,8 +12,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Certificate, Checkpoint, Digest, Era, Header, LedgerId, LightClient, Sequence, TreeHead,
-    canonical,
+    Certificate, Checkpoint, Digest, Era, Header, LedgerId, LightClient, ProvenDelivery, Sequence,
+    TreeHead, canonical,
 };
 
 use super::RelayState;
@@ -103,22 +103,54 @@ impl RelayState {
 
     /// The applied head in `checkpoint`, if its certificate would settle more messages.
     pub(super) fn settles(&self, checkpoint: &Checkpoint) -> Option<TreeHead> {
+        self.settles_after(checkpoint, self.light_client(checkpoint.source)?.applied())
+    }
+
+    /// The same, given that the messages under `received` have been applied here.
+    fn settles_after(&self, checkpoint: &Checkpoint, received: TreeHead) -> Option<TreeHead> {
         let (destination, own) = (checkpoint.source, self.config.ledger);
-        let (client, head) = (self.light_client(destination)?, self.applied_in(checkpoint)?);
+        let head = self.applied_in(checkpoint)?;
         // Section 7, "Outcomes": the count is of this era's messages, and of none that was not sent.
         let is_ours = checkpoint.adopted.get(own.index()) == Some(&self.era())
             && head.size <= *self.sent.get(destination.index())?;
         // Section 7, "Outcomes": the reverse lane is applied up to the checkpoint's head, so no
         // refusal of these messages is still on its way.
-        let has_all_refusals = checkpoint.lane(own) == Some(&client.applied());
+        let has_all_refusals = checkpoint.lane(own) == Some(&received);
         (is_ours && has_all_refusals && head.size > self.settled(destination)).then_some(head)
+    }
+
+    /// Settles under a recent certificate whose head the cursor has passed, on its way from `start`
+    /// through `delivery`. Otherwise a relayer that ends no delivery at a head would stop all outcomes.
+    pub(super) fn settle_passed<T>(
+        &mut self,
+        start: Sequence,
+        delivery: &ProvenDelivery,
+    ) -> Option<Event<T>> {
+        let client = self.light_client(delivery.messages().lane().source)?;
+        let passed = client.recent().filter_map(|certificate| {
+            let head = *certificate.checkpoint.lane(self.config.ledger)?;
+            (start.0 < head.size && head.size <= client.cursor().0).then_some(())?;
+            Some((self.settles_after(&certificate.checkpoint, head)?.size, head, certificate))
+        });
+        let (_, head, certificate) = passed.max_by_key(|(count, ..)| *count)?;
+        let (received, certificate) = (delivery.head_at(Sequence(head.size))?, certificate.clone());
+        self.settle_after(&certificate, received)
     }
 
     /// Records what a `certificate` that the light client has accepted shows of this ledger's
     /// messages.
     pub(super) fn settle<T>(&mut self, certificate: &Certificate) -> Option<Event<T>> {
+        self.settle_after(certificate, self.light_client(certificate.checkpoint.source)?.applied())
+    }
+
+    fn settle_after<T>(
+        &mut self,
+        certificate: &Certificate,
+        received: TreeHead,
+    ) -> Option<Event<T>> {
         let (checkpoint, destination) = (&certificate.checkpoint, certificate.checkpoint.source);
-        let (applied, settled) = (self.applied_in(checkpoint)?, self.settles(checkpoint));
+        let (applied, settled) =
+            (self.applied_in(checkpoint)?, self.settles_after(checkpoint, received));
         let lane = self.outcomes.entry(destination).or_default();
         if let Some(place) = lane.recent_heads.iter().position(|head| *head == applied) {
             lane.recent_heads.drain(..place);

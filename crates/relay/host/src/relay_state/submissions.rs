@@ -99,6 +99,7 @@ impl RelayState {
     ) {
         let source = proven.messages().lane().source.index();
         let client = &mut self.clients[source];
+        let start = client.cursor();
         client.accept_delivery_before(end, proven, certified).expect("the delivery was checked");
         // An invalid acknowledgement is ignored here, so that it cannot block the inbound lane.
         let acknowledged = acknowledge(client, certified, self.epochs.era(), self.sent[source]);
@@ -108,6 +109,7 @@ impl RelayState {
             client.last_acknowledgement().filter(|it| *it != certified.certificate()).cloned();
         events.extend(self.settle(certified.certificate()));
         events.extend(earlier.and_then(|certificate| self.settle(&certificate)));
+        events.extend(self.settle_passed(start, proven));
     }
 
     fn acknowledge<T>(
