@@ -155,6 +155,13 @@ impl SendQueues {
                         queue.retry_ms = u64::MAX;
                         break;
                     }
+                    // A send that waited here for the room would hold up its whole lane.
+                    Err(SendError::OverCap { .. }) if block.check_room(requests).is_err() => {
+                        let to = &ledger.name;
+                        let detail =
+                            format!("transfers in flight hold the room under the cap of {to}");
+                        next.returned.push(returned(*id, "try_later", detail));
+                    }
                     Err(SendError::OverCap { asset, room, .. }) => {
                         let (to, asset) = (&ledger.name, &register.assets()[asset.index()].name);
                         let detail = format!(

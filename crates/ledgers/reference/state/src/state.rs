@@ -120,6 +120,9 @@ impl LedgerState {
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
         self.host.check_backlogs(transaction.costs())?;
+        if !transaction.is_late(self.header().time_ms) {
+            self.host.check_room(transaction.requests())?;
+        }
         self.application.check_gaps(transaction, self.header().time_ms)?;
         let sponsor = self.application.sponsors.of(transaction.account());
         Ok(self.host.limiter().check_in_block_time(sponsor.0, transaction.costs())?)
@@ -142,7 +145,7 @@ impl LedgerState {
             }
             _ => false,
         };
-        can_be_added && transaction.deadline_ms().is_none_or(|it| self.header().time_ms <= it)
+        can_be_added && !transaction.is_late(self.header().time_ms)
     }
 
     /// A copy of the budgets under which this ledger sends, as the last block left them.

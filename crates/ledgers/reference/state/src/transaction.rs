@@ -174,6 +174,11 @@ impl Transaction {
         self.0.deadline_ms
     }
 
+    /// Whether a block at `time_ms` is after the deadline.
+    pub fn is_late(&self, time_ms: u64) -> bool {
+        self.deadline_ms().is_some_and(|deadline| time_ms > deadline)
+    }
+
     /// The transaction's action.
     pub fn action(&self) -> &Action {
         &self.0.action

@@ -26,6 +26,8 @@ pub enum Limit {
     Fuel { ledger: LedgerId, per_s: u64 },
     #[error("the backlog that may wait for ledger {ledger}")]
     Backlog { ledger: LedgerId },
+    #[error("the room that transfers in flight leave under the cap of ledger {ledger}")]
+    Room { ledger: LedgerId },
     /// A limit of the embedding ledger, with its description.
     #[error("{0}")]
     Ledger(&'static str),

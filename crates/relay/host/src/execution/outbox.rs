@@ -46,6 +46,7 @@ impl<T> BlockExecution<'_, T> {
             let (size, budget) = (batch.end().0, host.backlog_budget(ledger));
             host.limits.backlogs[ledger.index()].update(cost.total, size, acknowledged, budget);
             host.limits.inbound_mut(ledger).meter.refill(0, cost.response, budget);
+            host.limits.inbound_mut(ledger).record_settled(host.relay_state.settled(ledger));
             sent.extend((!batch.is_empty()).then(|| batch.finish()));
         }
         sent

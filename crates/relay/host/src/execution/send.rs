@@ -4,13 +4,40 @@
 use tidewater_protocol::{LedgerId, Sequence};
 
 use super::BlockExecution;
-use crate::budget::{Cost, OverLimit};
-use crate::{AccountAddress, AccountId, AssetId, Payload, SendError, SendRequest, SequenceRange};
+use crate::budget::{Cost, Limit, OverLimit};
+use crate::{
+    AccountAddress, AccountId, AssetId, Host, Payload, SendError, SendRequest, SequenceRange,
+};
 
 /// Proof that a transaction was charged to the budgets. Only [`BlockExecution::admit`] makes one.
 pub struct SendPermit(());
 
+impl Host {
+    /// Fails if `requests` exceed a destination's room only by what transfers in flight hold. Those may
+    /// be refunded, so the sender should wait for their outcomes (limits.md, "Room").
+    ///
+    /// Each request must have passed [`HostConfig::check_send`](crate::HostConfig::check_send).
+    pub fn check_room(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
+        let mut held = Ok(());
+        for (asset, ledger, total) in transfer_totals(requests) {
+            let Some(lane) = self.limits.inbound(ledger) else { continue };
+            if total > lane.assets()[asset.index()].room() {
+                if total > lane.room_after_refunds(asset) {
+                    return Ok(());
+                }
+                held = Err(OverLimit::indefinitely(Limit::Room { ledger }));
+            }
+        }
+        held
+    }
+}
+
 impl<T> BlockExecution<'_, T> {
+    /// See [`Host::check_room`].
+    pub fn check_room(&self, requests: &[SendRequest]) -> Result<(), OverLimit> {
+        self.host.check_room(requests)
+    }
+
     /// Charges a transaction's [`send_costs`](crate::send_costs) to its sponsor's shares of the
     /// budgets (ledger.md, "Budgets"). On an error nothing is charged, and the sender may retry.
     pub fn admit(
@@ -45,11 +72,12 @@ impl<T> BlockExecution<'_, T> {
                 return Err(SendError::OverCap { destination, asset, room }.into());
             }
         }
-        for (asset, destination, total) in totals {
-            self.host.limits.asset_mut(destination, asset).record_debit(total);
-        }
         for request in requests {
             self.append(request.destination, &request.body(from));
+        }
+        for (asset, destination, total) in totals {
+            let end = self.host.frontiers[destination.index()].size();
+            self.host.limits.inbound_mut(destination).record_sent(asset, total, end);
         }
         Ok(spans)
     }

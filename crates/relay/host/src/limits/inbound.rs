@@ -1,12 +1,16 @@
 //! The limits on one inbound lane: each asset's cap, the claims, the budget, the governors' pause and
 //! their past orders.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use tidewater_protocol::{
     AssetId, Budget, Decode, DecodeError, Digest, Encode, LimitChange, Pause, Reader, VerifyError,
 };
 
+use super::in_flight::InFlight;
 use super::{AssetLimits, Claim, Claims, LimitsConfig};
 use crate::budget::Meter;
 
@@ -28,6 +32,8 @@ pub struct InboundLimits {
     /// The digests of the orders before `next_order`, oldest first.
     orders: Arc<VecDeque<Digest>>,
     claims: Claims,
+    /// The transfers on the reverse lane that have no outcome yet, for each asset that has any.
+    in_flight: BTreeMap<AssetId, InFlight>,
 }
 
 impl InboundLimits {
@@ -39,6 +45,7 @@ impl InboundLimits {
             next_order: 0,
             orders: Arc::default(),
             claims: Claims::default(),
+            in_flight: BTreeMap::new(),
         }
     }
 
@@ -68,6 +75,28 @@ impl InboundLimits {
     pub(crate) fn suspend(&mut self, claim: Claim) {
         self.assets[claim.asset.index()].suspend(claim.amount);
         self.claims.push(claim);
+    }
+
+    /// The most [room](AssetLimits::room) for `asset` that refunds of transfers in flight could make.
+    /// The asset must exist.
+    pub fn room_after_refunds(&self, asset: AssetId) -> u128 {
+        let mut limits = self.assets[asset.index()];
+        limits.record_credit(self.in_flight.get(&asset).map_or(0, InFlight::amount));
+        limits.room()
+    }
+
+    /// Records transfers of `amount` to the source, which brought the reverse lane to `end` messages.
+    pub(crate) fn record_sent(&mut self, asset: AssetId, amount: u128, end: u64) {
+        self.assets[asset.index()].record_debit(amount);
+        self.in_flight.entry(asset).or_default().record(amount, end);
+    }
+
+    /// Records that the first `settled` messages of the reverse lane have their outcomes.
+    pub(crate) fn record_settled(&mut self, settled: u64) {
+        self.in_flight.retain(|_, it| {
+            it.settle(settled);
+            it.amount() > 0
+        });
     }
 
     /// The number that the governors' next order must have.
@@ -116,15 +145,16 @@ impl InboundLimits {
 
 impl Encode for InboundLimits {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { assets, is_paused, meter, next_order, orders, claims } = self;
-        (assets, LAYOUT + u8::from(*is_paused), meter, next_order, orders, claims).encode(out);
+        let Self { assets, is_paused, meter, next_order, orders, claims, in_flight } = self;
+        (assets, LAYOUT + u8::from(*is_paused), meter, next_order, (orders, claims, in_flight))
+            .encode(out);
     }
 }
 
 impl Decode for InboundLimits {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (assets, tag, meter, next_order): (Vec<AssetLimits>, u8, _, u64) = reader.read()?;
-        let (orders, claims) = match tag {
+        let (orders, claims, in_flight) = match tag {
             ..LAYOUT => {
                 let last_order = Some(reader.read()?).filter(|_| next_order > 0);
                 // Each suspense account becomes one claim, so that it can still be paid out.
@@ -133,11 +163,11 @@ impl Decode for InboundLimits {
                     let (account, amount) = (Default::default(), limits.suspense);
                     claims.push(Claim { account, asset, amount, transfer: None });
                 }
-                (Arc::new(last_order.into_iter().collect()), claims)
+                (Arc::new(last_order.into_iter().collect()), claims, BTreeMap::new())
             }
             LAYOUT | 3 => reader.read()?,
             _ => return Err(DecodeError::UnknownTag(tag)),
         };
-        Ok(Self { assets, is_paused: tag % 2 == 1, meter, next_order, orders, claims })
+        Ok(Self { assets, is_paused: tag % 2 == 1, meter, next_order, orders, claims, in_flight })
     }
 }

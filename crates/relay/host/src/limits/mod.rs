@@ -5,6 +5,7 @@
 
 mod asset;
 mod claims;
+mod in_flight;
 mod inbound;
 mod summary;
 

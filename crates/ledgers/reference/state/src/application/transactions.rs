@@ -77,7 +77,9 @@ impl Application {
     ) {
         let (account, nonce, time_ms) =
             (transaction.account(), transaction.nonce(), block.time_ms());
+        let is_late = transaction.is_late(time_ms);
         if self.validate(transaction, block.config()).is_err()
+            || (!is_late && block.check_room(transaction.requests()).is_err())
             || self.check_gaps(transaction, time_ms).is_err()
             || !verifier.is_signed(transaction, self.config.genesis.network)
         {
@@ -88,7 +90,6 @@ impl Application {
             return;
         };
         self.use_nonce(account, nonce, time_ms);
-        let is_late = transaction.deadline_ms().is_some_and(|deadline| time_ms > deadline);
         let result = match transaction.action() {
             _ if is_late => Err(ExecutionError::DeadlinePassed),
             Action::Send(requests) => self.send(permit, account, requests, block),
