@@ -19,6 +19,7 @@ The reproductions now name a claim, and the one about pruning reads the list of 
 
 **Cost.** Each claim takes an order of its own. A lane can hold up to 7 MB of claims and 128 KiB of digests. A user of a database who closes an account with 65,536 refunds in flight pauses a lane until the governors act. Speed was not measured.
 
-**Formats.** `LimitChange` has the new tags 6 and 7, and tag 3 still decodes but is never executed. `Pause` has tag 3, and `SubmitResult` has `UNDECIDED`. A replica's snapshot has version 6. Version 5 and an agent's earlier snapshot are still read,
-and each suspense account in them becomes one claim without an account. To upgrade a ledger, give no order and suspend no refund from before its last snapshot until all of its replicas run this release.
-Otherwise the replicas may number their claims differently, and a block with an old pay-out does not replay.
+**Formats.** `LimitChange` has the new tags 6 and 7. Tag 3 is executed in a block, but not admitted. `Pause` has tag 3, and `SubmitResult` has `UNDECIDED`. A replica's snapshot has version 6. Version 5 and an agent's earlier snapshot are still read,
+and each suspense account in them becomes one claim without an account. Replicas that start this release from different snapshots may number their claims differently, so stop all of a ledger's replicas before upgrading any.
+
+**What failed on the way.** See [bug-governors-30.md](bug-governors-30.md).

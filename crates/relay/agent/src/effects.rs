@@ -140,8 +140,7 @@ fn effect(register: &Register, id: MessageId, body: &Body) -> Effect {
 }
 
 fn pay_out(register: &Register, order: &LimitOrder) -> Option<Effect> {
-    let LimitChange::PayOut { asset, to, amount, .. } = order.change else { return None };
-
+    let (asset, to, amount) = order.change.payment()?;
     let effect =
         new_effect(register, EffectKind::PayOut, order.lane.source, &to, Some((asset, amount)));
     Some(Effect { sequence: order.number, ..effect })

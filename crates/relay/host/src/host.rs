@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    AssetId, Digest, Era, Frontier, Header, Height, LedgerId, LimitChange, LimitOrder, Pause,
-    Register, TreeHead, VerifyError,
+    AssetId, Digest, Era, Frontier, Header, Height, LedgerId, LimitOrder, Pause, Register,
+    TreeHead, VerifyError,
 };
 
 use crate::budget::{Budget, Cost, Limit, Limiter, OverLimit};
@@ -145,7 +145,7 @@ impl Host {
         let is_new = self.limits.check_order(order, &self.config.genesis)?;
         if is_new {
             // limits.md, "Orders": a pay-out at an asset's home releases what is locked.
-            if let LimitChange::PayOut { asset, amount, .. } = order.change
+            if let Some((asset, _, amount)) = order.change.payment()
                 && let Some(locked) = self.locked(asset).filter(|locked| amount > *locked)
             {
                 return Err(VerifyError::LockedTooLow { amount, locked });

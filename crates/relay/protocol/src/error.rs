@@ -148,6 +148,8 @@ pub enum VerifyError {
     ClaimSettled { claim: u64 },
     #[error("the order names no claim, or another asset or amount than its claim has")]
     WrongClaim,
+    #[error("it is an earlier release's pay-out, which names no claim")]
+    UnnamedClaim,
     #[error(
         "the order pays out {amount} minor units, and this ledger, the asset's home, has locked {locked}"
     )]
@@ -190,16 +192,11 @@ impl VerifyError {
 
     /// Whether this error shows that a governors' order has not been executed, and never will be.
     /// Any other error may depend on the state in which the order was checked, and another replica
-    /// may already have a later one.
+    /// may already have a later one. Or it is about the signatures, which anybody can replace.
     pub fn voids_order(&self) -> bool {
         matches!(
             self,
             Self::Malformed(_)
-                | Self::BadSignature
-                | Self::TooFewSigners { .. }
-                | Self::SignersOutOfOrder
-                | Self::NoSuchSigner { .. }
-                | Self::WrongNetwork { .. }
                 | Self::WrongLedger { .. }
                 | Self::WrongLane { .. }
                 | Self::CommitteeTooSmall { .. }
@@ -209,7 +206,6 @@ impl VerifyError {
                 | Self::UnsoundLedger { .. }
                 | Self::UnsoundAsset { .. }
                 | Self::RegisterAltered
-                | Self::NotARecovery
                 | Self::EraReached { .. }
                 | Self::OrderSuperseded { .. }
                 | Self::InvalidLimit

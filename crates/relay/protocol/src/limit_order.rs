@@ -114,8 +114,8 @@ pub enum LimitChange {
         /// The claims' numbers. Those that are settled already are left out.
         claims: Range<u64>,
     },
-    /// A pay-out of an earlier release, which named no claim. Old receipts hold it, but no ledger
-    /// executes it any more.
+    /// A pay-out of an earlier release, which named no claim. It takes from the payee's claims, and
+    /// then from the oldest. A ledger executes it so that old blocks replay, but admits no new one.
     PayOutWithoutClaim {
         /// The asset.
         asset: AssetId,
@@ -140,6 +140,15 @@ canonical!(enum LimitChange {
 });
 
 impl LimitChange {
+    /// The asset, payee and amount, if this is a pay-out.
+    pub fn payment(&self) -> Option<(AssetId, AccountAddress, u128)> {
+        match *self {
+            Self::PayOut { asset, to, amount, .. }
+            | Self::PayOutWithoutClaim { asset, to, amount } => Some((asset, to, amount)),
+            _ => None,
+        }
+    }
+
     /// What the lane's source must learn of this change, if anything.
     pub fn announcement(&self) -> Option<Announcement> {
         match *self {

@@ -111,7 +111,8 @@ fn governors_pause_and_resume_their_own_lane() {
     govern(workspace, "resume 0/1");
     workspace.wait_for("status 0/1/0", "/stage", "applied");
     // The old order is still reported as executed, and is not executed again.
-    assert_eq!(workspace.run(&approve)["in_effect"], true);
+    let again = workspace.run(&approve);
+    assert_eq!((&again["executed"], &again["in_effect"]), (&json!(true), &json!(false)));
     let lane = workspace.run("limits show 1")["lanes"][0].clone();
     assert_eq!((&lane["paused"], &lane["next_order"]), (&json!(null), &json!(2)));
 }

@@ -3,6 +3,7 @@
 //! Until then, governors pass the order to each other as a file of its canonical bytes. An order
 //! whose outcome is unknown is kept in a file too, because only the same bytes are safe to repeat.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,7 +14,7 @@ use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::Client;
 use tidewater_net::{Network, durable_file, keyfile};
 use tidewater_protocol::{
-    Decode, Encode, Genesis, Lane, LimitChange, LimitOrder, Share, Submission,
+    Decode, Encode, Genesis, Lane, LimitChange, LimitOrder, Share, Signature, Submission,
 };
 
 use super::Target;
@@ -46,11 +47,8 @@ pub(super) fn create(
     with_client(dir_arg, async |dir, client| {
         let lane = dir.network().register().parse_lane(&lane)?;
         let change = change(dir.network(), client, lane).await?;
-        let ask = async || client.limits(lane.destination).await;
-        let lanes = retry(signing.wait.timeout, is_transient, ask).await?;
-        let now = lanes.iter().find(|it| it.source == lane.source).context("no such lane")?;
-        let order = LimitOrder::new(lane, now.next_order, change);
-        sign(order, file.as_deref(), &signing, dir, dir_arg, out).await
+        let order = LimitOrder::new(lane, next_order(lane, client, &signing).await?, change);
+        sign(order, file.as_deref(), &signing, dir, client, dir_arg, out).await
     })
 }
 
@@ -70,7 +68,15 @@ pub fn approve(
     out: Output,
 ) -> Result<()> {
     let order = load(file)?;
-    with_client(dir_arg, async |dir, _| sign(order, Some(file), signing, dir, dir_arg, out).await)
+    with_client(dir_arg, async |dir, client| {
+        sign(order, Some(file), signing, dir, client, dir_arg, out).await
+    })
+}
+
+async fn next_order(lane: Lane, client: &Client, signing: &SigningArgs) -> Result<u64> {
+    let ask = async || client.limits(lane.destination).await;
+    let lanes = retry(signing.wait.timeout, is_transient, ask).await?;
+    Ok(lanes.iter().find(|it| it.source == lane.source).context("no such lane")?.next_order)
 }
 
 fn load(file: &Path) -> Result<LimitOrder> {
@@ -88,14 +94,40 @@ async fn sign(
     file: Option<&Path>,
     signing: &SigningArgs,
     dir: &NetworkDir,
+    client: &Client,
     dir_arg: &NetworkDirArg,
     out: Output,
 ) -> Result<()> {
     let (genesis, ledger) = (dir.network().genesis(), order.lane.destination);
     ask_to_sign(&summary(&order), out)?;
+    let (entry, digest) = (genesis.ledger(ledger)?, order.digest(genesis.network));
+    // Only valid approvals count, once each.
+    let is_valid = |(index, signature): &(u16, Signature)| {
+        let key = entry.governors.get(usize::from(*index));
+        key.is_some_and(|key| key.verify_raw(&digest.0, signature).is_ok())
+    };
+    let valid = BTreeMap::from_iter(order.approvals.drain(..).filter(is_valid));
+    order.approvals.extend(valid);
+    let needed = usize::from(entry.governor_quorum);
+    let was_complete = order.approvals.len() >= needed;
     signing.keys.iter().try_for_each(|key| add_approval(&mut order, key, genesis))?;
     let signed = order.approvals.len();
-    let needed = usize::from(genesis.ledger(ledger)?.governor_quorum);
+    // A claim is settled once and for good. Any other change can be ordered by others in the same words,
+    // and undone by a later order, so "executed" alone does not show that it is in effect.
+    let settles_claims =
+        matches!(order.change, LimitChange::PayOut { .. } | LimitChange::Dismiss { .. });
+    let mut later_orders = 0;
+    if signed >= needed && file.is_some() && !settles_claims {
+        let next =
+            next_order(order.lane, client, signing).await.context("this run handed in nothing")?;
+        ensure!(
+            was_complete || next <= order.number,
+            "number {} of its lane was taken before this file had its signatures, so nothing was handed in. Look at `{}`, and give a new order if one is needed",
+            order.number,
+            dir_arg.suggest("limits")
+        );
+        later_orders = next.saturating_sub(order.number).saturating_sub(1);
+    }
     file.map(|file| save(&order, file)).transpose()?;
     let approve = |file: &Path| {
         dir_arg.suggest(&format!("limits approve {} --key GOVERNOR_KEY", file.display()))
@@ -112,7 +144,7 @@ async fn sign(
         let (governance, submission) =
             (GovernanceClient::of(dir), Submission::LimitOrder(order.clone()));
         let advice = || {
-            let own = PathBuf::from(format!("{:.16}.order", order.digest(genesis.network)));
+            let own = PathBuf::from(format!("{:.16}.order", digest));
             match file.map_or_else(|| save(&order, &own).map(|()| &*own), Ok) {
                 Ok(file) => format!(
                     "It stays valid until another order takes number {number}. To learn how it ends, run `{}`: that never executes it twice",
@@ -125,11 +157,17 @@ async fn sign(
         };
         let submitted = governance.submit_until_executed(ledger, submission, signing.wait).await;
         submitted.map_err(|error| error.advising(advice))?;
-        format!("Ledger {} has executed it.", names::ledger(ledger))
+        let since = match later_orders {
+            0 => String::new(),
+            _ => format!(
+                " The lane has had {later_orders} more orders since, which may have undone it."
+            ),
+        };
+        format!("Ledger {} has executed it.{since}", names::ledger(ledger))
     };
     let result = json!({
         "lane": lane, "number": number, "order": what, "signed": signed, "needed": needed,
-        "in_effect": signed >= needed,
+        "executed": signed >= needed, "in_effect": signed >= needed && later_orders == 0,
     });
     out.result(&result, text)
 }
@@ -184,7 +222,7 @@ fn describe(change: &LimitChange) -> String {
         }
         LimitChange::PayOutWithoutClaim { asset, to, amount } => {
             let amount = names::register().money(asset, amount);
-            format!("pay {amount} to account {to} for no claim, which no ledger does any more")
+            format!("pay {amount} to account {to} for no claim, which no ledger admits any more")
         }
     }
 }

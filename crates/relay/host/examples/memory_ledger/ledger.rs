@@ -156,7 +156,7 @@ impl Ledger for Accounts {
     fn commit_call(&mut self, _: &[u8], (): ()) {}
 
     fn check_limit_change(&self, change: &LimitChange) -> Result<(), VerifyError> {
-        let LimitChange::PayOut { asset, to, amount, .. } = *change else { return Ok(()) };
+        let Some((asset, to, amount)) = change.payment() else { return Ok(()) };
         let balance = self.index(&to).map(|account| self.balances[account][asset.index()]);
         let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
         fits.then_some(()).ok_or(VerifyError::InvalidPayee)

@@ -17,7 +17,8 @@ impl<T> BlockExecution<'_, T> {
         self.host.limits.execute_order(order, &self.host.config.genesis);
         let (source, number, change) = (order.lane.source, order.number, order.change.clone());
         match change {
-            LimitChange::PayOut { asset, to, amount, .. } => {
+            LimitChange::PayOut { asset, to, amount, .. }
+            | LimitChange::PayOutWithoutClaim { asset, to, amount } => {
                 ledger.credit(&to, asset, amount).expect("the payee was checked");
             }
             LimitChange::SetShares { ref shares } => {

@@ -70,6 +70,13 @@ impl AssetLimits {
         self.position = self.position.saturating_sub_unsigned(amount);
     }
 
+    /// Moves `amount` from the suspense account to the position. A pay-out is a credit, or else the
+    /// other ledger could have the same value credited again (limits.md, "Position").
+    pub(super) fn pay_out(&mut self, amount: u128) {
+        self.suspense = self.suspense.saturating_sub(amount);
+        self.record_credit(amount);
+    }
+
     /// Adds a refund that could not be credited to the suspense account.
     pub(super) fn suspend(&mut self, amount: u128) {
         self.suspense = self.suspense.saturating_add(amount);

@@ -84,6 +84,24 @@ impl Claims {
         }
     }
 
+    /// The sum of the open claims in `asset`.
+    pub(super) fn total(&self, asset: AssetId) -> u128 {
+        let amounts = self.open.values().filter(|it| it.asset == asset).map(|it| it.amount);
+        amounts.fold(0, u128::saturating_add)
+    }
+
+    /// Lowers the claims in `asset` by `amount` in all: those of `payee` first, and then the oldest.
+    pub(super) fn reduce(&mut self, asset: AssetId, payee: AccountAddress, mut amount: u128) {
+        let open = Arc::make_mut(&mut self.open);
+        let mut claims = Vec::from_iter(open.values_mut().filter(|it| it.asset == asset));
+        claims.sort_by_key(|it| it.account != payee);
+        for claim in claims {
+            let taken = amount.min(claim.amount);
+            (claim.amount, amount) = (claim.amount - taken, amount - taken);
+        }
+        open.retain(|_, it| it.amount > 0);
+    }
+
     /// Drops the open claims among `numbers`.
     pub(super) fn settle(&mut self, numbers: Range<u64>) {
         Arc::make_mut(&mut self.open).retain(|number, _| !numbers.contains(number));

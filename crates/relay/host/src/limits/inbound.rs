@@ -127,16 +127,16 @@ impl InboundLimits {
         match *change {
             LimitChange::SetCap { asset, cap } => self.assets[asset.index()].cap = cap,
             LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
-            LimitChange::SetShares { .. } | LimitChange::PayOutWithoutClaim { .. } => {}
+            LimitChange::SetShares { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
-            // limits.md, "Position": a pay-out is a credit. Otherwise the source could credit the
-            // same value again.
             LimitChange::PayOut { claim, asset, amount, .. } => {
                 self.claims.settle(claim..claim + 1);
-                let limits = &mut self.assets[asset.index()];
-                limits.suspense = limits.suspense.saturating_sub(amount);
-                limits.record_credit(amount);
+                self.assets[asset.index()].pay_out(amount);
+            }
+            LimitChange::PayOutWithoutClaim { asset, to, amount } => {
+                self.claims.reduce(asset, to, amount);
+                self.assets[asset.index()].pay_out(amount);
             }
             LimitChange::Dismiss { ref claims } => self.claims.settle(claims.clone()),
         }

@@ -10,8 +10,8 @@ mod inbound;
 mod summary;
 
 use tidewater_protocol::{
-    Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_CAP,
-    MAX_SHARES, Pause, Register, VerifyError, canonical,
+    Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_AMOUNT,
+    MAX_CAP, MAX_SHARES, Pause, Register, VerifyError, canonical,
 };
 
 pub use asset::AssetLimits;
@@ -172,7 +172,12 @@ impl Limits {
                 let last = claims.clone().next_back().ok_or(VerifyError::WrongClaim)?;
                 lane.claims().check_made(last)?;
             }
-            LimitChange::PayOutWithoutClaim { .. } => return Err(VerifyError::WrongClaim),
+            LimitChange::PayOutWithoutClaim { asset, amount, .. } => {
+                lane.assets().get(asset.index()).ok_or(VerifyError::UnknownAsset { asset })?;
+                if amount > lane.claims().total(asset).min(MAX_AMOUNT) {
+                    return Err(VerifyError::UnnamedClaim);
+                }
+            }
             LimitChange::SetBudget(budget) => {
                 budget.is_valid().then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }

@@ -45,8 +45,7 @@ fn a_claim_is_paid_once_and_in_full() {
     let (account, transfer) = (BOB.into(), Some(Sequence(0)));
     let claim = Claim { account, asset: AssetId(0), amount: 20, transfer };
     assert_eq!(lane(&net).claims().page(0).claims, [(0, claim.clone()), (1, claim)]);
-    let unnamed = LimitChange::PayOutWithoutClaim { asset: AssetId(0), to: account, amount: 20 };
-    for wrong in [pay_out(0, 19), pay_out(0, 40), unnamed] {
+    for wrong in [pay_out(0, 19), pay_out(0, 40)] {
         assert_eq!(check(&net, 0, wrong), Err(VerifyError::WrongClaim));
     }
 
@@ -121,4 +120,24 @@ fn an_earlier_releases_suspense_account_becomes_one_claim() {
     let sum = Claim { account: Default::default(), asset: AssetId(0), amount: 50, transfer: None };
     assert_eq!(read.claims().page(0).claims, [(0, sum)]);
     assert_eq!((read.pause(), read.next_order()), (Some(Pause::Governors), 1));
+}
+
+#[test]
+fn a_block_with_an_earlier_releases_pay_out_replays_and_lowers_the_claims() {
+    let mut net = with_claims(&[20, 30]);
+    let unnamed =
+        |amount| LimitChange::PayOutWithoutClaim { asset: AssetId(0), to: BOB.into(), amount };
+    assert_eq!(check(&net, 0, unnamed(51)), Err(VerifyError::UnnamedClaim));
+    net.govern(unnamed(25));
+    assert_eq!((net.balance(B, BOB), net.limits(B, A).suspense), (OPENING + 25, 25));
+    assert_eq!((open_claims(&net), check(&net, 1, pay_out(1, 25))), (vec![1], Ok(true)));
+}
+
+#[test]
+fn bad_signatures_do_not_void_an_order() {
+    let net = with_claims(&[20]);
+    let mut damaged = order(&net, 0, LimitChange::Pause);
+    damaged.approvals[0].1 = damaged.approvals[1].1;
+    let error = net.of(B).limits().check_order(&damaged, &net.keys.genesis).unwrap_err();
+    assert!(error == VerifyError::BadSignature && !error.voids_order());
 }

@@ -2,7 +2,7 @@
 //! blocks, but safety does not rest on them: the host repeats them all when it executes a block.
 
 use tidewater_protocol::{
-    Delivery, LedgerId, LightClient, ProvenDelivery, Sequence, Submission, VerifyError,
+    Delivery, LedgerId, LightClient, LimitChange, ProvenDelivery, Sequence, Submission, VerifyError,
 };
 
 use crate::ledger::LiveState;
@@ -121,7 +121,10 @@ fn check(ledger: &impl LiveState, submission: Submission) -> Result<Checked, Ver
 /// Verifies a submission other than a delivery, and returns whether it would change the state.
 fn has_effect(ledger: &impl LiveState, submission: &Submission) -> Result<bool, VerifyError> {
     if let Submission::LimitOrder(order) = submission {
-        return ledger.check_limit_order(order);
+        // limits.md, "Orders": a pay-out without a claim is executed only in the blocks that hold one.
+        let is_new = ledger.check_limit_order(order)?;
+        let is_unnamed = matches!(order.change, LimitChange::PayOutWithoutClaim { .. });
+        return if is_new && is_unnamed { Err(VerifyError::UnnamedClaim) } else { Ok(is_new) };
     }
     let state = ledger.with_host(|host| host.relay_state().clone());
     state.would_apply(submission, &mut ledger.certificates())

@@ -118,7 +118,8 @@ impl Ledger for Application {
                 }
             }
             // limits.md, "Orders": the payee is an account whose balance can take the amount.
-            LimitChange::PayOut { asset, to, amount, .. } => {
+            LimitChange::PayOut { asset, to, amount, .. }
+            | LimitChange::PayOutWithoutClaim { asset, to, amount } => {
                 let balance = self.accounts.balance(self.number(&to), asset);
                 let fits = balance.is_some_and(|balance| balance.checked_add(amount).is_some());
                 let is_valid = fits && self.accounts.has_key(self.number(&to));
