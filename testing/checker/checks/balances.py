@@ -126,7 +126,7 @@ def accounts_and_contracts_hold_what_they_were_sent(history, tally):
     for ledger, chain in history.chains.items():
         for entry in (entry for block in chain for entry in block.entries if isinstance(entry, LimitsChanged)):
             if entry.kind == PAY_OUT:
-                asset, account, amount = entry.detail
+                _, asset, account, amount = entry.detail
                 balances[ledger, account, asset] += amount
     for _, node, ledger, request, reply in history.at_rest("Account"):
         due = [balances[ledger, request.account, asset] for asset in range(history.genesis.assets)]
