@@ -13,14 +13,15 @@ use alloc::vec::Vec;
 use core::ops::RangeInclusive;
 
 use crate::{
-    AssetId, Decode, DecodeError, Encode, LedgerId, MAX_MEMBERS, Reader, VerifyError, VerifyingKey,
-    canonical,
+    AssetId, Decode, DecodeError, Encode, LedgerId, Reader, VerifyError, VerifyingKey, canonical,
 };
 
 /// The most ledgers that a network may have.
 pub const MAX_LEDGERS: usize = 1024;
 /// The most assets that a network may have.
 pub const MAX_ASSETS: usize = 1024;
+/// The most replicas, and the most governors, of a ledger. No list of signatures holds more.
+const MAX_KEYS: usize = 1024;
 /// The most bytes in the name of a ledger or an asset.
 pub const MAX_NAME: usize = 32;
 /// The most decimals that an asset may have, so that a whole unit fits in 128 bits many times over.
@@ -86,8 +87,8 @@ impl LedgerInfo {
     /// Whether no key counts twice, and both quorums can be met by a list of signatures.
     fn has_sound_keys(&self) -> bool {
         let distinct = |keys: &[_]| BTreeSet::<&VerifyingKey>::from_iter(keys).len() == keys.len();
-        (1..=MAX_MEMBERS).contains(&self.replicas.len())
-            && self.governors.len() <= MAX_MEMBERS
+        (1..=MAX_KEYS).contains(&self.replicas.len())
+            && self.governors.len() <= MAX_KEYS
             && distinct(&self.replicas)
             && distinct(&self.governors)
             && (2..=self.governors.len()).contains(&self.governor_quorum.into())

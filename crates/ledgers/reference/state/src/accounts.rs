@@ -9,6 +9,7 @@ use tidewater_protocol::{
     DecodeError, Encode, LedgerId, MAX_ASSETS, Reader, Register, VerifyingKey,
 };
 
+use crate::quotas::max_created;
 use crate::{AccountId, AssetId, LedgerConfig, MAX_GAPS, nonces::Nonces, paged::Paged};
 
 /// The totals of one asset on one ledger, modulo 2¹²⁸.
@@ -175,7 +176,7 @@ impl Accounts {
     pub fn load(config: &LedgerConfig, reader: &mut Reader) -> Result<Self, DecodeError> {
         const INVALID: DecodeError = DecodeError::Invalid("account");
         let mut accounts = Self::new(config);
-        for key in reader.list(config.max_created() as usize)? {
+        for key in reader.list(max_created(config) as usize)? {
             accounts.create(key);
         }
         let mut gap_times_ms = reader.read::<Vec<u64>>()?.into_iter();

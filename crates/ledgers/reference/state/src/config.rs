@@ -5,7 +5,6 @@ use bytes::Bytes;
 use tidewater_host::HostConfig;
 use tidewater_protocol::{Admission, Digest, Encode, Genesis, LedgerId, VerifyingKey};
 
-use crate::quotas::ACCOUNT_BYTES;
 use crate::{AccountId, AccountNames, limits::LimitsConfig, netting, transaction::MAX_LOCAL_COST};
 
 /// One ledger's genesis state and parameters.
@@ -120,11 +119,6 @@ impl LedgerConfig {
     /// The number of genesis accounts, which is also the first contract's number.
     pub fn accounts(&self) -> u64 {
         (self.keys.len() / size_of::<VerifyingKey>()) as u64
-    }
-
-    /// The most accounts and contracts that can ever follow the genesis accounts.
-    pub(crate) fn max_created(&self) -> u64 {
-        self.contracts.len() as u64 + self.state_bytes / ACCOUNT_BYTES
     }
 
     /// The key of a genesis account.

@@ -20,6 +20,11 @@ pub(crate) const GAP_BYTES: u64 = 64;
 /// The gaps that an account may leave even when its sponsor's quota is used up.
 pub(crate) const FREE_GAPS: usize = 8;
 
+/// The most accounts and contracts that can ever follow the genesis accounts.
+pub(crate) fn max_created(config: &LedgerConfig) -> u64 {
+    config.contracts.len() as u64 + config.state_bytes / ACCOUNT_BYTES
+}
+
 #[derive(Clone)]
 pub(crate) struct Quotas {
     /// The quota that every sponsor has.

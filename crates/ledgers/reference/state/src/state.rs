@@ -16,7 +16,7 @@ use crate::{
     AccountId, Block, Contract, InvalidTransaction, Item, LedgerConfig, LedgerEvent, RateLimiter,
     RelayState, Totals, Transaction, TransactionVerifier,
 };
-use crate::{application::Application, snapshot_schedule::SinceSnapshot};
+use crate::{application::Application, quotas::max_created, snapshot_schedule::SinceSnapshot};
 
 /// A ledger's state after some block. A clone shares nearly all of it, and takes microseconds.
 #[derive(Clone)]
@@ -135,7 +135,7 @@ impl LedgerState {
     pub fn may_become_valid(&self, transaction: &Transaction, error: InvalidTransaction) -> bool {
         let can_be_added = match error {
             InvalidTransaction::UnknownAccount { account } => {
-                account.0 < self.config().accounts().saturating_add(self.config().max_created())
+                account.0 < self.config().accounts().saturating_add(max_created(self.config()))
             }
             InvalidTransaction::Send(InvalidSend::NoLane { destination }) => {
                 destination != self.config().ledger && destination.index() < MAX_LEDGERS
