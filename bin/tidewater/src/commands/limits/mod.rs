@@ -101,6 +101,9 @@ enum Subcommand {
         /// The account to pay, on the lane's destination [default: the claim's own]
         #[arg(long, value_name = "ADDRESS")]
         to: Option<AccountAddress>,
+        /// For the sum that an earlier release left: the part to pay. The rest becomes a new claim
+        #[arg(long)]
+        amount: Option<String>,
     },
     /// As governors, drop claims without paying them, such as forged ones. This cannot be undone
     Dismiss {
@@ -162,13 +165,16 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
         }
         Subcommand::Pause(target) => create(target, &|_| Ok(LimitChange::Pause)),
         Subcommand::Resume(target) => create(target, &|_| Ok(LimitChange::Resume)),
-        Subcommand::PayOut { target, claim, to } => {
+        Subcommand::PayOut { target, claim, to, amount } => {
             let timeout = target.signing.wait.timeout;
-            let change = async |_: &Network, client: &Client, lane| {
+            let change = async |network: &Network, client: &Client, lane| {
                 let found = claims::find(client, lane, claim, timeout).await?;
                 let to = to.unwrap_or(found.account);
                 ensure!(!to.is_empty(), "claim {claim} has no account: name one with --to");
-                Ok(LimitChange::PayOut { claim, asset: found.asset, to, amount: found.amount })
+                let part = amount.map(|it| network.register().parse_amount(found.asset, &it));
+                let amount = part.transpose()?.unwrap_or(found.amount);
+                ensure!(found.is_settled_by(amount), "that amount cannot settle claim {claim}");
+                Ok(LimitChange::PayOut { claim, asset: found.asset, to, amount })
             };
             order::create(target, change, &dir_arg, out)
         }

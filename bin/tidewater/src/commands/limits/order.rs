@@ -214,7 +214,9 @@ fn describe(change: &LimitChange) -> String {
         LimitChange::Resume => "resume the lane".into(),
         LimitChange::PayOut { claim, asset, to, amount } => {
             let amount = names::register().money(asset, amount);
-            format!("pay claim {claim}, of {amount}, from the suspense account to account {to}")
+            format!(
+                "settle claim {claim} by paying {amount} from the suspense account to account {to}"
+            )
         }
         LimitChange::Dismiss { ref claims } => {
             let (first, last) = (claims.start, claims.end.saturating_sub(1));

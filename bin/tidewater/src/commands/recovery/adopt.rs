@@ -13,15 +13,18 @@ use tidewater_aggregator::CommitteeHistory;
 use tidewater_cli::Output;
 use tidewater_connector::SubmitResult;
 use tidewater_ledger_client::Client;
-use tidewater_protocol::{Adoption, Committee, Lane, LedgerId, Recovery, Resumption, Submission};
+use tidewater_protocol::{
+    Adoption, Committee, Genesis, Lane, LedgerId, Recovery, Resumption, Submission,
+};
 
 use super::plan::Plan;
 use super::report::Report;
-use super::survey::Survey;
+use super::survey::{SILENCE_TIMEOUT, Survey};
 use super::{REPEAT_ADVICE, SigningArgs};
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
 use crate::names;
+use crate::table::comma_separated;
 
 #[derive(Serialize)]
 struct Outcome {
@@ -77,9 +80,16 @@ pub async fn run(
     // The first question also shows the plan.
     let mut contents = String::new();
     if !open.is_empty() {
-        let survey = Survey::take(governance, client).await?;
-        let objections =
-            open.iter().flat_map(|(_, it)| survey.objections(it.epoch(), it.current()));
+        let survey = Survey::take(governance, client, SILENCE_TIMEOUT).await?;
+        let objections = open.iter().flat_map(|(adoption, history)| {
+            let mut objections = survey.objections(history.epoch(), history.current());
+            objections.extend(other_members(
+                &adoption.proof.recovery,
+                &committee,
+                &governance.genesis,
+            ));
+            objections
+        });
         let overridden =
             signing.overriding.allow(&Vec::from_iter(BTreeSet::from_iter(objections)))?;
         contents = plan.describe(Some(&survey.sitting(Some(destination))), &governance.genesis)?
@@ -117,6 +127,20 @@ pub async fn run(
     let text = Vec::from_iter(outcomes.iter().map(Outcome::to_string)).join("\n");
     let in_effect = outcomes.iter().all(|outcome| matches!(outcome.stage, Stage::Adopted));
     out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
+}
+
+/// An objection unless `recovery` has the members of the plan's `committee`. An adoption trusts the
+/// committee that began the era, whatever it has handed over to since.
+fn other_members(recovery: &Recovery, committee: &Committee, genesis: &Genesis) -> Option<String> {
+    let members = recovery.committee.members();
+    (members != committee.members()).then(|| {
+        format!(
+            "Ledger {} began era {} with other members than the plan's, and your ledger would trust those until it has followed their handover: {}.",
+            names::ledger(recovery.source),
+            recovery.era,
+            comma_separated(members.iter().map(|it| genesis.name_of(&it.key))),
+        )
+    })
 }
 
 /// All that an adoption's signature covers, and what the lane's examination found.

@@ -27,7 +27,7 @@ use tidewater_protocol::{Era, Genesis, LedgerId};
 
 use self::plan::{Governor, Plan};
 use self::report::Report;
-use self::survey::{OverrideArg, Survey};
+use self::survey::{OverrideArg, SILENCE_TIMEOUT, Survey};
 use crate::committee_change::{ChangeArgs, CommitteeDiff};
 use crate::connection::{retry, with_client};
 use crate::governance::{GovernanceClient, TimeoutArg};
@@ -37,8 +37,8 @@ use crate::table::comma_separated;
 
 /// A plan names the era that it begins, and each ledger begins or adopts an era once.
 const REPEAT_ADVICE: &str = "Repeating this command with the same plan is safe";
-/// How long `propose` goes on reading evidence that it could not read or verify.
-const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long `propose` goes on asking a silent ledger, and reading evidence that it could not verify.
+const PROPOSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -165,8 +165,10 @@ async fn show(
     client: &Client,
     out: Output,
 ) -> Result<()> {
-    let (plan, survey) =
-        (Plan::load(file, &governance.genesis)?, Survey::take(governance, client).await?);
+    let (plan, survey) = (
+        Plan::load(file, &governance.genesis)?,
+        Survey::take(governance, client, SILENCE_TIMEOUT).await?,
+    );
     let objections = survey.objections(plan.epoch, &plan.committee()?.0);
     let mut text = plan.describe(Some(&survey.sitting(None)), &governance.genesis)?;
     for (ledger, era) in governance.genesis.ledger_ids().filter_map(|it| Some((it, plan.era(it)?)))
@@ -187,7 +189,8 @@ async fn propose(
     out: Output,
 ) -> Result<()> {
     ensure!(!file.exists(), "{} exists: name a new file", file.display());
-    let survey = Survey::take(governance, client).await?;
+    let timeout = if overriding.is_given { SILENCE_TIMEOUT } else { PROPOSE_TIMEOUT };
+    let survey = Survey::take(governance, client, timeout).await?;
     let chain = &survey.chain;
     let sitting = chain.validators(chain.epoch());
     let next = change_args.apply_to(&sitting)?;
@@ -208,6 +211,7 @@ async fn propose(
     let overridden = overriding.allow(&objections)?;
     let eras = survey.holdings.iter().map(|it| (it.ledger, it.era));
     (plan.epoch, plan.earlier_eras) = (epoch, eras.filter(|(_, era)| *era > Era(0)).collect());
+    plan.abandons = survey.holdings.iter().filter(|it| it.is_lost).map(|it| it.ledger).collect();
     plan.save(file)?;
     let change = CommitteeDiff::between(&sitting, &next);
     let order = dir_arg.suggest(&format!("recovery order {} --key GOVERNOR_KEY", file.display()));
@@ -219,7 +223,7 @@ async fn propose(
         let trust = dir_arg.suggest(&format!("recovery trust {} --key VOTE_KEY", file.display()));
         text += &format!("\nEach member's operator must also make it the trust anchor:\n  {trust}");
     }
-    let result = json!({ "file": file, "epoch": epoch, "change": change, "overridden": objections, "silent": silent });
+    let result = json!({ "file": file, "epoch": epoch, "abandons": plan.abandons, "change": change, "overridden": objections, "silent": silent });
     out.result(&result, text)
 }
 
@@ -245,7 +249,8 @@ async fn check_not_convicted(
         let silent = Vec::from_iter(governance.genesis.ledger_ids().filter(is_silent));
         if silent.is_empty() || !named.is_empty() { Ok(named) } else { Err(silent) }
     };
-    match retry(EVIDENCE_TIMEOUT, |_| !overriding.is_given, read).await {
+    let all_answer = survey.holdings.len() == governance.genesis.ledger_count();
+    match retry(PROPOSE_TIMEOUT, |_| all_answer && !overriding.is_given, read).await {
         Ok(named) => {
             ensure!(named.is_empty(), "evidence names {named}: a recovery must `--remove` them");
             Ok(Vec::new())

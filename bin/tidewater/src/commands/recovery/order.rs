@@ -9,7 +9,7 @@ use tidewater_ledger_client::Client;
 use tidewater_ledger_state::ScheduledRecovery;
 use tidewater_protocol::{Abandonment, Recovery, Submission};
 
-use super::survey::Survey;
+use super::survey::{SILENCE_TIMEOUT, Survey};
 use super::{REPEAT_ADVICE, SigningArgs};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
@@ -53,11 +53,21 @@ pub async fn run(
         "the plan names era {era}, but ledger {name}'s next is {next}: propose a new plan"
     );
     let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
-    let mut text = String::new();
+    let (mut text, lost_height) = (String::new(), lost.as_ref().map(|it| it.header.height));
     if current >= era {
         ensure!(lost.is_none(), "ledger {name} has used this plan's era: propose a new plan");
     } else if scheduled.is_none_or(|it| it.era < era) {
-        let survey = Survey::take(governance, client).await?;
+        // So no repeat of an ordinary order abandons a block, and no plan is signed ahead of a loss.
+        match (lost.is_some(), plan.abandons.contains(&source)) {
+            (true, false) => bail!(
+                "ledger {name} has lost final blocks since this plan was written, so nothing was signed. Start a replica that still has them. If none has, propose a new plan, which will abandon them"
+            ),
+            (false, true) => bail!(
+                "the plan abandons blocks, but ledger {name} lacks none, so nothing was signed"
+            ),
+            _ => {}
+        }
+        let survey = Survey::take(governance, client, SILENCE_TIMEOUT).await?;
         let overridden =
             signing.overriding.allow(&survey.objections(epoch, &recovery.committee))?;
         let mut contents = plan.describe(Some(&survey.sitting(Some(source))), genesis)?;
@@ -81,8 +91,7 @@ pub async fn run(
                 "Ledger {name}'s recovery has {signed} of the {needed} signatures that it needs. Pass {} on to another of its governors.",
                 file.display()
             );
-            let result =
-                json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false });
+            let result = json!({ "ledger": source, "signed": signed, "needed": needed, "in_effect": false, "abandons_up_to": lost_height });
             return out.result(&result, text);
         }
         let order = Submission::Recovery { recovery: recovery.clone(), lost };
@@ -114,7 +123,7 @@ pub async fn run(
     );
     let in_effect = due_ms.is_none();
     out.result(
-        &json!({ "ledger": source, "era": era, "in_effect": in_effect, "due_ms": due_ms }),
+        &json!({ "ledger": source, "era": era, "in_effect": in_effect, "due_ms": due_ms, "abandons_up_to": lost_height }),
         text,
     )
 }

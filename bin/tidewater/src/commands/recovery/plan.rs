@@ -37,6 +37,9 @@ pub struct Plan {
     /// The era that each ledger had reached when the plan was written, unless that was era 0.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_eras: Vec<(LedgerId, Era)>,
+    /// The ledgers that had lost blocks when the plan was written. Only theirs may it abandon.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub abandons: Vec<LedgerId>,
     /// The era that each ledger's governors are signing for.
     #[serde(default)]
     eras: Vec<(LedgerId, Era)>,
@@ -84,8 +87,8 @@ impl Plan {
     pub fn new(chain: &CommitteeChain, members: Vec<ValidatorEntry>) -> Self {
         let ProposalFile { network, epoch, ledgers, assets, .. } =
             ProposalFile::unchanged(chain, chain.epoch(), 0);
-        let (earlier_eras, eras, signatures) = Default::default();
-        Self { network, epoch, members, ledgers, assets, earlier_eras, eras, signatures }
+        let (earlier_eras, abandons, eras, signatures) = Default::default();
+        Self { network, epoch, members, ledgers, assets, earlier_eras, abandons, eras, signatures }
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
@@ -149,8 +152,12 @@ impl Plan {
             let verb = stays.map_or("", |stays| if stays { "stays" } else { "joins" });
             table.row(member_row(verb, it));
         }
+        let abandoned = String::from_iter(self.abandons.iter().map(|ledger| {
+            let name = genesis.register.ledger_name(*ledger);
+            format!("It permanently abandons the final blocks that ledger {name} has lost.\n")
+        }));
         Ok(format!(
-            "The plan names committee {:.16}, of epoch {}. Of its {} members, {} must sign.\n\n{table}\n{}",
+            "The plan names committee {:.16}, of epoch {}. Of its {} members, {} must sign.\n\n{table}\n{}{abandoned}",
             committee.digest(),
             self.epoch,
             committee.len(),

@@ -19,7 +19,7 @@ use crate::names;
 use crate::table::comma_separated;
 
 /// How long a ledger that does not answer is asked again.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct OverrideArg {
@@ -59,7 +59,12 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub async fn take(governance: &GovernanceClient, client: &Client) -> Result<Self> {
+    /// Asks each ledger until it answers, or `timeout` has passed.
+    pub async fn take(
+        governance: &GovernanceClient,
+        client: &Client,
+        timeout: Duration,
+    ) -> Result<Self> {
         let observer = Observer::new(&governance.network, &governance.dialer);
         let holding = async |ledger| {
             let ask = async || match client.newest(ledger).await {
@@ -68,7 +73,7 @@ impl Survey {
                     observer.lost_header(ledger).await.map(|it| Holding::of(&it, true)).ok_or(())
                 }
             };
-            retry(SILENCE_TIMEOUT, |()| true, ask).await.ok()
+            retry(timeout, |()| true, ask).await.ok()
         };
         // The headers are read first, so that the chain is at least as new as they are.
         let holdings = join_all(governance.genesis.ledger_ids().map(holding)).await;
@@ -93,7 +98,7 @@ impl Survey {
             // A ledger below the trust anchor has yet to be recovered to it.
             if it.epoch >= chain.anchor().epoch && !chain.contains(it.epoch, it.committee) {
                 objections.push(format!(
-                    "Ledger {} has committee {:.16}, of epoch {}, which this folder does not know. If a recovery installed it, run `tidewater recovery trust` with that recovery's plan, and write a new plan.",
+                    "Ledger {} has committee {:.16}, of epoch {}, which this folder does not know. Only if most ledgers were recovered to it, run `tidewater recovery trust` with that recovery's plan, and write a new plan.",
                     names::ledger(it.ledger), it.committee, it.epoch
                 ));
             }
@@ -108,7 +113,7 @@ impl Survey {
         }
 
         let is_common = |test: &dyn Fn(&Holding) -> bool| {
-            2 * self.holdings.iter().filter(|it| test(it)).count() >= self.holdings.len().max(1)
+            2 * self.holdings.iter().filter(|it| test(it)).count() > self.holdings.len()
         };
         let is_rival = epoch == chain.epoch() && committee != chain.current();
         if epoch < chain.epoch() || (is_rival && !is_common(&holds_it)) {
@@ -119,7 +124,9 @@ impl Survey {
         }
         // After `recovery trust`, the chain only repeats the plan.
         let is_anchor = chain.changes().is_empty() && committee == chain.current();
-        let reached = self.holdings.iter().map(|it| it.epoch);
+        // No minority of the ledgers vouches for an epoch.
+        let epochs = self.holdings.iter().map(|it| it.epoch);
+        let reached = epochs.filter(|epoch| is_common(&|it| it.epoch >= *epoch));
         let reached = reached.chain((!is_anchor).then(|| chain.epoch())).max().unwrap_or_default();
         if epoch > reached.next() {
             objections.push(format!(

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use tidewater_protocol::{AccountAddress, AssetId, Sequence, VerifyError, canonical};
+use tidewater_protocol::{AccountAddress, AssetId, MAX_AMOUNT, Sequence, VerifyError, canonical};
 
 /// The number of open claims at which a lane pauses.
 pub const MAX_CLAIMS: usize = 65_536;
@@ -26,6 +26,15 @@ pub struct Claim {
 }
 
 canonical!(struct Claim { account, asset, amount, transfer });
+
+impl Claim {
+    /// Whether a pay-out of `amount` may settle this claim. Only an earlier release's sum, which may
+    /// be owed to several accounts, can be paid in part.
+    pub fn is_settled_by(&self, amount: u128) -> bool {
+        let least = if self.transfer.is_some() { self.amount } else { 1 };
+        (least..=self.amount.min(MAX_AMOUNT)).contains(&amount)
+    }
+}
 
 /// The claims of one lane, numbered from 0 in the order of their arrival.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -100,6 +109,14 @@ impl Claims {
             (claim.amount, amount) = (claim.amount - taken, amount - taken);
         }
         open.retain(|_, it| it.amount > 0);
+    }
+
+    /// Settles claim `number` by a pay-out of `amount`. Any rest becomes a new claim, so that each
+    /// number is paid once.
+    pub(super) fn pay(&mut self, number: u64, amount: u128) {
+        if let Some(claim) = Arc::make_mut(&mut self.open).remove(&number) {
+            self.push(Claim { amount: claim.amount.saturating_sub(amount), ..claim });
+        }
     }
 
     /// Drops the open claims among `numbers`.

@@ -131,7 +131,7 @@ impl InboundLimits {
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
             LimitChange::PayOut { claim, asset, amount, .. } => {
-                self.claims.settle(claim..claim + 1);
+                self.claims.pay(claim, amount);
                 self.assets[asset.index()].pay_out(amount);
             }
             LimitChange::PayOutWithoutClaim { asset, to, amount } => {

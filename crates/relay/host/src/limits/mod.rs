@@ -160,10 +160,10 @@ impl Limits {
                 (cap <= MAX_CAP).then_some(()).ok_or(VerifyError::InvalidLimit)?;
                 lane.assets().get(asset.index()).ok_or(VerifyError::UnknownAsset { asset })?;
             }
-            // A pay-out settles one open claim, in full.
+            // A pay-out settles one open claim.
             LimitChange::PayOut { claim, asset, amount, .. } => {
                 let claim = lane.claims().get(claim)?;
-                if (claim.asset, claim.amount) != (asset, amount) {
+                if claim.asset != asset || !claim.is_settled_by(amount) {
                     return Err(VerifyError::WrongClaim);
                 }
             }

@@ -120,6 +120,22 @@ fn an_earlier_releases_suspense_account_becomes_one_claim() {
     let sum = Claim { account: Default::default(), asset: AssetId(0), amount: 50, transfer: None };
     assert_eq!(read.claims().page(0).claims, [(0, sum)]);
     assert_eq!((read.pause(), read.next_order()), (Some(Pause::Governors), 1));
+
+    // The sum may be owed to several accounts, so it can be paid in parts.
+    let mut limits = net.of(B).limits().clone();
+    *limits.inbound_mut(A) = read;
+    for (claim, amount) in [(0, 20), (1, 30)] {
+        let check = |amount| {
+            limits.check_order(&order(&net, claim + 1, pay_out(claim, amount)), &net.keys.genesis)
+        };
+        assert_eq!(
+            [0, 51, amount].map(check),
+            [Err(VerifyError::WrongClaim), Err(VerifyError::WrongClaim), Ok(true)]
+        );
+        limits.execute_order(&order(&net, claim + 1, pay_out(claim, amount)), &net.keys.genesis);
+    }
+    let lane = limits.inbound(A).expect("a lane");
+    assert_eq!((lane.claims().page(0).claims, lane.assets()[0].suspense), (vec![], 0));
 }
 
 #[test]
