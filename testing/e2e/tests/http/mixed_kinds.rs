@@ -142,7 +142,7 @@ fn a_stopped_database_gives_cannot_tell_and_its_governors_can_set_a_cap() {
     assert_proves(&workspace, &waiting, "sent, outcome not shown");
     // The source still knows the earlier outcome.
     workspace.wait_for(&format!("status {delivered}"), "/stage", "applied");
-    assert_proves(&workspace, &delivered, "delivered");
+    assert_proves(&workspace, &delivered, "applied, and delivered on its source's word");
     workspace.run("nodes start database/1");
     workspace.wait_for(&format!("status {waiting}"), "/stage", "applied");
 
