@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tidewater_aggregator::discover;
+use tidewater_aggregator::{confirm_register, discover};
 use tidewater_cli::block_on;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_net::Network;
+use tidewater_protocol::TextError;
 use tokio::time::{Instant, sleep};
 
 use crate::names;
 use crate::network_dir::NetworkDirArg;
+use crate::sender::Undecided;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";
@@ -28,8 +30,29 @@ pub fn with_client<T>(
         let client = Client::new(&discover(dir.network(), dir.dialer()).await, dir.dialer());
         let dir = dir.latest();
         names::set_register(dir.network().register());
-        work(&dir, &client).await.map_err(add_hint)
+        match work(&dir, &client).await {
+            Err(error) => Err(add_hint(confirm_denial(error, &dir).await)),
+            done => done,
+        }
     })
+}
+
+/// Returns `error`, unless it denies a ledger or an asset that may have joined unnoticed.
+async fn confirm_denial(error: anyhow::Error, dir: &NetworkDir) -> anyhow::Error {
+    let name = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(TextError::UnknownLedger { found, .. }), _) => format!("ledger {found}"),
+        (Some(TextError::UnknownAsset { found, .. }), _) => format!("asset {found}"),
+        (_, Some(Error::UnknownLedger(id))) => format!("ledger {id}"),
+        _ => return error,
+    };
+    let cause = match confirm_register(dir.network(), dir.dialer()).await {
+        Ok(_) if dir.network().is_latest() => return error,
+        Ok(_) => "this command learnt too late of a newcomer".to_owned(),
+        Err(cause) => cause.to_string(),
+    };
+    anyhow!(Undecided(format!(
+        "cannot tell whether {name} has joined, so this run did nothing: {cause}"
+    )))
 }
 
 /// Runs `work` with a read-only observer of the network in `--dir`.

@@ -24,6 +24,11 @@ pub fn run(Args { account, dir_arg }: Args, out: Output) -> anyhow::Result<ExitC
         let (account, register) =
             (Address::parse(&account, dir.network())?, dir.network().register());
         let found = client.account(account.ledger, account.account).await?;
+        let mut unnamed = found.balances.iter().skip(register.assets().len());
+        anyhow::ensure!(
+            unnamed.all(|balance| *balance == 0),
+            "cannot tell whether the list is whole: {account} holds an asset whose admission could not be read"
+        );
         let mut table = Table::new(["asset".into(), format!("held by {account}")]);
         for (asset, &balance) in register.asset_ids().zip(&found.balances) {
             table.row([

@@ -122,7 +122,7 @@ fn replica_margin(
     line(&format!("Ledger {name} {margin_text}. Not ready"), comma_separated(names))
 }
 
-fn problems(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
+fn problems(Health { ledgers, lanes, unknown_ledgers, .. }: &Health) -> Vec<String> {
     let down = ledgers.iter().filter(|it| !it.live).map(|it| &it.name);
     let paused = lanes.iter().filter_map(|it| {
         Some(format!("{} ({})", names::lane(it.source, it.destination), it.paused.as_ref()?.reason))
@@ -140,6 +140,9 @@ fn problems(Health { ledgers, lanes, .. }: &Health) -> Vec<String> {
     let lines = [
         line("Ledgers that are unreachable or produce no blocks", comma_separated(down)),
         line("Lanes whose destination has not yet adopted a recovery", comma_separated(unadopted)),
+        (*unknown_ledgers > 0).then(|| {
+            format!("Cannot tell the health of {unknown_ledgers} more ledgers, whose admission could not be read.")
+        }),
         line("Paused lanes", comma_separated(paused)),
         line("Late lanes", comma_separated(late)),
     ];

@@ -164,7 +164,9 @@ async fn read(client: &Client, ledgers: &[LedgerId]) -> (Vec<Reading>, Vec<Ledge
     });
     let readings = Vec::from_iter(complete.flatten());
     let is_silent = |ledger: &LedgerId| readings.iter().all(|it| it.after.ledger != *ledger);
-    let silent = ledgers.iter().copied().filter(is_silent).collect();
+    // A header can list a newcomer of which this command has not learnt.
+    let listed = readings.iter().map(|it| it.after.outbound.len()).fold(ledgers.len(), usize::max);
+    let silent = (0..=u16::MAX).take(listed).map(LedgerId).filter(is_silent).collect();
     (readings, silent)
 }
 
@@ -181,7 +183,11 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             }
         }
         let silent = Vec::from_iter(silent.into_iter().map(|it| register.ledger_name(it)));
-        let warnings = warnings(&positions, &silent);
+        let mut warnings = warnings(&positions, &silent);
+        let mut lanes = readings.iter().flat_map(|it| &it.second);
+        if lanes.any(|lane| lane.assets.len() > register.assets().len()) {
+            warnings.push("An asset whose admission could not be read is left out.".into());
+        }
         let text = if args.csv {
             warnings.iter().for_each(|warning| eprintln!("{warning}"));
             // Names and amounts hold no comma or quote, so no cell needs quoting.

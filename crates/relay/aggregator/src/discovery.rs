@@ -8,30 +8,71 @@
 use std::{convert::Infallible, io, path::Path, sync::Arc};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tidewater_connector::{LedgerError, Source, connect_all};
+use tidewater_connector::{
+    GrpcLedger, LedgerError, Source, connect_all,
+    replicas::{DEADLINE, Replicas},
+};
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Admission, Decode, Encode, LedgerId};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{CommitteeChain, SharedChain, rotation_file, timing::TIMERS};
 
-/// Asks the ledgers once, and returns `network` with the ledgers and assets that they prove. It
-/// waits only briefly for the rest once half have answered, and never fails.
+/// Asks the ledgers, and returns `network` with the ledgers and assets that they prove. It waits
+/// only briefly for the rest once half have answered, and never fails. So the result may lack a
+/// newcomer: call [`confirm_register`] before saying that a ledger or an asset does not exist.
 pub async fn discover(network: &Network, dialer: &Dialer) -> Network {
-    let (chain, sources) = (open_chain(network), sources(network, dialer));
+    let (chain, known) = (open_chain(network), network.latest());
+    let (ledgers, count) = (known.ledgers(), known.ledgers().len());
     let mut reads =
-        FuturesUnordered::from_iter(sources.iter().map(|it| read_changes(network, &chain, &**it)));
-    let (mut deadline, mut answers) = (Instant::now() + TIMERS.rotation_request_timeout, 0);
+        FuturesUnordered::from_iter(ledgers.map(|it| read_current(network, dialer, &chain, it)));
+    let (mut deadline, mut answers) = (Instant::now() + DEADLINE, 0);
     while let Ok(Some(read)) = timeout_at(deadline, reads.next()).await {
         answers += usize::from(read.is_ok());
-        if 2 * answers >= sources.len() {
+        if 2 * answers >= count {
             deadline = deadline.min(Instant::now() + TIMERS.certificate_timeout);
         }
     }
     network.latest()
+}
+
+/// Returns `network` with every ledger and asset that any ledger has taken in. It fails, and names
+/// a ledger, unless a quorum of each one shows that it knows of nothing later.
+pub async fn confirm_register(network: &Network, dialer: &Dialer) -> Result<Network, LedgerError> {
+    let (chain, known) = (open_chain(network), network.latest());
+    let read = async |ledger| {
+        let read = timeout(DEADLINE, read_current(network, dialer, &chain, ledger)).await;
+        let name = known.register().ledger_name(ledger);
+        let unknown = format!("ledger {name} does not show which ledgers and assets have joined");
+        read.ok().and_then(Result::ok).ok_or(LedgerError::Unavailable(unknown))
+    };
+    Result::<(), _>::from_iter(join_all(known.ledgers().map(read)).await)?;
+    Ok(network.latest())
+}
+
+/// Reads a ledger's changes, and succeeds if they reach the epoch of its quorum's newest header.
+async fn read_current(
+    network: &Network,
+    dialer: &Dialer,
+    chain: &SharedChain,
+    ledger: LedgerId,
+) -> Result<(), LedgerError> {
+    loop {
+        let (began, replicas) =
+            (Instant::now(), Replicas::of(&network.latest(), ledger, dialer, 0));
+        let newest = replicas.newest().await;
+        let read = read_changes(network, chain, &GrpcLedger::new(replicas)).await;
+        match read.and(newest) {
+            Ok(newest) if newest.header().epoch <= chain.get().epoch() => return Ok(()),
+            Ok(_) => return Err(LedgerError::Unavailable("its committee is unknown".into())),
+            // A ledger that refuses at once is down. One that was slow may answer a second try.
+            Err(error) if began.elapsed() < TIMERS.certificate_timeout => return Err(error),
+            Err(_) => {}
+        }
+    }
 }
 
 /// Polls the ledgers for as long as it runs, which keeps [`Network::latest`] up to date.

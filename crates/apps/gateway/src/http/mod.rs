@@ -5,6 +5,7 @@
 
 mod accounts;
 mod bulkheads;
+mod denials;
 mod extractors;
 mod faucet;
 mod lanes;
@@ -95,6 +96,7 @@ pub async fn serve(
     let network = discover(&network, &dialer).await;
     let connections =
         Connections::new(network.clone(), dialer.clone(), faucet, downloads.runtime().clone());
+    let register_check = denials::RegisterCheck::new(network.clone(), dialer.clone());
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
     let routes = api
@@ -104,7 +106,8 @@ pub async fn serve(
         .fallback(async || ProblemKind::NotFound.because("no such route: see /openapi.json"))
         .method_not_allowed_fallback(async || ProblemKind::Method.because("see /openapi.json"))
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
-        .layer(from_fn_with_state(connections, admit));
+        .layer(from_fn_with_state(connections, admit))
+        .layer(from_fn_with_state(register_check, denials::confirm));
     tokio::select! {
         never = serve_http1(listener, routes, ALLOWANCE) => match never {},
         never = follow_register(&network, &dialer) => match never {},

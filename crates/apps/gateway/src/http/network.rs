@@ -42,7 +42,8 @@ struct Ledger {
     #[schema(value_type = String)]
     kind: LedgerKind,
     /// How many accounts a reference ledger opened with, which is also its example contract's number.
-    accounts: u64,
+    /// Null for a ledger that joined, since the register does not say.
+    accounts: Option<u64>,
     /// The numbers of the accounts that have a named address, by that address.
     #[schema(value_type = BTreeMap<String, u64>)]
     addresses: BTreeMap<AccountAddress, u64>,
@@ -62,9 +63,10 @@ struct Asset {
 #[utoipa::path(get, path = "/v1/network", responses((status = OK, body = Network)))]
 pub async fn network(Extension(gateway): Shared) -> Json<Network> {
     let (network, faucet) = (&gateway.observer.network, gateway.faucet_state.is_some());
-    let ledger = |entry: &LedgerEntry| {
-        let LedgerEntry { name, kind, accounts, addresses, .. } = entry.clone();
-        Ledger { name, kind, accounts, addresses }
+    let ledger = |id| {
+        let LedgerEntry { name, kind, accounts, addresses, .. } = network.ledger(id)?.clone();
+        let accounts = (accounts > 0 || !network.has_joined(id)).then_some(accounts);
+        Some(Ledger { name, kind, accounts, addresses })
     };
     let asset = |AssetInfo { name, home, decimals }| Asset {
         name,
@@ -75,7 +77,7 @@ pub async fn network(Extension(gateway): Shared) -> Json<Network> {
         id: network.id().to_string(),
         genesis: hex::encode(network.genesis().to_bytes()),
         changes: hex::encode(network.changes().to_bytes()),
-        ledgers: network.ledgers().filter_map(|id| network.ledger(id)).map(ledger).collect(),
+        ledgers: network.ledgers().filter_map(ledger).collect(),
         assets: network.register().assets().iter().cloned().map(asset).collect(),
         faucet,
     })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use axum::{
-    Json,
+    Extension, Json,
     http::{
         StatusCode,
         header::{CONTENT_TYPE, RETRY_AFTER},
@@ -19,6 +19,8 @@ use utoipa::{
     ToSchema,
     openapi::{Content, OpenApi, Ref, ResponseBuilder},
 };
+
+use super::denials::DeniesName;
 
 const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -52,7 +54,14 @@ impl ProblemKind {
             Self::Invalid => (422, "/problems/invalid", "Invalid transaction"),
             Self::Unavailable => (503, "/problems/unavailable", "Unavailable"),
         };
-        Problem { kind, title, status, detail: detail.to_string(), retry_after_s: 1 }
+        Problem {
+            kind,
+            title,
+            status,
+            detail: detail.to_string(),
+            retry_after_s: 1,
+            denies_name: false,
+        }
     }
 }
 
@@ -69,6 +78,9 @@ pub struct Problem {
     /// For the `Retry-After` header of a 503.
     #[serde(skip)]
     retry_after_s: u64,
+    /// Whether it says that a ledger or an asset does not exist.
+    #[serde(skip)]
+    denies_name: bool,
 }
 
 impl Problem {
@@ -117,7 +129,7 @@ impl From<Error> for Problem {
             Error::Invalid(..) | Error::Failed(_) | Error::WrongKey(..) => ProblemKind::Invalid,
             Error::Encoding(_) => ProblemKind::Malformed,
         };
-        kind.because(error)
+        Self { denies_name: matches!(error, Error::UnknownLedger(_)), ..kind.because(error) }
     }
 }
 
@@ -128,7 +140,9 @@ impl From<TextError> for Problem {
             TextError::Form(_) => ProblemKind::Malformed,
             _ => ProblemKind::Invalid,
         };
-        kind.because(error)
+        let denies_name =
+            matches!(error, TextError::UnknownLedger { .. } | TextError::UnknownAsset { .. });
+        Self { denies_name, ..kind.because(error) }
     }
 }
 
@@ -143,7 +157,8 @@ impl IntoResponse for Problem {
         let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
         let retry = (status == StatusCode::SERVICE_UNAVAILABLE)
             .then_some([(RETRY_AFTER, self.retry_after_s)]);
-        (status, retry, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
+        let denial = self.denies_name.then_some(Extension(DeniesName));
+        (status, retry, denial, [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
     }
 }
 

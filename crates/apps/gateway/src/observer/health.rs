@@ -31,6 +31,9 @@ pub struct Health {
     pub margin: i64,
     /// The ledgers, indexed by id.
     pub ledgers: Vec<LedgerHealth>,
+    /// How many more ledgers have joined, according to some ledger's header. This reading lacks
+    /// them, because no ledger has shown their admission yet.
+    pub unknown_ledgers: usize,
     /// The lanes, ordered by source and then by destination.
     pub lanes: Vec<LaneHealth>,
     /// The recoveries that governors have ordered, and whose delay has not passed.
@@ -63,11 +66,19 @@ impl Observer {
         let (snapshots, pending_recoveries, conditions) =
             join3(self.snapshots(), self.pending_recoveries(), self.conditions.read()).await;
         let time_ms = now_ms();
-        let tips = self.network.ledgers().zip(snapshots.iter());
-        let histories = join_all(
-            tips.map(|(id, it)| self.committee_history(id, it.as_ref().map(|it| &*it.tip))),
-        )
-        .await;
+        // A ledger that does not answer says nothing about the committee, unless none answers.
+        let is_any_heard = snapshots.iter().any(Option::is_some);
+        let tips =
+            self.network.ledgers().zip(&snapshots).filter(|it| it.1.is_some() || !is_any_heard);
+        let read_histories = || {
+            join_all(
+                tips.clone()
+                    .map(|(id, it)| self.committee_history(id, it.as_ref().map(|it| &*it.tip))),
+            )
+        };
+        // One ledger may supply the committee changes that another's history lacked at first.
+        read_histories().await;
+        let histories = read_histories().await;
         let committee_history =
             CommitteeHistory::majority_view(&histories).expect("a network has a ledger");
         let committee = committee_history.current();
@@ -94,11 +105,13 @@ impl Observer {
         let (voting, quorum) =
             (validators.iter().filter(|it| it.voting).count(), committee.quorum());
         let (epoch, margin) = (committee_history.epoch().0, voting as i64 - quorum as i64);
+        let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
         let health = Health {
             time_ms,
             epoch,
             quorum,
             margin,
+            unknown_ledgers: listed.unwrap_or(0).saturating_sub(ledgers.len()),
             ledgers,
             lanes,
             pending_recoveries,

@@ -107,7 +107,7 @@ impl LaneLimits {
 }
 
 impl Observer {
-    /// Returns every lane's limits, as read less than a second ago.
+    /// Returns every lane's limits, no older than any receipt that was given before this call.
     pub async fn limits(&self) -> Arc<Limits> {
         let read = async {
             let ask = |ledger| timeout(REPLY_TIMEOUT, self.client.limits(ledger));
@@ -125,6 +125,9 @@ impl Observer {
                     _ => limits.silent.push(ledger.0),
                 }
             }
+            // A lane can name a newcomer of which this observer has yet to learn.
+            let listed = limits.lanes.iter().map(|it| it.source).max().unwrap_or(0);
+            limits.silent.extend(self.network.ledgers().len() as u16..=listed);
             Arc::new(limits)
         };
         self.limits.or(read).await

@@ -66,7 +66,7 @@ pub struct Observer {
     pub(crate) validators: ValidatorPoller,
     pub(crate) conditions: ReplicaDiagnostics,
     pub(crate) health: Cached<Arc<Health>>,
-    pub(crate) limits: Cached<Arc<Limits>>,
+    pub(crate) limits: SharedRead<Arc<Limits>>,
     pub(crate) evidence: Cached<Result<Arc<RecordedEvidence>, Error>>,
     pub(crate) verified: VerifiedCache,
     pub(crate) history: TimeSeries,
@@ -81,7 +81,7 @@ pub struct Ledger {
     /// The ledger's own evidence, which explains why its inbound lanes are frozen.
     pub summaries: Cached<Arc<[EvidenceSummary]>>,
     committee_history: Mutex<CommitteeHistory>,
-    history_read: Cached<()>,
+    history_read: SharedRead<()>,
 }
 
 /// A ledger's newest header and the state of its inbound lanes.
@@ -127,7 +127,7 @@ impl Observer {
             snapshot: SharedRead::default(),
             summaries: Cached::with_ttl(EVIDENCE_TTL),
             committee_history: Mutex::new(CommitteeHistory::new(network.genesis().clone(), id)),
-            history_read: Cached::with_ttl(TIP_TTL),
+            history_read: SharedRead::default(),
         };
         Self {
             network: network.clone(),
@@ -142,7 +142,7 @@ impl Observer {
             conditions: ReplicaDiagnostics::new(network, dialer),
             validators: ValidatorPoller::new(dialer.clone()),
             health: Cached::with_ttl(HEALTH_TTL),
-            limits: Cached::with_ttl(HEALTH_TTL),
+            limits: SharedRead::default(),
             evidence: Cached::with_ttl(EVIDENCE_TTL),
             verified: VerifiedCache::default(),
             history: TimeSeries::default(),

@@ -119,6 +119,12 @@ fn stage_of(outcome: Outcome) -> Stage {
     }
 }
 
+/// How far a source's clock is ahead of its destination's. The destination's last block shows only
+/// that its clock had come that far.
+fn clock_lead_ms(source_block_ms: u64, destination_block_ms: u64, now_ms: u64) -> u64 {
+    source_block_ms.saturating_sub(destination_block_ms.max(now_ms))
+}
+
 impl Observer {
     /// Returns a message's status. Fails with "not yet" if the source has not sent such a message.
     pub async fn status(&self, message: MessageId) -> Result<Status, Error> {
@@ -197,6 +203,24 @@ impl Observer {
             Ok(Resolution::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
             Ok(Resolution::Pruned) | Err(_) if source_outcome.is_some() => {
                 source_outcome.iter().for_each(|known| status.reach(known.step(message)));
+                // Only the destination's receipt names a refund, which may have arrived long ago.
+                let may_be_refunded = status.stage == Stage::Refused
+                    && status
+                        .body
+                        .as_ref()
+                        .is_none_or(|it| matches!(it.kind, crate::body::Kind::Transfer));
+                if may_be_refunded && found.is_ok() {
+                    status.stage = Stage::Pruned;
+                } else if may_be_refunded {
+                    let name = self.ledger_name(lane.destination);
+                    let age_ms = to.as_ref().map(LedgerSnapshot::block_age_ms);
+                    status.cannot_tell(Waiting::unknown(
+                        "was refunded",
+                        Cause::Destination,
+                        &name,
+                        age_ms,
+                    ));
+                }
             }
             Ok(Resolution::Pruned) => status.reach(by_now(Stage::Pruned, lane.destination)),
             _ if tip.is_none() => {
@@ -323,10 +347,22 @@ impl Observer {
                 !self.committee_history(lane.source, Some(&from.tip)).await.is_on_chain();
             observations.vote_count = self.vote_count(block.unwrap_or(&from.tip), &from.tip).await;
         }
-        let lead_ms =
-            from.zip(to).map(|(from, to)| from.tip.time_ms.saturating_sub(to.tip.time_ms));
+        let lead_ms = from
+            .zip(to)
+            .map(|(from, to)| clock_lead_ms(from.tip.time_ms, to.tip.time_ms, now_ms()));
         let skew_ms = self.network.register().ledger(lane.source).map(|it| it.max_clock_skew_ms);
         observations.clock_lead_ms = lead_ms.filter(|&ms| Some(ms) > skew_ms);
         observations
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_destination_that_pauses_is_not_said_to_have_a_slow_clock() {
+        assert_eq!(clock_lead_ms(10_000, 6_000, 10_020), 0);
+        assert_eq!(clock_lead_ms(14_000, 9_980, 10_000), 4_000);
     }
 }

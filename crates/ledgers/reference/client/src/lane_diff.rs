@@ -129,10 +129,10 @@ impl Client {
         destination: LedgerId,
         sources: &[LedgerId],
     ) -> Result<Vec<LaneDiff>, Error> {
-        let tip = self.tip(destination).await?.header().clone();
+        let tip = self.newest(destination).await?.header().clone();
         let (mut ends, mut diffs) = (Vec::new(), Vec::new());
         for &source in sources {
-            let source_head = self.tip(source).await?.header().lane_head(destination);
+            let source_head = self.newest(source).await?.header().lane_head(destination);
             ends.push(LaneEnds {
                 source: GrpcLedger::new(self.ledger(source)?.clone()),
                 destination: self.ledger(destination)?.clone(),

@@ -66,7 +66,7 @@ impl Client {
         let destination = id.lane.destination.0.into();
         let request = pb::OutcomeRequest { destination, sequence: id.sequence.0 };
         // A receipt from before a recovery still verifies, so one replica must not be able to replay it.
-        let tip = self.tip(id.lane.source).await?;
+        let tip = self.newest(id.lane.source).await?;
         let eras = |header: &Header| settlement_position(header, id.lane.destination).0;
         let current = eras(tip.header());
         let request_fn = |stub: Stub| async move {

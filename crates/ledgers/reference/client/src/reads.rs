@@ -91,7 +91,7 @@ impl Client {
     }
 
     /// Returns the governance recovery that a ledger has accepted and whose delay has not passed.
-    /// This serves as a warning, so it needs no quorum, and the answer may be stale.
+    /// One that is scheduled serves as a warning, so it needs no quorum, and may be stale.
     pub async fn scheduled_recovery(
         &self,
         ledger: LedgerId,
@@ -101,7 +101,13 @@ impl Client {
             let scheduled = reply.scheduled_recovery.map(ScheduledRecovery::from_bytes);
             Ok((SignedHeader::from_bytes(reply.finality)?.header.height, scheduled.transpose()?))
         };
-        Ok(self.ledger(ledger)?.agree_since_seen(request_fn).await?)
+        let replicas = self.ledger(ledger)?;
+        match replicas.agree(request_fn).await {
+            Err(unanswered) => {
+                Ok(Some(replicas.agree_since_seen(request_fn).await?.ok_or(unanswered)?))
+            }
+            Ok(scheduled) => Ok(scheduled),
+        }
     }
 
     /// Returns an account's key, balances and next nonce.
