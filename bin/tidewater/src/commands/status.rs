@@ -65,7 +65,8 @@ fn for_message(
     let mut lines = vec![headline(&format!("message {}", names::message(*message)), *stage)];
     lines.extend(match stage {
         Stage::Displaced => Some(format!(
-            "Ledger {} applied another message under its sequence number, so it has had no effect.",
+            "Ledger {} applied another message under its sequence number, so it has had no effect so far. \
+             A recovery of the lane will still apply it, so do not send it again.",
             names::ledger(message.lane.destination)
         )),
         Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),

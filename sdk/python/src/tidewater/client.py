@@ -235,19 +235,31 @@ class Client:
 
         Given only a name, the gateway's word is taken for which bytes the source sent under it.
         """
-        name, is_known = _name(message), isinstance(message, Message)
+        if not isinstance(message, Message):
+            return self._applied(message, any_bytes=False)[1]
+        applied, outcome = self._applied(message.id, any_bytes=True)
+        if applied == message:
+            return outcome
+        # That receipt may be of a history that a recovery has replaced, or is about to.
+        try:
+            applied, outcome = self._applied(message.id, any_bytes=False)
+        except Problem as problem:
+            if problem.kind != "displaced":
+                raise
+        if applied != message:
+            raise Displaced(message.id)
+        return outcome
+
+    def _applied(self, name: MessageId, any_bytes: bool) -> tuple[Message, Outcome]:
         path = f"/v1/messages/{name}/receipt"
-        answer = self._gateway.ask(path, wait_ms=10_000, any_bytes=str(is_known).lower())
+        answer = self._gateway.ask(path, wait_ms=10_000, any_bytes=str(any_bytes).lower())
         outcome = next(self._outcomes(answer, name))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
         BoundReceipt(batch_with_proof, receipt).verify(self.genesis)
-        require(
-            batch_with_proof.message().id == name, "WrongMessage", batch_with_proof.message().id
-        )
-        if is_known and batch_with_proof.message() != message:
-            raise Displaced(name)
-        return outcome
+        applied = batch_with_proof.message()
+        require(applied.id == name, "WrongMessage", applied.id)
+        return applied, outcome
 
     def follow(
         self, source: int | str, destination: int | str, start: int = 0

@@ -36,7 +36,15 @@ impl Observer {
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
         match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
             Ok(sent) if sent.messages == applied.batch.messages => Ok(Resolution::Applied(applied)),
-            Ok(_) | Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
+            Ok(sent) => match self.client.current_status(id, |it| *it == sent.messages).await? {
+                MessageStatus::Applied(it) if it.batch.messages == sent.messages => {
+                    Ok(Resolution::Applied(it))
+                }
+                MessageStatus::Applied(_) => Ok(Resolution::Displaced),
+                MessageStatus::Pending => Ok(Resolution::Pending),
+                MessageStatus::Pruned => Ok(Resolution::Pruned),
+            },
+            Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);

@@ -15,6 +15,7 @@
 
 mod blocks;
 mod client;
+mod displacement;
 mod error;
 mod lane_diff;
 mod limits;

@@ -11,11 +11,13 @@ use tidewater_ledger_state::{
     settlement_position,
 };
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Decode, Delivery, Header, Message, MessageId, MessageProof,
-    TreeHead, VerifiedHeader,
+    BatchWithProof, Certificate, Decode, Delivery, Header, Message, MessageBatch, MessageId,
+    MessageProof, TreeHead, VerifiedHeader,
 };
 
-use crate::{Client, Error, MessageStatus, client::RETRY, lookup::Lookups};
+use crate::{
+    Client, Error, MessageStatus, client::RETRY, displacement::current_status, lookup::Lookups,
+};
 
 impl Client {
     /// Returns what the destination has applied under a sequence number. The caller must compare
@@ -23,6 +25,18 @@ impl Client {
     pub async fn status(&self, id: MessageId) -> Result<MessageStatus, Error> {
         self.ledger(id.lane.source)?;
         Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
+    }
+
+    /// Like [`status`](Self::status), for a caller that was shown other bytes than `is_ours`
+    /// accepts. If this shows them too, its message is displaced. It needs a quorum of both ledgers.
+    pub async fn current_status(
+        &self,
+        id: MessageId,
+        is_ours: impl Fn(&MessageBatch) -> bool,
+    ) -> Result<MessageStatus, Error> {
+        let (source, destination) =
+            (self.ledger(id.lane.source)?, self.ledger(id.lane.destination)?);
+        Ok(current_status(source, destination, id, is_ours).await?)
     }
 
     /// Returns the receipt that covers a sequence number and some that follow, for reading a whole
@@ -34,7 +48,7 @@ impl Client {
 
     /// Waits until the destination has applied a message's sequence number, and returns the
     /// verified receipt for exactly these bytes. Fails with [`Error::Displaced`] if other bytes
-    /// were applied.
+    /// were applied, unless a recovery that will reopen the number waits for its adoption.
     pub async fn receipt(&self, message: &Message) -> Result<BoundReceipt, Error> {
         let id = message.id;
         self.ledger(id.lane.source)?;
@@ -44,11 +58,19 @@ impl Client {
             .checkpoints(false)
             .any(async |next| covers(&next.finality))
             .await;
+        let is_ours = |batch: &MessageBatch| batch.iter().eq([(id.sequence, &message.body[..])]);
         loop {
-            match self.status(id).await {
+            let status = match self.status(id).await {
+                Ok(MessageStatus::Applied(other)) if !is_ours(&other.batch.messages) => {
+                    self.current_status(id, is_ours).await
+                }
+                status => status,
+            };
+            match status {
                 Ok(MessageStatus::Applied(bound)) => {
-                    let is_ours = bound.batch.only_message().is_ok_and(|it| it == *message);
-                    return if is_ours { Ok(*bound) } else { Err(Error::Displaced(id)) };
+                    return is_ours(&bound.batch.messages)
+                        .then_some(*bound)
+                        .ok_or(Error::Displaced(id));
                 }
                 Ok(MessageStatus::Pruned) => return Err(LedgerError::Pruned.into()),
                 Ok(MessageStatus::Pending) | Err(_) => tokio::time::sleep(RETRY).await,

@@ -7,10 +7,10 @@ use std::{ops::Range, sync::Arc};
 use futures::future::join_all;
 use tidewater_connector::{GrpcLedger, LedgerError, Source, replicas::Replicas};
 use tidewater_ledger_state::{LedgerEvent, Receipt};
-use tidewater_protocol::{Message, MessageId, Sequence};
+use tidewater_protocol::{Message, MessageBatch, MessageId, Sequence};
 
 use super::receipts::SentRange;
-use crate::{MessageStatus, lookup::Lookups};
+use crate::{MessageStatus, displacement::current_status, lookup::Lookups};
 
 /// The most messages, and the most bytes, that one lookup compares individually.
 const COMPARED: u64 = 16;
@@ -45,7 +45,7 @@ pub async fn look_up(
 
     // Both heads include these messages. If one tree extends the other, they hold the same bytes
     // (protocol.md, section 2).
-    let source = GrpcLedger::new(source);
+    let (replicas, source) = (&*source, GrpcLedger::new(source.clone()));
     let (old, new) = (anchor.min(applied.head), anchor.max(applied.head));
     if source.consistency(lane.destination, old, new).await.is_ok() {
         return vec![Finding::Proven(receipt, covered)];
@@ -65,17 +65,24 @@ pub async fn look_up(
         body: sent.packed().slice_ref(body),
     });
     let messages = Vec::from_iter(messages);
-    join_all(messages.iter().map(|it| compare(destination, it)))
+    join_all(messages.iter().map(|it| compare(replicas, destination, it)))
         .await
         .into_iter()
         .flatten()
         .collect()
 }
 
-async fn compare(destination: &Replicas, sent: &Message) -> Option<Finding> {
+async fn compare(source: &Replicas, destination: &Replicas, sent: &Message) -> Option<Finding> {
     let MessageId { sequence, .. } = sent.id;
-    match destination.find_message(sent.id).await.ok()? {
-        MessageStatus::Applied(bound) if bound.batch.only_message().ok()? == *sent => {
+    let is_ours = |batch: &MessageBatch| batch.iter().eq([(sequence, &sent.body[..])]);
+    let status = match destination.find_message(sent.id).await.ok()? {
+        MessageStatus::Applied(other) if !is_ours(&other.batch.messages) => {
+            current_status(source, destination, sent.id, is_ours).await.ok()?
+        }
+        status => status,
+    };
+    match status {
+        MessageStatus::Applied(bound) if is_ours(&bound.batch.messages) => {
             Some(Finding::Proven(bound.receipt, sequence..sequence.next()))
         }
         MessageStatus::Applied(_) => Some(Finding::Displaced(sent.id)),
