@@ -33,7 +33,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         client.account(ledger, account).await?;
         if args.follow {
             let mut notices = client.follow_notices(ledger, account, None)?;
-            while let Some((value, line)) = notices.next().await.as_ref().map(show) {
+            while let Some((value, line)) = notices.next().await.transpose()?.as_ref().map(show) {
                 if !out.item(&value, line)? {
                     break;
                 }
@@ -41,9 +41,17 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
 
-        let mut notices = Vec::new();
-        while let page @ [_, ..] = &client.notices(ledger, account, notices.last()).await?[..] {
-            notices.extend_from_slice(page);
+        // A busy account never has an empty page, so the list ends at the block that is newest now.
+        let last = client.newest(ledger).await?.header().height;
+        let (mut notices, mut after) = (Vec::new(), None);
+        loop {
+            let page = client.notices(ledger, account, after).await?;
+            let is_last = page.notices.is_empty() || page.next.height > last;
+            notices.extend(page.notices);
+            if is_last {
+                break;
+            }
+            after = Some(page.next);
         }
         let (values, mut lines): (Vec<_>, Vec<_>) = notices.iter().map(show).unzip();
         if lines.is_empty() {

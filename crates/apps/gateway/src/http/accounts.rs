@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use axum::{Extension, Json};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_ledger_client::NoticeCursor;
 use tidewater_protocol::{Decimal, MessageId};
 use utoipa::{IntoParams, ToSchema};
 
@@ -78,17 +78,17 @@ pub async fn notices(
 ) -> HttpResult<Json<Page<Notice>>> {
     let (ledger, account) = path.on(&gateway.observer.network)?;
     let after = paging.after(|cursor| {
-        let (height, id) = cursor.split_once('-')?;
-        let (height, id) = (height.parse().ok()?, id.replace('-', "/").parse::<MessageId>().ok()?);
-        Some(tidewater_ledger_client::Notice {
-            height,
-            id,
-            from: account.into(),
-            text: Bytes::new(),
-        })
+        let (height, message) = match cursor.split_once('-') {
+            Some((height, id)) => (height, Some(id.replace('-', "/").parse::<MessageId>().ok()?)),
+            None => (cursor, None),
+        };
+        Some(NoticeCursor { height: height.parse().ok()?, message })
     })?;
-    let found = gateway.observer.client.notices(ledger, account, after.as_ref()).await?;
-    let items = found.into_iter().map(|it| {
+    let found = gateway.observer.client.notices(ledger, account, after).await?;
+    if found.notices.is_empty() && found.next.message.is_none() {
+        return paging.empty_page(found.next.height.to_string()).map(Json);
+    }
+    let items = found.notices.into_iter().map(|it| {
         let (message, height, data) = (it.id.to_string(), it.height.0, hex::encode(it.text));
         let cursor = format!("{height}-{}", message.replace('/', "-"));
         (cursor, Notice { message, height, from: it.from.to_string(), data })

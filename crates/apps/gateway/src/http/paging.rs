@@ -38,6 +38,11 @@ impl Paging {
         self.after.as_deref().map(|text| parse(text).ok_or_else(unknown)).transpose()
     }
 
+    /// Builds a page without items, whose cursor has advanced to `next`.
+    pub fn empty_page<T: ToSchema>(self, next: String) -> HttpResult<Page<T>> {
+        self.limit().map(|_| Page { items: Vec::new(), next: Some(next) })
+    }
+
     /// Builds a page from the first of `items`, each of which comes with its cursor.
     pub fn page<T: ToSchema>(
         self,

@@ -34,7 +34,7 @@ pub use client::{Accepted, Client};
 pub use error::Error;
 pub use lane_diff::{Difference, LaneDiff};
 pub use lookup::MessageStatus;
-pub use reads::Notice;
+pub use reads::{Notice, NoticeCursor, NoticePage};
 pub use salt::Salt;
 pub use session::{Busy, Event, Events, Session, SessionOptions};
 pub use transaction_id::TransactionId;

@@ -11,8 +11,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tidewater_connector::{
-    GrpcLedger, InboundLane, Source,
-    replicas::{CurrentState, ReplicaError, Stub},
+    GrpcLedger, InboundLane, LedgerError, Source,
+    replicas::{CurrentState, Quorums, ReplicaError, Stub},
 };
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Account, AccountAddress, AccountId, Body, ScheduledRecovery};
@@ -24,6 +24,8 @@ use tokio::time::timeout;
 use crate::{Client, Error, client::RETRY, lookup::read_account};
 
 const PAGE: u32 = 256;
+/// How often a follower of notices advances its cursor on a ledger that makes no checkpoints.
+const IDLE_NOTICE_POLL: Duration = Duration::from_secs(1);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A notice, or a contract's reply, that an account received.
@@ -51,10 +53,37 @@ impl Notice {
         })
     }
 
-    fn place(&self) -> pb::NoticePlace {
-        let (source, sequence) = (self.id.lane.source.0.into(), self.id.sequence.0);
-        pb::NoticePlace { height: self.height.0, source, sequence }
+    /// The position just after this notice.
+    pub fn cursor(&self) -> NoticeCursor {
+        NoticeCursor { height: self.height, message: Some(self.id) }
     }
+}
+
+/// A position among an account's notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NoticeCursor {
+    /// The height of a block.
+    pub height: Height,
+    /// The last notice that was read in that block, or `None` after all of them.
+    pub message: Option<MessageId>,
+}
+
+impl NoticeCursor {
+    fn place(self) -> pb::NoticePlace {
+        let place = |id: MessageId| (id.lane.source.0, id.sequence.0);
+        let (source, sequence) = self.message.map_or((u16::MAX, u64::MAX), place);
+        pb::NoticePlace { height: self.height.0, source: source.into(), sequence }
+    }
+}
+
+/// Consecutive notices of one account.
+#[derive(Clone, Debug)]
+pub struct NoticePage {
+    /// The notices, oldest first. None marks the end for now.
+    pub notices: Vec<Notice>,
+    /// Where the next page begins. It advances with an empty page too, so that the cursor of a
+    /// quiet account stays within the retention.
+    pub next: NoticeCursor,
 }
 
 impl Client {
@@ -141,15 +170,47 @@ impl Client {
             .ok_or(Error::UnknownAccount(ledger, contract))
     }
 
-    /// Returns one page of an account's notices, oldest first. An empty page marks the end.
+    /// Returns one page of an account's notices, from the oldest that is kept or from a cursor. Fails
+    /// with "pruned" if the blocks after the cursor are gone, since they may have held notices.
     pub async fn notices(
         &self,
         ledger: LedgerId,
         account: AccountId,
-        after: Option<&Notice>,
-    ) -> Result<Vec<Notice>, Error> {
-        let after = after.map(Notice::place);
-        let request = pb::NoticesRequest { account: account.0, after, limit: PAGE };
+        after: Option<NoticeCursor>,
+    ) -> Result<NoticePage, Error> {
+        if let Some(after) = after {
+            return self.notices_after(ledger, account, after).await;
+        }
+        let start = self.oldest_notices(ledger).await?;
+        self.notices_after(ledger, account, start).await.map_err(|error| match error {
+            Error::Ledger(LedgerError::Pruned) => {
+                LedgerError::Unavailable("it is pruning just now".into()).into()
+            }
+            error => error,
+        })
+    }
+
+    /// Returns a cursor from which enough replicas can answer. Each prunes at heights of its own.
+    async fn oldest_notices(&self, ledger: LedgerId) -> Result<NoticeCursor, Error> {
+        let replicas = self.reference(ledger)?;
+        let request_fn = |stub: Stub| async move {
+            Ok(stub.ledger().notices(pb::NoticesRequest::default()).await?.into_inner().since)
+        };
+        let oldest = replicas.gather_at_least(Quorums::is_quorum, request_fn, |_| false).await?;
+        // An honest replica has pruned this far, and with a quorum of replies f + 1 have not pruned further.
+        let since = replicas.quorums.reached(oldest.into_iter());
+        let since = since.ok_or_else(|| replicas.quorums.absence(&[]))?;
+        Ok(NoticeCursor { height: Height(since.saturating_sub(1)), message: None })
+    }
+
+    async fn notices_after(
+        &self,
+        ledger: LedgerId,
+        account: AccountId,
+        after: NoticeCursor,
+    ) -> Result<NoticePage, Error> {
+        let place = Some(after.place());
+        let request = pb::NoticesRequest { account: account.0, after: place, limit: PAGE };
         let request_fn = |stub: Stub| async move {
             let reply = stub.ledger().notices(request).await?.into_inner();
             let page: Option<_> =
@@ -159,33 +220,45 @@ impl Client {
                 page.ok_or_else(|| ReplicaError::Failed("a malformed notice".into()))?,
             ))
         };
-        Ok(self.reference(ledger)?.agree(request_fn).await?)
+        let replicas = self.reference(ledger)?;
+        let height = replicas.newest().await?.header().height;
+        let notices: Vec<Notice> = replicas.agree_since_seen(request_fn).await?;
+        let end =
+            if after.height > height { after } else { NoticeCursor { height, message: None } };
+        Ok(NoticePage { next: notices.last().map_or(end, Notice::cursor), notices })
     }
 
-    /// Streams an account's notices, oldest first, and then each new one. The stream never ends.
+    /// Streams an account's notices, oldest first, and then each new one. The stream ends only
+    /// with the error "pruned", if its reader has fallen behind by the retention.
     pub fn follow_notices(
         &self,
         ledger: LedgerId,
         account: AccountId,
-        after: Option<Notice>,
-    ) -> Result<BoxStream<'static, Notice>, Error> {
+        after: Option<NoticeCursor>,
+    ) -> Result<BoxStream<'static, Result<Notice, Error>>, Error> {
         // A checkpoint follows every block that applies a message, so each checkpoint triggers a
         // read.
         let checkpoint_batches =
             GrpcLedger::new(self.reference(ledger)?.clone()).checkpoints(false).ready_chunks(64);
         let start = (self.clone(), checkpoint_batches, after, VecDeque::new());
-        let notices = stream::unfold(
+        let notices = stream::try_unfold(
             start,
-            move |(client, mut checkpoint_batches, last, mut page)| async move {
+            move |(client, mut checkpoint_batches, mut after, mut page)| async move {
                 while page.is_empty() {
-                    match client.notices(ledger, account, last.as_ref()).await {
-                        Ok(none) if none.is_empty() => _ = checkpoint_batches.next().await?,
-                        Ok(more) => page.extend(more),
+                    match client.notices(ledger, account, after).await {
+                        Ok(NoticePage { notices, next }) => {
+                            if notices.is_empty() {
+                                _ = timeout(IDLE_NOTICE_POLL, checkpoint_batches.next()).await;
+                            }
+                            (page, after) = (notices.into(), Some(next));
+                        }
+                        Err(pruned @ Error::Ledger(LedgerError::Pruned)) => return Err(pruned),
                         Err(_) => tokio::time::sleep(RETRY).await,
                     }
                 }
-                let notice: Notice = page.pop_front()?;
-                Some((notice.clone(), (client, checkpoint_batches, Some(notice), page)))
+                Ok(page
+                    .pop_front()
+                    .map(|notice| (notice, (client, checkpoint_batches, after, page))))
             },
         );
         Ok(notices.boxed())

@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 
+use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb;
 use tidewater_ledger_state::{AccountId, LedgerEvent};
 use tidewater_ledger_store::Notice;
+use tidewater_net::tonic::Status;
 use tidewater_protocol::{Height, Lane, LedgerId, MessageId, Sequence};
-use tidewater_server::rpc::Connection;
+use tidewater_server::rpc::{Connection, to_status};
 
 use super::context::{RpcResult, RpcState};
 use super::lookup::Subject;
@@ -16,6 +18,10 @@ const NOTICES: usize = 256;
 /// A reply ends once it exceeds this many bytes, or this many blocks have been read.
 const NOTICE_BYTES: usize = 1 << 20;
 const NOTICE_BLOCKS: usize = 32;
+
+fn lacks_blocks() -> Status {
+    Status::unavailable("this replica lacks some of those blocks; ask another")
+}
 
 impl RpcState {
     pub(super) async fn notices(
@@ -32,11 +38,28 @@ impl RpcState {
             };
             Notice { height: Height(place.height), id }
         });
+        // No ledger has the greatest id, so a cursor with it is past its whole block.
+        let first_wanted =
+            after.map(|it| it.height.0.saturating_add((it.id.lane.source.0 == u16::MAX).into()));
         let (account, limit) = (AccountId(request.account), NOTICES.min(request.limit as usize));
         let read = self.query(connection, move |rpc| {
-            let mut found = rpc.read_store(|store| store.notices(account, after, limit))?.notices;
+            let held = rpc.read_store(|store| store.notices(account, after, limit))?;
+            // A page must not jump over blocks that this replica lacks. Until the replica is ready
+            // it may still be fetching them.
+            if held.since.0 > first_wanted.unwrap_or(0).max(1) {
+                if !rpc.replica.is_ready() {
+                    return Err(lacks_blocks());
+                } else if after.is_some() {
+                    return Err(to_status(LedgerError::Pruned));
+                }
+            }
+            let mut found = held.notices;
             found.retain(|notice| notice.height <= tip);
-            Ok(pb::NoticesReply { height: tip.0, notices: rpc.bodies(&found)? })
+            Ok(pb::NoticesReply {
+                height: tip.0,
+                since: held.since.0,
+                notices: rpc.bodies(&found)?,
+            })
         });
         read.await?
     }
@@ -46,11 +69,11 @@ impl RpcState {
         for of_block in found.chunk_by(|a, b| a.height == b.height).take(NOTICE_BLOCKS) {
             let height = of_block[0].height;
             let block = self.read_store(|store| store.block_at(height))?.found();
-            let Some((block, (_, entries))) = block.zip(self.outcomes(height)?.found()) else {
-                continue;
-            };
+            let record = self.read_store(|store| store.record(height))?.found();
+            let (block, record) = block.zip(record).ok_or_else(lacks_blocks)?;
             for MessageId { lane, sequence } in of_block.iter().map(|notice| notice.id) {
-                let entry = entries
+                let entry = record
+                    .events
                     .iter()
                     .rfind(|entry| Subject::Message(lane.source, sequence).is_in(entry));
                 let Some(LedgerEvent::Applied(applied)) = entry else { continue };
