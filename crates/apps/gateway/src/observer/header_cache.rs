@@ -40,19 +40,23 @@ impl HeaderCache {
         if let Some(header) = self.headers.lock().get(&height) {
             return Some(header.clone());
         }
-        let header = match self.source.header_at(height).await {
-            Err(LedgerError::Pruned) => {
-                self.client.kept_header(self.source.ledger(), height).await.ok()
-            }
-            found => found.ok(),
-        };
-        let header = Arc::new(header?.header().clone());
+        let header = self.fetch(height).await?;
         let mut headers = self.headers.lock();
         if headers.len() >= CAPACITY {
             headers.clear();
         }
         headers.insert(header.height, header.clone());
         Some(header)
+    }
+
+    async fn fetch(&self, height: Height) -> Option<Arc<Header>> {
+        let header = match self.source.header_at(height).await {
+            Err(LedgerError::Pruned) => {
+                self.client.kept_header(self.source.ledger(), height).await.ok()
+            }
+            found => found.ok(),
+        };
+        Some(Arc::new(header?.header().clone()))
     }
 
     /// Like [`first`](Self::first), but finds nothing unless an earlier header shows that the first
@@ -62,11 +66,16 @@ impl HeaderCache {
         tip: &Arc<Header>,
         holds: impl Fn(&Header) -> bool,
     ) -> Option<Arc<Header>> {
-        let first = self.first(tip, &holds).await?;
-        let fails =
-            async |height| self.at_or_after(Height(height)).await.is_some_and(|it| !holds(&it));
-        let height = first.height.0;
-        (height <= 1 || fails(height - 1).await || fails(1).await).then_some(first)
+        let (first, was_all_read) = self.search(tip, &holds).await?;
+        let Some(height) = first.height.0.checked_sub(1).filter(|it| *it > 0) else {
+            return Some(first);
+        };
+        if !holds(&*self.at_or_after(Height(height)).await?) {
+            return Some(first);
+        }
+        // An agent has dropped the header before, because its block did nothing or was pruned. Its
+        // oldest header tells which, but only as it is now: the cache outlives pruning.
+        (was_all_read && !holds(&*self.fetch(Height(1)).await?)).then_some(first)
     }
 
     /// Finds the first header that satisfies `holds`, by exponential search back from `tip`. The
@@ -77,6 +86,16 @@ impl HeaderCache {
         tip: &Arc<Header>,
         holds: impl Fn(&Header) -> bool,
     ) -> Option<Arc<Header>> {
+        Some(self.search(tip, holds).await?.0)
+    }
+
+    /// Like [`first`](Self::first), and says whether every header on the way could be read.
+    async fn search(
+        &self,
+        tip: &Arc<Header>,
+        holds: impl Fn(&Header) -> bool,
+    ) -> Option<(Arc<Header>, bool)> {
+        let mut was_all_read = true;
         let (mut before, mut first) = (0, holds(tip).then(|| tip.clone())?);
         for header in self.headers.lock().range(..tip.height).rev().map(|(_, header)| header) {
             if !holds(header) {
@@ -89,12 +108,14 @@ impl HeaderCache {
         let (mut step, mut after) = (1u64, first.height.0);
         while before + 1 < after {
             let probe = after.saturating_sub(step).max(before.midpoint(after));
-            match self.at_or_after(Height(probe)).await.filter(|header| holds(header)) {
+            let header = self.at_or_after(Height(probe)).await;
+            was_all_read &= header.is_some();
+            match header.filter(|header| holds(header)) {
                 Some(header) => (first, after) = (min_by_key(first, header, |it| it.height), probe),
                 None => before = probe,
             }
             step = step.saturating_mul(2);
         }
-        Some(first)
+        Some((first, was_all_read))
     }
 }
