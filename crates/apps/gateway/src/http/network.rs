@@ -134,18 +134,51 @@ pub async fn history(Extension(gateway): Shared, Query(since): Query<Since>) -> 
     Json(gateway.observer.history.since(since.since_ms.unwrap_or_default()))
 }
 
-/// The evidence on the ledgers' records, in the order of its ids.
-#[utoipa::path(get, path = "/v1/evidence", params(Paging), responses((status = OK, body = Page<EvidenceSummary>)))]
+/// One page of evidence.
+#[derive(Serialize, ToSchema)]
+pub struct EvidencePage {
+    #[serde(flatten)]
+    page: Page<EvidenceSummary>,
+    /// The ledgers that did not answer, or whose evidence could not all be checked.
+    silent: Vec<u16>,
+}
+
+/// The evidence on the ledgers' records, in the order of its ids. A piece may come more than once.
+#[utoipa::path(get, path = "/v1/evidence", params(Paging), responses((status = OK, body = EvidencePage)))]
 pub async fn evidence(
     Extension(gateway): Shared,
     Query(paging): Query<Paging>,
-) -> HttpResult<Json<Page<EvidenceSummary>>> {
+) -> HttpResult<Json<EvidencePage>> {
     let after = paging.after(|text| text.parse::<Digest>().ok())?;
     let record = gateway.observer.evidence().await?;
-    let mut later =
-        Vec::from_iter(record.summaries.iter().filter(|summary| Some(summary.id) > after));
-    later.sort_by_key(|summary| summary.id);
-    paging
-        .page(later.into_iter().map(|summary| (summary.id.to_string(), summary.clone())))
-        .map(Json)
+    let mut summaries = Vec::from_iter(&record.summaries);
+    summaries.sort_by_key(|summary| summary.id);
+    let (cursors, read) = cursors(summaries.iter().map(|summary| summary.id), after);
+    let items = cursors.iter().map(Digest::to_string).zip(summaries.into_iter().cloned());
+    let silent = record.silent.iter().map(|ledger| ledger.0).collect();
+    Ok(Json(EvidencePage { page: paging.page(items.skip(read))?, silent }))
+}
+
+/// The cursor after each of `ids`, and how many of them the holder of `after` has read. A cursor is
+/// a hash of all the ids up to it, so a new piece that sorts before it sends its reader to the start.
+fn cursors(ids: impl Iterator<Item = Digest>, after: Option<Digest>) -> (Vec<Digest>, usize) {
+    let cursors = Vec::from_iter(ids.scan(Digest::default(), |cursor, id| {
+        *cursor = Digest::of_parts(&[&cursor.0, &id.0]);
+        Some(*cursor)
+    }));
+    let read = cursors.iter().position(|cursor| Some(*cursor) == after).map_or(0, |at| at + 1);
+    (cursors, read)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_of_evidence_misses_no_piece_that_sorts_before_its_cursor() {
+        let ids = |ids: &'static [u8]| ids.iter().map(|id| Digest([*id; 32]));
+        let after = cursors(ids(&[3, 5]), None).0.pop();
+        assert_eq!(cursors(ids(&[3, 5, 7]), after).1, 2);
+        assert_eq!(cursors(ids(&[3, 4, 5]), after).1, 0);
+    }
 }
