@@ -4,7 +4,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_deploy::{JoiningLedger, Kind, LedgerPlan, NetworkDir, Placement, ReplicaSettings};
@@ -84,6 +84,20 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     ensure!(socket.is_none() || kind == Kind::Connector, "--socket goes with --kind connector");
     let (host, register) = (dir.own_host_or_new()?, dir.network().register());
     ensure!(register.find_ledger(&name).is_none(), "there is a ledger {name} already");
+    let path = args.out.unwrap_or_else(|| format!("{name}.ledger").into());
+    let file = path.display();
+    // A second candidate would take the next number, which the committee cannot admit before this one.
+    if let Ok(earlier) = versioned_toml::load::<LedgerCandidate>(&path)
+        && earlier.ledger.name == name
+        && host.holds_ledger(earlier.number)
+        && dir.network().ledger(earlier.number).is_none()
+        && args.number.is_none_or(|number| number == earlier.number.0)
+    {
+        let id = earlier.number;
+        bail!(
+            "{name} is a candidate already, as ledger {id}, and nothing was changed. Give {file} to whoever proposes it"
+        );
+    }
     let is_free = |id: &LedgerId| !host.holds_ledger(*id);
     let next = (register.ledger_count() as u16..=u16::MAX).map(LedgerId).find(is_free);
     let id = args.number.map(LedgerId).or(next).context("no number is free")?;
@@ -103,8 +117,6 @@ fn candidate(args: CandidateArgs, dir: &NetworkDir, out: Output) -> Result<()> {
     };
     let settings = ReplicaSettings::default();
     let joining = JoiningLedger { id, name: name.clone(), plan, accounts, placements, settings };
-    let path = args.out.unwrap_or_else(|| format!("{name}.ledger").into());
-    let file = path.display();
     let ledger = joining.create_with(dir, |ledger| {
         let text =
             versioned_toml::to_string(&LedgerCandidate { number: id, ledger: ledger.clone() })?;

@@ -89,15 +89,20 @@ impl Host {
         &self,
         name: NodeName,
         server: &LocalServer,
-        work: impl Future<Output = std::result::Result<(), tidewater_postgres::Error>>,
+        work: impl Future<Output = std::result::Result<(), tidewater_postgres::Error>> + Send,
     ) -> Result<()> {
         let (supervisor, command) = (Supervisor::new()?, server.command());
         let args = command.get_args().map(Into::into).collect();
         let program = command.get_program().into();
         supervisor.start(name, Launch { program, args, log: self.log(name) })?;
 
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        runtime.at(self.data(name))?.block_on(work).map_err(|error| {
+        // The caller may be in a runtime already, so this one gets a thread of its own.
+        let run = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.map(|it| it.block_on(work))
+        };
+        let ended = std::thread::scope(|scope| scope.spawn(run).join());
+        ended.expect("the thread does not panic").at(self.data(name))?.map_err(|error| {
             supervisor
                 .unexpected_exits()
                 .first()

@@ -122,7 +122,7 @@ impl Host {
     }
 
     /// Whether a [`HostRunner`] has ever started this host's nodes.
-    pub(crate) fn has_run(&self) -> bool {
+    pub fn has_run(&self) -> bool {
         !crate::files::is_absent(&self.run_folder())
     }
 

@@ -31,8 +31,8 @@ struct Urls {
 
 impl ExternalLedgers {
     pub fn of(network: &Network, host: &Host) -> Result<Self> {
-        let name =
-            |id: tidewater_protocol::LedgerId| network.file().ledgers[id.index()].name.clone();
+        let network = &network.latest();
+        let name = |id| network.register().ledger_name(id);
         let (ids, mut databases) = (host.databases(), BTreeMap::new());
         for &id in &ids {
             let server = host.database(id)?;

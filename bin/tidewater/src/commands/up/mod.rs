@@ -9,6 +9,7 @@ mod load;
 mod local_network;
 mod status_display;
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ use serde_json::json;
 use tidewater_cli::{Output, block_on_threads, shutdown_signal};
 use tidewater_deploy::{HostRunner, NetworkDir};
 use tidewater_gateway::{Lanes, LedgerHealth, Observer};
+use tidewater_net::NodeName;
 use tidewater_protocol::{AssetId, LedgerId, LedgerKind};
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
@@ -33,6 +35,8 @@ const THREADS: usize = 2;
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a ledger's node may exit before `up` gives up on resuming.
+const RESUME_TRIES: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,8 +77,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     if !host.databases().is_empty() {
         display.progress("Preparing the PostgreSQL servers".into());
     }
+    let is_resuming = host.has_run();
     let runner = HostRunner::start(host, dir.network(), &std::env::current_exe()?)?;
-    let mut up = Up { args, dir, runner, display, out, began };
+    let mut up = Up { args, dir, runner, display, out, began, is_resuming };
     let ended = block_on_threads(THREADS, async {
         let interrupted = shutdown_signal([SignalKind::interrupt(), SignalKind::terminate()])?;
         tokio::select! {
@@ -95,6 +100,7 @@ struct Up {
     display: StatusDisplay,
     out: Output,
     began: Instant,
+    is_resuming: bool,
 }
 
 impl Up {
@@ -135,10 +141,19 @@ impl Up {
         let host = self.runner.host();
         let absent = host.nodes().into_iter().filter_map(|name| host.socket(name)).count();
         let (nodes, ledgers) = (self.runner.pids().len(), self.dir.network().ledgers().len());
+        let mut exits = BTreeMap::new();
         loop {
-            if let Some(exit) = self.runner.reconcile()?.first() {
-                let log = self.runner.host().log(exit.name);
-                bail!("{exit}\nThe whole log is {}", log.display());
+            for exit in self.runner.reconcile()? {
+                // A network that has run can do without some validators and relayers. A ledger's
+                // node is awaited, so it gets a few tries.
+                let tries = exits.entry(exit.name).or_insert(0);
+                *tries += 1;
+                let is_awaited = matches!(exit.name, NodeName::Replica(..) | NodeName::Database(_));
+                if !self.is_resuming || is_awaited && *tries >= RESUME_TRIES {
+                    let log = self.runner.host().log(exit.name);
+                    bail!("{exit}\nThe whole log is {}", log.display());
+                }
+                self.display.report_exit(&exit);
             }
             // One replica can show a block, but a client needs a quorum that is ready.
             let is_ready = |it: &&LedgerHealth| it.height.is_some() && it.margin >= 0;
