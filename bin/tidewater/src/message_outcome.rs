@@ -42,9 +42,9 @@ impl MessageOutcome {
     }
 
     /// A hint for a caller whose fuel limit was over twice what the call burned. There is none if
-    /// the contract called a third ledger, because that call uses the remaining fuel.
+    /// the contract sent a message, because that may be a call, which uses the remaining fuel.
     pub fn fuel_hint(&self, granted: u32) -> Option<String> {
-        let is_passed_on = self.reply.is_some_and(|it| it.lane != self.message.lane.reverse());
+        let is_passed_on = self.reply.is_some();
         let burned = self.fuel_burned.filter(|burned| !is_passed_on && granted / 2 > *burned)?;
         let enough = (burned + burned / 4).next_multiple_of(100);
         Some(format!(

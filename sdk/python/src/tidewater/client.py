@@ -252,7 +252,9 @@ class Client:
 
     def _applied(self, name: MessageId, any_bytes: bool) -> tuple[Message, Outcome]:
         path = f"/v1/messages/{name}/receipt"
-        answer = self._gateway.ask(path, wait_ms=10_000, any_bytes=str(any_bytes).lower())
+        # At least one poll must end within the patience, so that its "not yet" is heard.
+        wait_ms = min(10_000, int(self._patience_s * 1000 / 3))
+        answer = self._gateway.ask(path, wait_ms=wait_ms, any_bytes=str(any_bytes).lower())
         outcome = next(self._outcomes(answer, name))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))
@@ -316,7 +318,9 @@ class Client:
         return None if self._deadline_s is None else int((time.time() + self._deadline_s) * 1000)
 
     def _reported_nonce(self, ledger: int, account: int) -> int:
-        return int(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["next_nonce"])
+        nonce = int(self._gateway.ask(f"/v1/ledgers/{ledger}/accounts/{account}")["next_nonce"])
+        require(0 <= nonce < 1 << 62, "Malformed", f"no ledger suggests the nonce {nonce}")
+        return nonce
 
     def _user_of_nonce(self, transaction: Transaction) -> tuple[Receipt, Executed]:
         """Submits `transaction`, and gives the proved entry of whichever one used its nonce."""

@@ -60,19 +60,21 @@ def _error(text: bytes) -> Exception:
     return Passing(problem) if problem.kind in ("not-yet", "unavailable") else problem
 
 
-def _body(response: httpx.Response) -> bytes:
+def _body(response: httpx.Response, deadline: float) -> bytes:
     body = bytearray()
     for chunk in response.iter_raw():
+        if time.monotonic() > deadline:
+            raise httpx.ReadTimeout("the answer has not ended in time")
         body += chunk
         require(len(body) <= LONGEST_ANSWER, "Malformed", "an endless answer")
     return bytes(body)
 
 
-def _expect_success(response: httpx.Response) -> None:
+def _expect_success(response: httpx.Response, deadline: float) -> None:
     if response.status_code in (502, 503, 504):
-        raise Passing(_body(response)[:400].decode(errors="replace"))
+        raise Passing(_body(response, deadline)[:400].decode(errors="replace"))
     if not response.is_success:
-        raise _error(_body(response))
+        raise _error(_body(response, deadline))
 
 
 def _lines(response: httpx.Response) -> Iterator[bytes]:
@@ -87,23 +89,29 @@ class Gateway:
     def __init__(self, url: str, patience_s: float) -> None:
         self._patience_s = patience_s
         # A compressed answer could grow past any bound before we saw it.
-        self._http = httpx.Client(base_url=url, headers={"Accept-Encoding": "identity"})
+        headers = {"Accept-Encoding": "identity"}
+        # Threads that wait for one ledger must not hold the connections that others need.
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+        self._http = httpx.Client(base_url=url, headers=headers, limits=limits)
 
     def close(self) -> None:
         self._http.close()
 
     def ask(self, path: str, post: object = None, **query: str | int) -> dict[str, Any]:
         method = "GET" if post is None else "POST"
-        deadline, cause = time.monotonic() + self._patience_s, None
+        deadline = time.monotonic() + self._patience_s
+        cause: Exception | None = None
         while (left_s := deadline - time.monotonic()) > 0:
             try:
                 with self._http.stream(
                     method, path, json=post, params=query, timeout=min(left_s, SILENCE_S)
                 ) as response:
-                    _expect_success(response)
-                    return _object(_body(response))
+                    _expect_success(response, deadline)
+                    return _object(_body(response, deadline))
             except (httpx.TransportError, Passing) as error:
-                cause = error
+                # A long poll that our own deadline cuts short leaves the last answer standing.
+                is_cut_short = isinstance(error, httpx.ReadTimeout) and time.monotonic() >= deadline
+                cause = cause if is_cut_short and cause else error
                 time.sleep(PAUSE_S)
         problem = cause.args[0] if isinstance(cause, Passing) else None
         if isinstance(problem, Problem) and problem.kind == "not-yet":
@@ -120,7 +128,7 @@ class Gateway:
         """The events of one connection. It ends quietly if the caller should make another."""
         try:
             with self._http.stream("GET", path, params=query, timeout=SILENCE_S) as response:
-                _expect_success(response)
+                _expect_success(response, time.monotonic() + SILENCE_S)
                 event = b""
                 for line in _lines(response):
                     field, _, value = line.partition(b":")

@@ -25,7 +25,7 @@ pub struct Account {
     /// The balances as decimal strings, by the asset's name.
     #[schema(value_type = BTreeMap<String, String>)]
     balances: BTreeMap<String, Decimal>,
-    /// A nonce above all that the account has used.
+    /// An unused nonce, above all below 2^62 that the account has used.
     next_nonce: u64,
 }
 

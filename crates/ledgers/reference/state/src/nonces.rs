@@ -12,6 +12,10 @@ pub const MAX_GAPS: usize = 16_384;
 /// budget.
 pub const GAP_LIFETIME_MS: u64 = 600_000;
 
+/// Nonces from here on work, but are never suggested. Otherwise one that a lying gateway had a client
+/// sign would leave the account with no next nonce.
+const NEXT_NONCE_LIMIT: u64 = 1 << 62;
+
 /// A range of used nonces with a gap below it.
 #[derive(Clone, Copy, Debug)]
 struct UsedRange {
@@ -36,12 +40,10 @@ impl Nonces {
         nonce < self.floor || nonce == u64::MAX || below.is_some_and(|(_, it)| nonce < it.end)
     }
 
-    /// The nonce after the greatest used one.
+    /// The nonce after the greatest used one below [`NEXT_NONCE_LIMIT`].
     pub fn next(&self) -> u64 {
-        self.ranges
-            .as_ref()
-            .and_then(|ranges| ranges.values().next_back())
-            .map_or(self.floor, |it| it.end)
+        let ranges = self.ranges.iter().flat_map(|ranges| ranges.range(..NEXT_NONCE_LIMIT));
+        ranges.map(|(_, it)| it.end).rfind(|end| *end < NEXT_NONCE_LIMIT).unwrap_or(self.floor)
     }
 
     /// The number of ranges of unused nonces below the greatest used one.
@@ -111,6 +113,15 @@ mod tests {
                 prop_assert_eq!(Some(nonces.next() - 1), used.last().copied());
             }
         }
+    }
+
+    #[test]
+    fn no_nonce_leaves_an_account_without_a_next_one() {
+        let mut nonces = Nonces::default();
+        for nonce in [0, 5, NEXT_NONCE_LIMIT - 1, u64::MAX - 1] {
+            nonces.mark(nonce..nonce + 1, MAX_GAPS, 0);
+        }
+        assert_eq!(nonces.next(), 6);
     }
 
     #[test]

@@ -90,7 +90,10 @@ impl<'a> EventBuilder<'a> {
                 let tags = pending.iter().flat_map(PendingTransaction::tags);
                 return self.events.extend(tags.map(|tag| Event::TooOld { tag, ledger }));
             }
-            Err(Some(UsedNonce::Retired)) => "the nonce is retired",
+            Err(Some(UsedNonce::Retired)) => {
+                let Some(pending) = self.dispatch.remove(&id) else { return };
+                return self.decline_finally(pending, Declined::Invalid, "the nonce is retired");
+            }
             Err(None) => return,
         };
         if let Some(pending) = self.dispatch.remove(&id) {
