@@ -13,6 +13,10 @@ pub struct HttpArg {
     /// Where to serve the explorer and the HTTP API [default: 127.0.0.1:7480, or else a free port]
     #[arg(long, value_name = "ADDRESS")]
     http: Option<SocketAddr>,
+
+    /// A name that a gateway on a loopback address also answers to, such as its reverse proxy's
+    #[arg(long = "http-name", value_name = "NAME")]
+    pub names: Vec<String>,
 }
 
 impl HttpArg {

@@ -27,7 +27,14 @@ pub fn run(Args { gateway, dir_arg }: Args, out: Output) -> Result<ExitCode> {
         let (listener, url) = gateway.listen().await?;
         let text = format!("The explorer of network {:.16} is at {url}", network.id());
         out.announce(&json!({ "network": network.id(), "http": url }), text);
-        tidewater_gateway::serve(listener, network, dir.dialer().clone(), None).await?;
+        tidewater_gateway::serve(
+            listener,
+            gateway.names.clone(),
+            network,
+            dir.dialer().clone(),
+            None,
+        )
+        .await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -111,6 +111,7 @@ impl Up {
         let faucet = self.args.host.is_none().then(|| self.dir.faucet()).transpose()?;
         tokio::spawn(tidewater_gateway::serve(
             listener,
+            self.args.gateway.names.clone(),
             self.dir.network().clone(),
             self.dir.dialer().clone(),
             faucet,

@@ -4,11 +4,9 @@
 //! cross-origin JSON posts, and DNS rebinding is detected by the `Host` header. A request that a
 //! proxy has forwarded is always refused, because its sender chose the `Host`.
 
-use std::net::IpAddr;
-
 use axum::{
     Extension, Json,
-    http::{HeaderMap, header::HOST, uri::Authority},
+    http::{HeaderMap, header::HOST},
 };
 use serde::{Deserialize, Serialize};
 use tidewater_deploy::Faucet;
@@ -24,6 +22,7 @@ use super::{
     Gateway, Shared,
     bulkheads::Bulkhead,
     extractors::{Body, find_account, find_lane},
+    host_check,
     problem::{HttpResult, Problem, ProblemKind},
 };
 use crate::TransactionReceipt;
@@ -115,11 +114,7 @@ fn is_forwarded(headers: &HeaderMap) -> bool {
 }
 
 fn is_addressed_to_loopback(headers: &HeaderMap) -> bool {
-    let authority = headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    authority.is_some_and(|authority| {
-        let host = authority.host().trim_matches(['[', ']']);
-        host == "localhost" || host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
-    })
+    headers.get(HOST).is_some_and(|host| host_check::is_allowed(host, &[]))
 }
 
 fn payment(lane: Lane, to: AccountAddress, payload: Payload) -> Action {

@@ -8,6 +8,7 @@ mod bulkheads;
 mod denials;
 mod extractors;
 mod faucet;
+mod host_check;
 mod lanes;
 mod limits;
 mod long_poll;
@@ -84,9 +85,11 @@ impl Gateway {
     }
 }
 
-/// Serves `network` until it is dropped. A `faucet` is offered only on a loopback address.
+/// Serves `network` until it is dropped. A `faucet` is offered only on a loopback address. There,
+/// it answers only to local names and to `names`, such as that of a reverse proxy.
 pub async fn serve(
     listener: TcpListener,
+    names: Vec<String>,
     network: Network,
     dialer: Dialer,
     faucet: Option<Faucet>,
@@ -107,7 +110,8 @@ pub async fn serve(
         .method_not_allowed_fallback(async || ProblemKind::Method.because("see /openapi.json"))
         .layer(DefaultBodyLimit::max(LARGEST_BODY))
         .layer(from_fn_with_state(connections, admit))
-        .layer(from_fn_with_state(register_check, denials::confirm));
+        .layer(from_fn_with_state(register_check, denials::confirm))
+        .layer(from_fn_with_state(is_private.then(|| names.into()), host_check::check));
     tokio::select! {
         never = serve_http1(listener, routes, ALLOWANCE) => match never {},
         never = follow_register(&network, &dialer) => match never {},
