@@ -6,7 +6,7 @@ use tidewater_net::tonic::{Code, Status};
 use tidewater_protocol::{DecodeError, VerifyError};
 
 /// Why one replica gave no usable reply.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum ReplicaError {
     /// The replica says that it has not reached what was asked for.
     NotYet,

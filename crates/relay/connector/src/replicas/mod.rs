@@ -13,9 +13,10 @@ mod rtt;
 mod stub;
 
 use std::{
+    collections::{BTreeMap, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -49,6 +50,9 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// added to [`MIN_HEDGE_DELAY`], and the maximum.
 const HEDGE_DELAYS: [(u32, Duration); 2] =
     [(2, Duration::from_secs(1)), (3, Duration::from_secs(3))];
+
+/// How many different answers of one replica are kept while the replicas disagree.
+const RECENT_ANSWERS: usize = 32;
 
 /// The default bound on a reply, which fits a page of evidence. Bulk replies may be larger.
 const SMALL_REPLY: usize = 4 << 20;
@@ -348,29 +352,46 @@ impl Replicas {
         F: Future<Output = Result<(Height, T), ReplicaError>>,
     {
         let (_, floor) = *self.newest.lock();
-        let is_stale = &AtomicBool::new(false);
-        let fresh = |stub| {
-            let reply = request_fn(stub);
-            async move {
-                let (height, answer) = reply.await?;
-                is_stale.fetch_or(height < floor, Relaxed);
-                if height < floor { Err(ReplicaError::NotYet) } else { Ok(answer) }
-            }
-        };
-        let agreed = |answers: &[T]| self.quorums.agreed(answers);
-        let rounds = async {
-            loop {
-                match self.gather(fresh, |answers| agreed(answers).is_some()).await {
-                    Ok(mut answers) => {
-                        if let Some(index) = agreed(&answers) {
-                            return Ok(answers.swap_remove(index));
-                        }
-                    }
-                    Err(_) if is_stale.swap(false, Relaxed) => {}
-                    Err(unanswered) => return Err(unanswered),
-                }
+        let request_fn = &request_fn;
+        let ask = |replica: usize, pause: bool| async move {
+            if pause {
                 sleep(MIN_HEDGE_DELAY / 4).await;
             }
+            (replica, request_fn(self.stub(replica)).await)
+        };
+        let rounds = async {
+            let mut asked = FuturesUnordered::from_iter((0..self.len()).map(|it| ask(it, false)));
+            // Replicas at different distances answer at different heights, so each one's recent
+            // answers are kept until another's matches.
+            let mut recent = Vec::from_iter((0..self.len()).map(|_| VecDeque::new()));
+            let (mut errors, mut idle, mut replies) = (BTreeMap::new(), Vec::new(), 0);
+            while let Some((replica, reply)) = asked.next().await {
+                errors.remove(&replica);
+                match reply {
+                    Ok((height, answer)) if height >= floor => {
+                        recent[replica].retain(|earlier| *earlier != answer);
+                        let others = recent.iter().filter(|it| it.contains(&answer)).count();
+                        if self.quorums.confirms(others + 1) {
+                            return Ok(answer);
+                        }
+                        recent[replica].truncate(RECENT_ANSWERS - 1);
+                        recent[replica].push_front(answer);
+                        replies += 1;
+                    }
+                    Ok(_) => replies += 1,
+                    Err(error) => _ = errors.insert(replica, error),
+                }
+                let absence = self.quorums.absence(&Vec::from_iter(errors.values().cloned()));
+                if errors.len() == self.len() || !matches!(absence, LedgerError::Unavailable(_)) {
+                    return Err(absence);
+                }
+                // Nobody is asked again before the first replies have failed to agree.
+                idle.push(replica);
+                if self.quorums.confirms(replies) || asked.is_empty() {
+                    asked.extend(idle.drain(..).map(|replica| ask(replica, true)));
+                }
+            }
+            Err(self.quorums.absence(&[]))
         };
         let undecided = || LedgerError::Unavailable("too few replicas agree".into());
         timeout(DEADLINE, rounds).await.map_err(|_| undecided())?
