@@ -13,8 +13,8 @@ use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::{Client, Error, TransactionId};
-use tidewater_ledger_state::OutcomeProof;
-use tidewater_protocol::{Encode, MessageId};
+use tidewater_ledger_state::{OutcomeProof, ProvenOutcome};
+use tidewater_protocol::{Decode, Encode, MessageId, WithAdmission};
 
 use super::verify::transaction_outcome;
 use crate::connection::with_client;
@@ -106,9 +106,37 @@ async fn for_message(
         error => error.into(),
     })?;
     let outcome = proof.verify(dir.network().genesis())?.outcome;
+    // A proof that shows more may be the last one: its ledgers may be down, or have pruned.
+    let is_weaker_on_purpose = args.out.is_some() && (args.aggregate || args.from_source);
+    if let Some(saved) = saved_outcome(&path, message, dir).filter(|_| !is_weaker_on_purpose) {
+        ensure!(
+            strength(saved) <= strength(outcome),
+            "{} was kept, because it shows more ({saved}) than can be proved now ({outcome}). Name another file with --out",
+            path.display()
+        );
+    }
     let newest = message.lane.source.max(message.lane.destination);
     let proof = dir.network().with_admission(proof, newest).to_bytes();
     write(&path, &proof, &outcome.to_string(), json!({ "message": message }), &args.dir_arg, out)
+}
+
+/// What the file at `path` proves of `message`, if anything.
+fn saved_outcome(path: &Path, message: MessageId, dir: &NetworkDir) -> Option<ProvenOutcome> {
+    let bytes = path.is_file().then(|| std::fs::read(path).ok())??;
+    let saved = WithAdmission::<OutcomeProof>::from_bytes(bytes.into()).ok()?;
+    let proven = saved.proof.verify(dir.network().genesis()).ok()?;
+    (proven.message.id == message).then_some(proven.outcome)
+}
+
+/// How much of a message's fate an outcome shows.
+fn strength(outcome: ProvenOutcome) -> u8 {
+    use ProvenOutcome::*;
+    match outcome {
+        Sent => 0,
+        SourceSaysDelivered | SourceSaysRefused(_) => 1,
+        RefundNotShown(_) => 2,
+        Delivered | Refunded(_) | RefundSuspended(_) | Failed(_) => 3,
+    }
 }
 
 /// Writes the proof to `path`, and prints `result` with the outcome, file name and size added.
