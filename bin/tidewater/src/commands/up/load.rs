@@ -22,11 +22,15 @@ use tidewater_postgres::Login;
 use tidewater_protocol::{LedgerId, LedgerKind};
 
 use super::database_load::{self, Payment};
+use crate::connection::retry;
+use crate::sender::is_transient;
 
 /// The size of a reference or a notice, in bytes.
 const DATA_BYTES: usize = 64;
 /// The pause before a transaction is offered again to a session that is full.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a ledger that has just started may take to list its accounts' nonces.
+const NONCES_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Starts sending `rate` messages a second, until the process ends.
 pub async fn start(dir: &NetworkDir, host: &Host, rate: u32) -> Result<()> {
@@ -40,7 +44,10 @@ pub async fn start(dir: &NetworkDir, host: &Host, rate: u32) -> Result<()> {
             payment(&network, source, &mut rand::rng())
         });
     }
-    let read_nonces = |ledger| client.next_nonces(ledger, funded(network, ledger) as usize);
+    let read_nonces = async |ledger| {
+        let read = async || client.next_nonces(ledger, funded(network, ledger) as usize).await;
+        retry(NONCES_TIMEOUT, is_transient, read).await
+    };
     let nonces = try_join_all(references.iter().copied().map(read_nonces)).await;
     let nonces = nonces.context("cannot read the accounts' nonces")?;
     let (session, mut events) = Session::start(network, dir.dialer(), SessionOptions::default());
