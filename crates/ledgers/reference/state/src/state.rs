@@ -119,8 +119,8 @@ impl LedgerState {
     /// cheap, so call it before verifying the signature.
     pub fn check_transaction(&self, transaction: &Transaction) -> Result<(), InvalidTransaction> {
         self.application.validate(transaction, self.host.config())?;
-        self.host.check_backlogs(transaction.costs())?;
         if !transaction.is_late(self.header().time_ms) {
+            self.host.check_backlogs(transaction.costs())?;
             self.host.check_room(transaction.requests())?;
         }
         self.application.check_gaps(transaction, self.header().time_ms)?;

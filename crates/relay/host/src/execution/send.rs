@@ -49,6 +49,16 @@ impl<T> BlockExecution<'_, T> {
         self.host.limiter.admit(sponsor.0, costs).map(|()| SendPermit(()))
     }
 
+    /// Like [`admit`](Self::admit), for a transaction that will send nothing, and so needs no room
+    /// in any backlog.
+    pub fn charge(
+        &mut self,
+        sponsor: AccountId,
+        costs: &[(LedgerId, Cost)],
+    ) -> Result<(), OverLimit> {
+        self.host.limiter.admit(sponsor.0, costs)
+    }
+
     /// Appends `requests` to their lanes, and returns their sequence numbers by destination.
     ///
     /// Each request must have passed [`HostConfig::check_send`](crate::HostConfig::check_send).

@@ -86,18 +86,23 @@ impl Application {
             return;
         }
         // A transaction that fails later has still taken space in a block, so it is charged too.
-        let Ok(permit) = block.admit(self.sponsors.of(account), transaction.costs()) else {
-            return;
+        let (sponsor, costs) = (self.sponsors.of(account), transaction.costs());
+        let admitted = match is_late {
+            true => block.charge(sponsor, costs).map(|()| None),
+            false => block.admit(sponsor, costs).map(Some),
         };
+        let Ok(permit) = admitted else { return };
         self.use_nonce(account, nonce, time_ms);
-        let result = match transaction.action() {
-            _ if is_late => Err(ExecutionError::DeadlinePassed),
-            Action::Send(requests) => self.send(permit, account, requests, block),
-            Action::Deploy { code } => self.deploy(account, code).map(TransactionResult::Deployed),
-            Action::Open { key } => {
+        let result = match (permit, transaction.action()) {
+            (None, _) => Err(ExecutionError::DeadlinePassed),
+            (Some(permit), Action::Send(requests)) => self.send(permit, account, requests, block),
+            (_, Action::Deploy { code }) => {
+                self.deploy(account, code).map(TransactionResult::Deployed)
+            }
+            (_, Action::Open { key }) => {
                 self.create(account, Some(*key), 0).map(TransactionResult::Opened)
             }
-            Action::Remove { contract } => {
+            (_, Action::Remove { contract }) => {
                 self.remove(account, *contract).map(TransactionResult::Removed)
             }
         };
