@@ -44,6 +44,9 @@ enum Class {
     /// Lists of messages and notices, and proofs. These hold whole messages, of any size, so they
     /// have a thread of their own too.
     Downloads,
+    /// The network's health and metrics. A reading that other requests delay would call a healthy
+    /// ledger down, so these have a thread of their own too.
+    Monitoring,
     /// Everything else: accounts, statuses and receipts.
     Lookups,
 }
@@ -54,6 +57,7 @@ impl Class {
         match (request.method(), last) {
             (&Method::POST, _) => Self::Transactions,
             (_, "notices" | "messages" | "proof" | "proof.bin") => Self::Downloads,
+            (_, "metrics" | "readyz" | "health" | "history") => Self::Monitoring,
             _ => Self::Lookups,
         }
     }
@@ -64,9 +68,10 @@ pub struct Connections {
     dialer: Dialer,
     faucet: Option<Faucet>,
     downloads: Handle,
+    monitoring: Handle,
     /// The shared state of each [`Class`], while it is in use.
-    gateways: [Mutex<Weak<Gateway>>; 3],
-    was_used: [AtomicBool; 3],
+    gateways: [Mutex<Weak<Gateway>>; 4],
+    was_used: [AtomicBool; 4],
 }
 
 impl Connections {
@@ -75,9 +80,10 @@ impl Connections {
         dialer: Dialer,
         faucet: Option<Faucet>,
         downloads: Handle,
+        monitoring: Handle,
     ) -> Arc<Self> {
         let (gateways, was_used) = Default::default();
-        Arc::new(Self { network, dialer, faucet, downloads, gateways, was_used })
+        Arc::new(Self { network, dialer, faucet, downloads, monitoring, gateways, was_used })
     }
 
     fn gateway(self: &Arc<Self>, class: Class) -> Arc<Gateway> {
@@ -108,13 +114,18 @@ pub async fn admit(
     request: Request,
     next: Next,
 ) -> HttpResult<Response> {
-    let (class, downloads) = (Class::of(&request), connections.downloads.clone());
+    let class = Class::of(&request);
+    let thread = match class {
+        Class::Downloads => Some(connections.downloads.clone()),
+        Class::Monitoring => Some(connections.monitoring.clone()),
+        Class::Transactions | Class::Lookups => None,
+    };
     let response = respond(connections, class, request, next);
-    match class {
-        Class::Downloads => run_on(&downloads, response)
-            .await
-            .map_err(|why| ProblemKind::Unavailable.because(why))?,
-        Class::Transactions | Class::Lookups => response.await,
+    match thread {
+        Some(thread) => {
+            run_on(&thread, response).await.map_err(|why| ProblemKind::Unavailable.because(why))?
+        }
+        None => response.await,
     }
 }
 

@@ -96,9 +96,15 @@ pub async fn serve(
 ) -> io::Result<()> {
     let is_private = listener.local_addr()?.ip().is_loopback();
     let (faucet, downloads) = (faucet.filter(|_| is_private), RuntimeThread::start("downloads")?);
+    let monitoring = RuntimeThread::start("monitoring")?;
     let network = discover(&network, &dialer).await;
-    let connections =
-        Connections::new(network.clone(), dialer.clone(), faucet, downloads.runtime().clone());
+    let connections = Connections::new(
+        network.clone(),
+        dialer.clone(),
+        faucet,
+        downloads.runtime().clone(),
+        monitoring.runtime().clone(),
+    );
     let register_check = denials::RegisterCheck::new(network.clone(), dialer.clone());
     let (api, mut description) = api().split_for_parts();
     problem::describe(&mut description);
