@@ -189,7 +189,11 @@ impl Sender {
         let (Address { ledger, account }, network) = (from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
-        let file = File::open(&path).or_else(|_| File::create(&path));
+        // The folder is shared, and opening another user's FIFO would block.
+        let is_other = path.symlink_metadata().is_ok_and(|it| !it.is_file());
+        ensure!(!is_other, "{} is no plain file: nothing was sent", path.display());
+        let file =
+            File::open(&path).or_else(|_| File::create_new(&path)).or_else(|_| File::open(&path));
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
         let is_taken = |error: &_| matches!(error, TryLockError::WouldBlock);
         let locked = retry(self.timeout, is_taken, async || file.try_lock()).await;

@@ -40,7 +40,9 @@ impl Output {
 
     /// Prints the error that ended the command.
     pub fn failure(self, error: &anyhow::Error) {
-        let _ = writeln!(stderr(), "error: {error:#}");
+        // An error may quote a peer, whose text must not control the terminal.
+        let text = format!("{error:#}").replace(|it: char| it.is_control() && it != '\n', "");
+        let _ = writeln!(stderr(), "error: {text}");
         if self.json {
             let _ = self.result(&serde_json::json!({ "error": format!("{error:#}") }), "");
         }

@@ -214,7 +214,13 @@ pub async fn open_account(
     // Every transfer crosses a lane, so the gift comes from another ledger.
     let network = &gateway.observer.network;
     let ledger = network.register().parse_ledger(&ledger.text())?.0;
-    let lane = find_lane(network, &u16::from(ledger == 0).to_string(), &ledger.to_string())?;
+    let can_pay = |id: &LedgerId| {
+        id.0 != ledger && !network.has_joined(*id) && network.register().is_reference(*id)
+    };
+    let unfunded =
+        || ProblemKind::NotFound.because("no other reference ledger can fund the account");
+    let source = network.ledgers().find(can_pay).ok_or_else(unfunded)?;
+    let lane = Lane { source, destination: LedgerId(ledger) };
     let failed = |it: &TransactionReceipt| {
         ProblemKind::Invalid.because(it.reason.as_deref().unwrap_or_default())
     };
