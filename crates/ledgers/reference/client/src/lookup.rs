@@ -47,6 +47,17 @@ pub trait Lookups {
         matches: impl Fn(&LedgerEvent) -> bool,
     ) -> Result<Receipt, LedgerError>;
 
+    /// Like [`Replicas::ask`], for an answer that holds a receipt. A receipt of a lost history still
+    /// verifies, so one from before the ledger's newest era needs f + 1 replicas of that era.
+    async fn ask_in_era<T, F>(
+        &self,
+        route: Route,
+        request_fn: impl Fn(Stub) -> F,
+        receipt_of: fn(&T) -> &Receipt,
+    ) -> Result<T, LedgerError>
+    where
+        F: Future<Output = Result<T, ReplicaError>>;
+
     /// Returns the verified receipt of the transaction that used a nonce.
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError>;
 
@@ -83,28 +94,40 @@ impl Lookups for Replicas {
             ReplicaError::unless(matches(&receipt.event), "a receipt of something else")
                 .map(|()| receipt)
         };
-        let receipt = self.ask(Route::RoundRobin, request_fn).await?;
+        self.ask_in_era(Route::RoundRobin, request_fn, |it| it).await
+    }
+
+    async fn ask_in_era<T, F>(
+        &self,
+        route: Route,
+        request_fn: impl Fn(Stub) -> F,
+        receipt_of: fn(&T) -> &Receipt,
+    ) -> Result<T, LedgerError>
+    where
+        F: Future<Output = Result<T, ReplicaError>>,
+    {
+        let (request_fn, found) = (&request_fn, self.ask(route, &request_fn).await?);
         let era = self.era().await?;
-        if receipt.signed_header.header.era >= era {
-            return Ok(receipt);
+        if receipt_of(&found).signed_header.header.era >= era {
+            return Ok(found);
         }
-        // A receipt of a lost history still verifies, so f + 1 replicas of this era must agree.
-        let kept = |stub: Stub| async move {
+        let ask_current = |stub: Stub| async move {
             let status = stub.clone().relay().status(pb::StatusRequest {}).await?.into_inner();
             let is_current = SignedHeader::from_bytes(status.finality)?.header.era >= era;
             ReplicaError::unless(is_current, "a reply from before a recovery")?;
             Ok(request_fn(stub).await)
         };
-        let held = |replies: &[Result<Receipt, ReplicaError>]| {
-            let receipts = Vec::from_iter(replies.iter().flatten());
-            let events = receipts.iter().map(|it| (&it.signed_header.header, &it.event));
-            Some(receipts[self.quorums.agreed(&Vec::from_iter(events))?].clone())
+        let chosen = |replies: &[Result<T, ReplicaError>]| {
+            let found = replies.iter().flatten().map(|it| &receipt_of(it).signed_header.header);
+            let headers = Vec::from_iter(found);
+            headers.iter().position(|it| it.era >= era).or_else(|| self.quorums.agreed(&headers))
         };
-        let replies =
-            self.gather_at_least(Quorums::is_quorum, kept, |it| held(it).is_some()).await?;
-        held(&replies).ok_or_else(|| {
-            self.quorums.absence(&Vec::from_iter(replies.into_iter().filter_map(Result::err)))
-        })
+        let replies = self
+            .gather_at_least(Quorums::is_quorum, ask_current, |it| chosen(it).is_some())
+            .await?;
+        let errors = Vec::from_iter(replies.iter().filter_map(|it| it.as_ref().err().cloned()));
+        let found = chosen(&replies).and_then(|index| replies.into_iter().flatten().nth(index));
+        found.ok_or_else(|| self.quorums.absence(&errors))
     }
 
     async fn find_nonce(&self, account: AccountId, nonce: u64) -> Result<Receipt, LedgerError> {
@@ -140,15 +163,24 @@ impl Lookups for Replicas {
                 };
                 receipts.push(receipt);
             }
+            // Only the first may be of an earlier era, since only that one is then confirmed.
+            let is_current = |it: &&Receipt| it.signed_header.header.era >= self.seen_era();
+            receipts.truncate(1 + receipts[1..].iter().take_while(is_current).count());
             Ok(receipts)
         };
         let route = if with_following { Route::Bulk } else { Route::RoundRobin };
-        MessageStatus::of(self.ask(route, request_fn).await)
+        // The era must be known before a reply is cut to it.
+        if with_following {
+            self.era().await?;
+        }
+        MessageStatus::of(self.ask_in_era(route, request_fn, |it: &Vec<Receipt>| &it[0]).await)
     }
 
     async fn find_message(&self, id: MessageId) -> Result<MessageStatus, LedgerError> {
         let request_fn = |stub| async move { Ok(self.bound_receipt(stub, id, false).await?.0) };
-        MessageStatus::of(self.ask(Route::RoundRobin, request_fn).await)
+        MessageStatus::of(
+            self.ask_in_era(Route::RoundRobin, request_fn, |it: &BoundReceipt| &it.receipt).await,
+        )
     }
 
     async fn bound_receipt(

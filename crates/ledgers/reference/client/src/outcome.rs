@@ -189,7 +189,9 @@ impl Client {
             proof.verify(&source.genesis)?;
             Ok((proof, bound))
         };
-        Ok(destination.ask(Route::RoundRobin, request_fn).await?)
+        Ok(destination
+            .ask_in_era(Route::RoundRobin, request_fn, |it: &(_, BoundReceipt)| &it.1.receipt)
+            .await?)
     }
 
     async fn refund(&self, bound: &BoundReceipt) -> Option<BoundReceipt> {

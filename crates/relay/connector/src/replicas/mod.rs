@@ -98,7 +98,7 @@ pub struct Replicas {
     /// The moving average latency of small and of bulk requests.
     average_latency: Mutex<[Duration; 2]>,
     newest: Mutex<Position>,
-    /// When several replicas were last asked for their newest header.
+    /// When f + 1 replicas last showed their newest header.
     polled: Mutex<Option<Instant>>,
 }
 
@@ -212,19 +212,27 @@ impl Replicas {
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
         let tips = self.gather(request_fn, |tips| self.quorums.is_quorum(tips.len())).await?;
-        *self.polled.lock() = Some(Instant::now());
+        if self.quorums.confirms(tips.len()) {
+            *self.polled.lock() = Some(Instant::now());
+        }
         tips.into_iter()
             .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
     }
 
-    /// Returns the newest era that the replicas have shown, and asks them unless they were asked a
+    /// Returns the newest era that f + 1 or more replicas have shown, and asks them unless they were asked a
     /// moment ago. A receipt of an earlier era may be of a history that the ledger has lost.
     pub async fn era(&self) -> Result<Era, LedgerError> {
         if self.polled.lock().is_none_or(|polled| polled.elapsed() > ERA_TTL) {
             self.tip().await?;
         }
-        Ok(self.newest.lock().0)
+        let is_polled = self.polled.lock().is_some_and(|polled| polled.elapsed() <= DEADLINE);
+        is_polled.then(|| self.seen_era()).ok_or_else(|| self.quorums.absence(&[]))
+    }
+
+    /// The newest era of any header that was verified here.
+    pub fn seen_era(&self) -> Era {
+        self.newest.lock().0
     }
 
     /// Returns the first reply that `request_fn` can verify. The next replica is asked as soon as one

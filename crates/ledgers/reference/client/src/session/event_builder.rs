@@ -55,6 +55,10 @@ impl<'a> EventBuilder<'a> {
     pub fn block(&mut self, block: FinalBlock) {
         let header = block.finality.header();
         self.dispatch.on_block(self.now);
+        // A block of an earlier era may be lost. If it was kept, a lookup finds its events.
+        if header.era < self.replicas.seen_era() {
+            return;
+        }
         block.entries.into_iter().for_each(|entry| self.entry(header, entry));
         self.updates.push(ReceiptUpdate::EndOfBlock(header.clone().into()));
     }
