@@ -76,8 +76,10 @@ pub fn summary(Lanes { ledgers, lanes }: &Lanes) -> String {
     let (applied, rate, backlog) =
         (all(|it| it.applied.or(it.acknowledged)), all(rate), all(|it| it.backlog));
     let mut words = format!("Messages: {applied} applied, {rate} a second, {backlog} waiting.");
-    let silent =
-        comma_separated(ledgers.iter().filter(|it| it.height.is_none()).map(|it| &it.name));
+    // Without a quorum a ledger may have a height, but its lanes have no figures.
+    let is_silent = |ledger| lanes.iter().any(|it| it.source == ledger && it.sent.is_none());
+    let silent = ledgers.iter().filter(|it| is_silent(it.ledger));
+    let silent = comma_separated(silent.map(|it| &it.name));
     if !silent.is_empty() {
         words += &format!(" No answer from ledger {silent}.");
     }
