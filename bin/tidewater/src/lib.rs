@@ -12,6 +12,7 @@ mod deadline;
 mod governance;
 mod http_listener;
 mod lane_tables;
+mod last_words;
 mod message_outcome;
 mod message_text;
 mod names;
@@ -47,7 +48,7 @@ pub fn main() -> ExitCode {
     if let Command::Bench(args) | Command::Load(args) | Command::Audit(args) = &command {
         out.json |= args.has_json_flag();
     }
-    tidewater_cli::run_command(out, || match command.run(out) {
+    tidewater_cli::run_command(out, || match command.run(out).map_err(last_words::add_to) {
         Err(error) if error.is::<Undecided>() => {
             out.failure(&error);
             Ok(ExitCode::from(Undecided::EXIT_CODE))

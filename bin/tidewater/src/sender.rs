@@ -29,7 +29,7 @@ use tokio::time::timeout;
 use crate::address::Address;
 use crate::connection::{retry, seconds};
 use crate::deadline::Deadline;
-use crate::names;
+use crate::{last_words, names};
 
 #[derive(clap::Args)]
 pub struct Sender {
@@ -92,6 +92,21 @@ impl Sender {
     }
 
     pub async fn send(&self, dir: &NetworkDir, client: &Client, action: Action) -> Result<Sent> {
+        let sent = self.sign_and_send(dir, client, action).await?;
+        let name = names::transaction(sent.id);
+        let advice = format!(
+            "the transaction is final. Do not send it again: see `tidewater status {name}`"
+        );
+        last_words::set(advice, true)?;
+        Ok(sent)
+    }
+
+    async fn sign_and_send(
+        &self,
+        dir: &NetworkDir,
+        client: &Client,
+        action: Action,
+    ) -> Result<Sent> {
         let from @ Address { ledger, account } = self.account(dir)?;
         let key = match &self.key {
             Some(file) => keyfile::read_signing_key(file)?,
@@ -121,6 +136,9 @@ impl Sender {
                      repeat the command with --nonce {nonce}{flags}: that never pays twice"
                 )))
             };
+            let interrupted =
+                undecided(&"interrupted: cannot tell whether the transaction is final");
+            last_words::set(interrupted.to_string(), false)?;
             let cannot_tell = |cause: Error| {
                 undecided(&format!("cannot tell whether the transaction is final: {cause}"))
             };
@@ -250,10 +268,10 @@ impl Sender {
                      payment. If an earlier run printed flags for its repeat, use them all"
                 )));
             }
-        } else if matches!(self.deadline, Some(Deadline::After(_))) {
+        } else if !is_exact && (ours.requests().is_empty() || self.deadline.is_some()) {
             bail!(Undecided(format!(
-                "nonce {nonce} was used by transaction {}. This run sent nothing, and with a \
-                 relative --deadline cannot tell whether that was an earlier run",
+                "nonce {nonce} was used by transaction {}. This run sent nothing, and without the \
+                 flags that an earlier run printed cannot tell whether that was that run",
                 names::transaction(id)
             )));
         }
