@@ -5,7 +5,9 @@ Assumes that every request is safe to repeat. Verifies nothing, and nothing here
 
 import json
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
+from threading import Thread
 from typing import Any
 
 import httpx
@@ -85,6 +87,22 @@ def _lines(response: httpx.Response) -> Iterator[bytes]:
         yield from (line.removesuffix(b"\r") for line in lines)
 
 
+def _before(deadline: float, request: Callable[[], dict[str, Any]]) -> dict[str, Any]:
+    """Runs `request` on a thread, since httpx has no deadline for headers that never end."""
+    result: Future[dict[str, Any]] = Future()
+
+    def run() -> None:
+        try:
+            result.set_result(request())
+        except Exception as error:
+            result.set_exception(error)
+
+    Thread(target=run, daemon=True).start()
+    if not wait([result], timeout=deadline + PAUSE_S - time.monotonic()).done:
+        raise httpx.ReadTimeout("the answer has not ended in time")
+    return result.result()
+
+
 class Gateway:
     def __init__(self, url: str, patience_s: float) -> None:
         self._patience_s = patience_s
@@ -101,13 +119,16 @@ class Gateway:
         method = "GET" if post is None else "POST"
         deadline = time.monotonic() + self._patience_s
         cause: Exception | None = None
-        while (left_s := deadline - time.monotonic()) > 0:
+
+        def request() -> dict[str, Any]:
+            timeout = min(max(deadline - time.monotonic(), 0.001), SILENCE_S)
+            with self._http.stream(method, path, json=post, params=query, timeout=timeout) as it:
+                _expect_success(it, deadline)
+                return _object(_body(it, deadline))
+
+        while time.monotonic() < deadline:
             try:
-                with self._http.stream(
-                    method, path, json=post, params=query, timeout=min(left_s, SILENCE_S)
-                ) as response:
-                    _expect_success(response, deadline)
-                    return _object(_body(response, deadline))
+                return _before(deadline, request)
             except (httpx.TransportError, Passing) as error:
                 # A long poll that our own deadline cuts short leaves the last answer standing.
                 is_cut_short = isinstance(error, httpx.ReadTimeout) and time.monotonic() >= deadline
