@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use tidewater_ledger_client::NoticeCursor;
-use tidewater_protocol::{Decimal, MessageId};
+use tidewater_protocol::{Decimal, Era, MessageId};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{
@@ -78,19 +78,21 @@ pub async fn notices(
 ) -> HttpResult<Json<Page<Notice>>> {
     let (ledger, account) = path.on(&gateway.observer.network)?;
     let after = paging.after(|cursor| {
+        let (era, cursor) = cursor.split_once('.').unwrap_or(("0", cursor));
         let (height, message) = match cursor.split_once('-') {
             Some((height, id)) => (height, Some(id.replace('-', "/").parse::<MessageId>().ok()?)),
             None => (cursor, None),
         };
-        Some(NoticeCursor { height: height.parse().ok()?, message })
+        Some(NoticeCursor { era: Era(era.parse().ok()?), height: height.parse().ok()?, message })
     })?;
     let found = gateway.observer.client.notices(ledger, account, after).await?;
+    let era = found.next.era.0;
     if found.notices.is_empty() && found.next.message.is_none() {
-        return paging.empty_page(found.next.height.to_string()).map(Json);
+        return paging.empty_page(format!("{era}.{}", found.next.height)).map(Json);
     }
     let items = found.notices.into_iter().map(|it| {
         let (message, height, data) = (it.id.to_string(), it.height.0, hex::encode(it.text));
-        let cursor = format!("{height}-{}", message.replace('/', "-"));
+        let cursor = format!("{era}.{height}-{}", message.replace('/', "-"));
         (cursor, Notice { message, height, from: it.from.to_string(), data })
     });
     paging.page(items).map(Json)

@@ -17,7 +17,7 @@ use tidewater_connector::{
 use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Account, AccountAddress, AccountId, Body, ScheduledRecovery};
 use tidewater_protocol::{
-    Decode, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader,
+    Decode, Era, Height, Lane, LedgerId, MessageId, Sequence, SignedHeader, VerifiedHeader,
 };
 use tokio::time::timeout;
 
@@ -52,16 +52,13 @@ impl Notice {
             text: notice.body.slice_ref(body.content.data()),
         })
     }
-
-    /// The position just after this notice.
-    pub fn cursor(&self) -> NoticeCursor {
-        NoticeCursor { height: self.height, message: Some(self.id) }
-    }
 }
 
 /// A position among an account's notices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoticeCursor {
+    /// The ledger's era, since a restore uses heights again.
+    pub era: Era,
     /// The height of a block.
     pub height: Height,
     /// The last notice that was read in that block, or `None` after all of them.
@@ -171,7 +168,8 @@ impl Client {
     }
 
     /// Returns one page of an account's notices, from the oldest that is kept or from a cursor. Fails
-    /// with "pruned" if the blocks after the cursor are gone, since they may have held notices.
+    /// with "pruned" if the blocks after the cursor are gone, since they may have held notices,
+    /// or if the ledger has been recovered since.
     pub async fn notices(
         &self,
         ledger: LedgerId,
@@ -200,7 +198,8 @@ impl Client {
         // An honest replica has pruned this far, and with a quorum of replies f + 1 have not pruned further.
         let since = replicas.quorums.reached(oldest.into_iter());
         let since = since.ok_or_else(|| replicas.quorums.absence(&[]))?;
-        Ok(NoticeCursor { height: Height(since.saturating_sub(1)), message: None })
+        let (era, height) = (replicas.era().await?, Height(since.saturating_sub(1)));
+        Ok(NoticeCursor { era, height, message: None })
     }
 
     async fn notices_after(
@@ -221,11 +220,16 @@ impl Client {
             ))
         };
         let replicas = self.reference(ledger)?;
-        let height = replicas.newest().await?.header().height;
+        let (era, height) = replicas.newest().await?.header().position();
+        if after.era != era {
+            return Err(LedgerError::Pruned.into());
+        }
         let notices: Vec<Notice> = replicas.agree_since_seen(request_fn).await?;
         let end =
-            if after.height > height { after } else { NoticeCursor { height, message: None } };
-        Ok(NoticePage { next: notices.last().map_or(end, Notice::cursor), notices })
+            if after.height > height { after } else { NoticeCursor { era, height, message: None } };
+        let past =
+            |last: &Notice| NoticeCursor { era, height: last.height, message: Some(last.id) };
+        Ok(NoticePage { next: notices.last().map_or(end, past), notices })
     }
 
     /// Streams an account's notices, oldest first, and then each new one. The stream ends only
