@@ -11,3 +11,6 @@
 **Tests.** `an_application_reads_only_its_own_payments_and_balances`, `a_connection_to_another_machine_never_falls_back_to_plain_text` and `a_connectors_message_cannot_add_a_line_to_the_log`.
 
 **Cost.** An owner with books of its own must say which login has which address. PostgreSQL does not push `order by`, `limit` or most functions into a security barrier, so such queries read more rows. Not measured.
+
+**What failed on the way (database-21, database-24).** A second check from outside read hidden rows letter by letter from the counts of `EXPLAIN ANALYZE`, since comparisons of text pass a security barrier. A caller that is not trusted now gets every column but ids and steps from behind `offset 0`, so its lookups by key scan the table. The sends' and effects' texts have no statistics, though an upgraded database keeps those that it had, and the example's account names still have them.
+The same check found that a role with only `select` on the views lacked `execute` on the function that they call, which `PUBLIC` now has. `explain_reads_others.py` and `auditor_reads_views.py` show both.

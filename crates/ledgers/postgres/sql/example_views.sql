@@ -13,20 +13,39 @@ where step is null or debit not like 'clearing:%' or step <= (select max(step) f
 
 create or replace view tidewater_private.assignments as select address, login from ledger_private.accounts;
 
-create or replace view ledger.accounts with (security_barrier) as
-select address, closed, login, bytes_per_s from ledger_private.accounts
-where tidewater_private.check_isolation() and ((select sees_all from tidewater_private.caller) or login = session_user::text);
-
-create or replace view ledger.entries with (security_barrier) as
-select * from ledger_private.durable_entries e
-where tidewater_private.check_isolation() and ((select sees_all from tidewater_private.caller) or exists (
-    select from ledger_private.accounts where address in (e.debit, e.credit) and login = session_user::text));
+-- `offset 0` keeps a caller's conditions from running on hidden rows, which EXPLAIN ANALYZE would count.
+create or replace view ledger_private.own_accounts as
+select address, closed, login, bytes_per_s from ledger_private.accounts where login = session_user::text offset 0;
 
 -- A payment can spend a credit a moment before it is shown, and `credited` then includes that credit.
-create or replace view ledger.balances with (security_barrier) as
+create or replace view ledger_private.balances as
 select e.credit as account, e.asset, greatest(sum(e.amount), t.credited) - coalesce(t.debited, 0) as balance
 from ledger_private.durable_entries e
 left join ledger_private.totals t on t.account = e.credit and t.asset = e.asset
-where tidewater_private.check_isolation() and e.credit not like 'clearing:%' and ((select sees_all from tidewater_private.caller)
-      or exists (select from ledger_private.accounts where address = e.credit and login = session_user::text))
+where e.credit not like 'clearing:%'
 group by e.credit, e.asset, t.credited, t.debited;
+
+create or replace view ledger.accounts with (security_barrier) as
+select address, closed, login, bytes_per_s from ledger_private.accounts
+where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
+union all
+select * from ledger_private.own_accounts
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);
+
+create or replace view ledger.entries with (security_barrier) as
+select * from ledger_private.durable_entries
+where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
+union all
+select * from (
+    select * from ledger_private.durable_entries e
+    where exists (select from ledger_private.accounts where address in (e.debit, e.credit) and login = session_user::text)
+    offset 0) own
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);
+
+create or replace view ledger.balances with (security_barrier) as
+select * from ledger_private.balances
+where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
+union all
+select a.address, own.asset, own.balance
+from ledger_private.own_accounts a, lateral (select * from ledger_private.balances where account = a.address offset 0) own
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);

@@ -197,7 +197,8 @@ impl PostgresConnector {
         let logs = records().map(|it| signed(it.log)).collect::<Result<Vec<i32>, _>>()?;
         let positions = records().map(|it| signed(it.position)).collect::<Result<Vec<i64>, _>>()?;
         let blobs: Vec<&[u8]> = records().map(|it| &it.data[..]).collect();
-        let json = request_json(&request, &self.holds.lock().overdue(Instant::now()));
+        let json =
+            request_json(&request, &self.holds.lock().overdue(&request.effects, Instant::now()));
         let arguments: [&(dyn ToSql + Sync); 6] = [&lease, &step, &json, &logs, &positions, &blobs];
         let mut attempts = 1..ATTEMPTS;
         let row = loop {
@@ -206,9 +207,9 @@ impl PostgresConnector {
                 Err(Error::Contended(cause)) if attempts.next().is_some() => {
                     tracing::warn!(step, "repeating a step: {cause}");
                 }
-                Err(Error::Held { lane, cause, message }) => {
-                    self.holds.lock().on_failure(&lane, &cause, Instant::now());
-                    return Err(Error::Held { lane, cause, message });
+                Err(Error::Held { lane, sequence, cause, message }) => {
+                    self.holds.lock().on_failure(&lane, sequence, &cause, Instant::now());
+                    return Err(Error::Held { lane, sequence, cause, message });
                 }
                 result => break result?,
             }

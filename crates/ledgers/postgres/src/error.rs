@@ -24,6 +24,8 @@ pub enum Error {
     Held {
         /// The name of the message's source.
         lane: String,
+        /// The message's sequence number.
+        sequence: Option<u64>,
         /// What identifies the error when it recurs.
         cause: String,
         /// PostgreSQL's message.
@@ -55,6 +57,7 @@ impl From<tokio_postgres::Error> for Error {
             ("TW001", _) => Self::Fenced(message),
             ("TW003", _) => Self::Held {
                 lane: reported.hint().unwrap_or_default().into(),
+                sequence: reported.column().and_then(|it| it.parse().ok()),
                 cause: reported.detail().unwrap_or_default().into(),
                 message,
             },

@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use tidewater_connector::api::Effect;
+
 /// The default limit on a hold.
 pub(crate) const HOLD_LIMIT: Duration = Duration::from_secs(60);
 /// How much longer a lost connection, a lack of resources or an I/O error may take to mend.
@@ -16,8 +18,14 @@ const KNOWN_FOR: Duration = Duration::from_secs(60 * 60);
 /// The time after which any other error is forgotten, if its lane has not been tried again.
 const STALE_AFTER: Duration = Duration::from_secs(5 * 60);
 
+/// The most time that counts between two failures, since nobody has seen the error in between.
+const MAX_GAP: Duration = Duration::from_secs(5);
+
 struct Hold {
-    since: Instant,
+    /// The number of the message that fails.
+    sequence: Option<u64>,
+    /// For how long it has been seen to fail.
+    held_for: Duration,
     /// The last time that any error held this lane.
     last_failure: Instant,
     is_overdue: bool,
@@ -39,8 +47,15 @@ impl Holds {
         Self { limit, holds: BTreeMap::new() }
     }
 
-    /// Returns, by lane, the causes for which the next step refuses a message.
-    pub fn overdue(&mut self, now: Instant) -> BTreeMap<String, Vec<String>> {
+    /// Returns, by lane, the causes for which a step with these `effects` refuses a message.
+    pub fn overdue(&mut self, effects: &[Effect], now: Instant) -> BTreeMap<String, Vec<String>> {
+        // A lane has moved on if the agent itself has refused its message, as for an expiry.
+        self.holds.retain(|(lane, cause), hold| {
+            let mut of_lane = effects.iter().filter(|it| it.source == *lane).peekable();
+            is_known_bad_data(cause, hold)
+                || of_lane.peek().is_none()
+                || of_lane.any(|it| Some(it.sequence) == hold.sequence)
+        });
         self.holds.retain(|(_, cause), hold| {
             now - hold.last_failure
                 < if is_known_bad_data(cause, hold) { KNOWN_FOR } else { STALE_AFTER }
@@ -52,16 +67,17 @@ impl Holds {
         overdue
     }
 
-    pub fn on_failure(&mut self, lane: &str, cause: &str, now: Instant) {
+    pub fn on_failure(&mut self, lane: &str, sequence: Option<u64>, cause: &str, now: Instant) {
         let limit = match cause.get(..2) {
             // No message has passed, so the time of any other error would prove nothing either.
             None => return self.on_success(|it| it == lane),
             Some("08" | "53" | "58" | "XX") => self.limit * RESOURCE_FACTOR,
             Some(_) => self.limit,
         };
-        let new = Hold { since: now, last_failure: now, is_overdue: false };
+        let new = Hold { sequence, held_for: Duration::ZERO, last_failure: now, is_overdue: false };
         let hold = self.holds.entry((lane.into(), cause.into())).or_insert(new);
-        hold.is_overdue = now - hold.since >= limit;
+        hold.held_for += MAX_GAP.min(now - hold.last_failure);
+        hold.is_overdue = hold.held_for >= limit;
         // A batch may meet several errors in turn, and the first must still count after the last.
         let of_lane = self.holds.iter_mut().filter(|((it, _), _)| it == lane);
         of_lane.for_each(|(_, hold)| hold.last_failure = now);
@@ -77,21 +93,45 @@ impl Holds {
 mod tests {
     use super::*;
 
+    /// Fails message `sequence` of paris with each of the `causes`, at each of the `times`.
+    fn fail(
+        holds: &mut Holds,
+        sequence: u64,
+        causes: &[&str],
+        times: impl Iterator<Item = Instant>,
+    ) {
+        for now in times {
+            holds.overdue(&[effect(sequence)], now);
+            causes.iter().for_each(|cause| holds.on_failure("paris", Some(sequence), cause, now));
+        }
+    }
+
+    fn effect(sequence: u64) -> Effect {
+        Effect { source: "paris".into(), sequence, ..Default::default() }
+    }
+
     #[test]
     fn only_an_error_that_lasts_becomes_overdue_and_only_bad_data_stays_so() {
         let (mut holds, start) = (Holds::new(HOLD_LIMIT), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
-        holds.on_failure("paris", "23503", at(0));
+        fail(&mut holds, 0, &["23503"], (0..50).map(at));
         holds.on_success(|_| true);
         let causes = ["23503", "42P01", "53100"];
-        for seconds in [50, 100] {
-            causes.iter().for_each(|cause| holds.on_failure("paris", cause, at(seconds)));
-            assert!(holds.overdue(at(seconds)).is_empty());
-        }
-        causes.iter().for_each(|cause| holds.on_failure("paris", cause, at(110)));
-        assert_eq!(holds.overdue(at(111))["paris"], ["23503", "42P01"]);
+        fail(&mut holds, 0, &causes, (50..110).map(at));
+        assert!(holds.overdue(&[effect(0)], at(110)).is_empty());
+        fail(&mut holds, 0, &causes, (110..111).map(at));
+        assert_eq!(holds.overdue(&[effect(0)], at(111))["paris"], ["23503", "42P01"]);
         holds.on_success(|lane| lane == "paris");
-        assert_eq!(holds.overdue(at(3000))["paris"], ["23503"]);
-        assert!(holds.overdue(at(4000)).is_empty());
+        assert_eq!(holds.overdue(&[effect(1)], at(3000))["paris"], ["23503"]);
+        assert!(holds.overdue(&[effect(1)], at(4000)).is_empty());
+    }
+
+    #[test]
+    fn neither_another_messages_hold_nor_time_without_a_failure_counts() {
+        let (mut holds, start) = (Holds::new(HOLD_LIMIT), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        fail(&mut holds, 0, &["42P01"], (0..70).map(at));
+        fail(&mut holds, 1, &["42P01"], [70, 71, 200, 201].into_iter().map(at));
+        assert!(holds.overdue(&[effect(1)], at(202)).is_empty());
     }
 }

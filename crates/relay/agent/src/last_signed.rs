@@ -65,6 +65,14 @@ impl LastSigned {
         Ok(self.header.clone())
     }
 
+    /// Removes the empty file that an earlier release left on a standby. Call it only while another
+    /// agent is active, whose headers are newer than any that this file could have held.
+    pub fn remove_if_empty(&self) {
+        if fs::metadata(&self.path).is_ok_and(|it| it.len() == 0) {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+
     /// Durably records a header before anybody sees its signature, or any record that builds on it.
     pub fn set(&mut self, header: &VerifiedHeader) -> Result<(), AgentError> {
         self.header = Some(header.clone());

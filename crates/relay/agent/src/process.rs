@@ -197,7 +197,10 @@ impl<'a> Process<'a> {
         let (mut deadline, mut has_logged) = (Instant::now() + takeover + backoff, false);
         while Instant::now() < deadline {
             match timeout_at(deadline, client.condition(ConditionRequest {})).await {
-                Ok(Ok(_)) => {
+                Ok(Ok(reply)) => {
+                    if reply.get_ref().voting {
+                        self.last_signed.remove_if_empty();
+                    }
                     (is_other_known, deadline) = (true, Instant::now() + RETRY + takeover);
                     self.lost_races = 0;
                 }
@@ -206,6 +209,10 @@ impl<'a> Process<'a> {
             }
             if !std::mem::replace(&mut has_logged, true) {
                 self.agent.metrics.registry.set_problem(Some("this agent stands by".into()));
+                let HostConfig { genesis, ledger, .. } = &*self.agent.host_config;
+                if let Err(error) = self.last_signed.read(genesis, *ledger) {
+                    tracing::error!("this standby could not take over: {error}");
+                }
                 tracing::info!(
                     "another agent is active at {}, so this one stands by",
                     self.contact.address

@@ -55,6 +55,16 @@ exception when character_not_in_repertoire then
     update tidewater_private.received set detail = 'not UTF-8' where not tidewater_private.is_utf8(detail);
 end $$;
 
+-- Whether the calling statement has itself made the transaction's last send. A stable function has its
+-- caller's snapshot, which hides what that statement has written.
+create function tidewater_private.has_statement_sent() returns boolean
+language plpgsql stable security definer set search_path = pg_catalog, pg_temp set enable_seqscan = off as $$
+declare
+    last_send bigint := nullif(current_setting('tidewater.last_send', true), '');
+begin
+    return last_send is not null and not exists (select from tidewater_private.sends where id = last_send);
+end $$;
+
 alter function tidewater.send rename to replaced_send;
 
 -- Sends a transfer, or a notice if `asset` and `amount` are null, when the caller's transaction commits.
@@ -62,11 +72,13 @@ alter function tidewater.send rename to replaced_send;
 -- The caller vouches for the sender, and must debit it in the same transaction if `is_new` is true. So
 -- whoever may call this function can create money. A repeat of a sender's `key` returns the first id.
 --
--- It returns a set of one row. `select (f()).*` calls any other kind of function once for each column,
--- and the second call would report a repeat.
+-- `select (f()).*` makes one call for each column, and the second would report a repeat. PostgreSQL merges
+-- the calls of a function that returns a set, unless an argument is a subquery. Then the second fails.
+-- No caller gives the last argument, which serves to notice that.
 create function tidewater.send(
     key text, sender text, destination text, recipient text, asset text, amount numeric,
-    reference text default '', expires_at timestamptz default null)
+    reference text default '', expires_at timestamptz default null,
+    has_statement_sent boolean default tidewater_private.has_statement_sent())
 returns table (id bigint, is_new boolean) rows 1
 language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
 #variable_conflict use_column
@@ -132,6 +144,7 @@ begin
     if is_new then
         insert into tidewater_private.queue (destination, xid, send, bytes)
         values (arg.destination, pg_current_xact_id()::text::bigint, id, bytes);
+        perform set_config('tidewater.last_send', id::text, true);
         return next;
         return;
     elsif id is not null then
@@ -147,6 +160,9 @@ begin
     end if;
     if id is null then
         raise serialization_failure using message = format('the owner has just dropped the idempotency key %L', key);
+    elsif has_statement_sent and id::text = current_setting('tidewater.last_send', true) then
+        raise cardinality_violation using message = format(
+            'one statement has called tidewater.send twice with the key %L: write select * from tidewater.send(...)', key);
     elsif not is_same then
         raise unique_violation using
             message = format('%L has already used the idempotency key %L for a different send', sender, key);

@@ -124,7 +124,8 @@ begin
     elsif failure.is_explicit or overdue -> effect.source ? failure.cause then
         return (effect.index, case failure.state when '22003' then 'overflow' else 'declined' end, failure.message);
     end if;
-    raise sqlstate 'TW003' using message = failure.message, detail = coalesce(failure.cause, ''), hint = effect.source;
+    raise sqlstate 'TW003' using message = failure.message, detail = coalesce(failure.cause, ''), hint = effect.source,
+                                 column = coalesce(effect.sequence::text, '');
 end $$;
 
 -- Bisects a batch with probes, and judges each effect that fails alone.

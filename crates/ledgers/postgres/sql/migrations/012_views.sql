@@ -38,31 +38,63 @@ end $$;
 create or replace view tidewater.ledgers as select * from tidewater_private.ledgers where tidewater_private.check_isolation();
 create or replace view tidewater.assets as select * from tidewater_private.assets where tidewater_private.check_isolation();
 
--- The sends that the caller made, or whose sender is one of its addresses.
+-- Statistics would show samples of these columns in the estimates of any caller's plan.
+alter table tidewater_private.sends alter key set statistics 0, alter sender set statistics 0,
+    alter recipient set statistics 0, alter reference set statistics 0;
+alter table tidewater_private.received alter sender set statistics 0, alter recipient set statistics 0,
+    alter reference set statistics 0, alter detail set statistics 0;
+
+-- The ids of the sends that the caller made, or whose sender is one of its addresses.
 create view tidewater_private.own_sends as
-select * from tidewater_private.sends s
-where (select sees_all from tidewater_private.caller) or s.login = session_user::text collate "C"
+select id from tidewater_private.sends s
+where s.login = session_user::text collate "C"
    or exists (select from tidewater_private.assignments a where a.address = s.sender and a.login = session_user::text collate "C");
 
--- A security barrier keeps a caller's own conditions, and their errors, from seeing a hidden row.
-create or replace view tidewater.sends with (security_barrier) as
+create view tidewater_private.all_sends as
 select s.id, s.key, s.sender, s.destination, s.recipient, s.asset, s.amount, s.reference,
        s.sent_at, s.expires_at, m.sequence,
        coalesce(o.status, case when m.send is null then 'waiting' else 'sent' end) as status,
        o.reason, o.detail, o.at as ended_at
-from tidewater_private.own_sends s
+from tidewater_private.sends s
 left join tidewater_private.messages m on m.send = s.id and m.step <= (select max(step) from tidewater_private.watermark)
-left join tidewater_private.outcomes o on o.send = s.id and o.step <= (select max(step) from tidewater_private.watermark)
-where tidewater_private.check_isolation();
+left join tidewater_private.outcomes o on o.send = s.id and o.step <= (select max(step) from tidewater_private.watermark);
+
+-- Each view has one branch for a caller who sees every row, and one for any other. A caller's condition
+-- must not run on a hidden row, since its error or its count in EXPLAIN ANALYZE would reveal that row.
+-- So the second branch takes only ids and steps from the table, and the rest from behind `offset 0`.
+create or replace view tidewater.sends with (security_barrier) as
+select * from tidewater_private.all_sends
+where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
+union all
+select s.id, own.key, own.sender, own.destination, own.recipient, own.asset, own.amount, own.reference,
+       own.sent_at, own.expires_at, own.sequence, own.status, own.reason, own.detail, own.ended_at
+from tidewater_private.sends s, lateral (
+    select * from tidewater_private.all_sends
+    where id = s.id and exists (select from tidewater_private.own_sends where id = s.id offset 0) offset 0) own
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller);
 
 create or replace view tidewater.outcomes with (security_barrier) as
-select * from tidewater_private.outcomes o
-where tidewater_private.check_isolation() and step <= (select max(step) from tidewater_private.watermark)
-  and ((select sees_all from tidewater_private.caller) or exists (select from tidewater_private.own_sends where id = o.send offset 0));
+select * from tidewater_private.outcomes
+where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
+  and step <= (select max(step) from tidewater_private.watermark)
+union all
+select o.send, o.step, own.*
+from tidewater_private.outcomes o, lateral (
+    select o.at, o.status, o.reason, o.detail
+    where exists (select from tidewater_private.own_sends where id = o.send offset 0) offset 0) own
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller)
+  and o.step <= (select max(step) from tidewater_private.watermark);
 
 create or replace view tidewater.received with (security_barrier) as
-select * from tidewater_private.received r
-where tidewater_private.check_isolation() and step <= (select max(step) from tidewater_private.watermark)
-  and ((select sees_all from tidewater_private.caller)
-       or exists (select from tidewater_private.assignments a where a.address = r.recipient and a.login = session_user::text collate "C")
-       or exists (select from tidewater_private.own_sends where id = r.send offset 0));
+select * from tidewater_private.received
+where tidewater_private.check_isolation() and (select sees_all from tidewater_private.caller)
+  and step <= (select max(step) from tidewater_private.watermark)
+union all
+select r.step, r.index, own.*
+from tidewater_private.received r, lateral (
+    select r.kind, r.source, r.sequence, r.sender, r.recipient, r.asset, r.amount, r.reference, r.send, r.at, r.refusal, r.detail
+    where exists (select from tidewater_private.assignments a
+                  where a.address = r.recipient and a.login = session_user::text collate "C" offset 0)
+       or exists (select from tidewater_private.own_sends where id = r.send offset 0) offset 0) own
+where tidewater_private.check_isolation() and not (select sees_all from tidewater_private.caller)
+  and r.step <= (select max(step) from tidewater_private.watermark);

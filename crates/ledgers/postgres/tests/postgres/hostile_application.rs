@@ -35,8 +35,14 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         "create rule r as on insert to tidewater_private.queue do nothing",
         "create rule r as on insert to pg_class do nothing",
     ] {
-        assert_fails(&ledger.app, attack, "permission denied").await;
+        // PostgreSQL finds that it cannot change or lock a union before it checks privileges.
+        let error = try_run(&ledger.app, attack).await.expect_err(attack);
+        let reasons = ["permission denied", " view \"", "not allowed with UNION"];
+        assert!(reasons.iter().any(|it| error.contains(it)), "{attack}: {error}");
     }
+    let writes = "select count(*) from information_schema.role_table_grants
+                  where grantee <> 'ledger_owner' and privilege_type <> 'SELECT' and table_schema ~ '^(tidewater|ledger)'";
+    assert_eq!(run(&ledger.owner, writes).await, "0");
     assert_eq!(references(&ledger.agent.take(9).await), ["real"]);
 
     // These lists are complete, so that a migration cannot expose a function by accident.
@@ -47,10 +53,13 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         )
     };
     for (role, expected) in [
-        ("public", ""),
-        ("tidewater_app", "check_isolation notify pay"),
-        ("tidewater_sender", "check_isolation send"),
-        ("tidewater_agent", "commit confirm end_blocking_sessions load open poll schema_version"),
+        ("public", "check_isolation has_statement_sent"),
+        ("tidewater_app", "check_isolation has_statement_sent notify pay"),
+        ("tidewater_sender", "check_isolation has_statement_sent send"),
+        (
+            "tidewater_agent",
+            "check_isolation commit confirm end_blocking_sessions has_statement_sent load open poll schema_version",
+        ),
     ] {
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
         assert_eq!(run(&ledger.owner, &may_call).await, expected, "{role}");
@@ -280,5 +289,12 @@ async fn an_application_reads_only_its_own_payments_and_balances() {
             "select from {view} where case when {column} = 'alice' then {column}::int = 0 end"
         );
         run(&mallory, &probe).await;
+        // So would the counts of a plan, if they differed from those for a value that no row has.
+        let plan = async |value: &str| {
+            let options = "analyze, costs off, timing off, summary off";
+            let sql = format!("explain ({options}) select from {view} where {column} = '{value}'");
+            run(&mallory, &sql).await.replace(value, "")
+        };
+        assert_eq!(plan("alice").await, plan("alicf").await, "{view}");
     }
 }

@@ -1,0 +1,36 @@
+"""database-20: `select (tidewater.send(..)).*` still runs twice if an argument is a subquery.
+
+The owner's function follows the guide, and looks the currency up in a subquery. --control writes `select * from tidewater.send(..)`.
+"""
+
+from bank import *
+
+CALL = "tidewater.send(key, sender, destination, recipient, (select code from ledger_private.home_currency), amount)"
+PAY = f"""
+create table ledger_private.home_currency as select 'EUR'::text as code;
+create function ledger.transfer(key text, sender text, destination text, recipient text, amount numeric) returns bigint
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+    sent record;
+begin
+    select {f"* from {CALL}" if CONTROL else f"({CALL}).*"} into sent;
+    if sent.is_new then
+        perform ledger_private.debit(sender, 'EUR', amount);
+        insert into ledger_private.entries (send, debit, credit, asset, amount) values (sent.id, sender, 'clearing:' || destination, 'EUR', amount);
+    end if;
+    return sent.id;
+end $$"""
+
+with Bank() as net:
+    london, frankfurt = net.db
+    sql(london.owner, PAY)
+    before = balance(london, "0"), balance(frankfurt, "7")
+    for n in range(10):
+        try:
+            sql(london.app, "select ledger.transfer(%s, '0', 'frankfurt', '7', 100)", f"invoice-{n}")
+        except psycopg.Error as error:
+            print("the call failed, which is safe:", error)
+    need(ended(london, 60), "the sends did not end")
+    debited, credited = before[0] - balance(london, "0"), balance(frankfurt, "7") - before[1]
+    print(sql(london.app, "select status, count(*) from tidewater.sends group by 1"), f"debited {debited}, credited {credited}")
+    verdict(debited == credited, "first sends with a subquery as an argument were reported as repeats, so they left with no debit")
