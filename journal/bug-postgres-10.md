@@ -16,3 +16,4 @@ A function that fails on an empty batch holds its lanes without refusing, and no
 
 **What failed on the way.** Sorting errors by their class does not work: PostgreSQL reports a used-up sequence and a missing partition as bad data.
 A second check from outside found that a hold outlived a message that had expired, so a later error of a second refused another (database-25). A hold now belongs to one message, and counts at most 5 s between two failures. `stale_hold.py` and `neither_another_messages_hold_nor_time_without_a_failure_counts` show it.
+It also found that each payment that fails a `select into strict` held the lane for a new minute (database-23), so that error now counts as bad data too.

@@ -11,4 +11,4 @@ A transaction with an older snapshot would see neither the send nor its hash. It
 
 **Tests.** `a_repeat_after_pruning_does_not_pay_twice`, `a_pruned_key_returns_its_id_and_refuses_other_contents_until_the_owner_drops_it`, and `testing/regressions/database/repeat_beside_prune.py`.
 
-**Cost.** A hash and a lookup for each send, and about 130 bytes for each pruned one. Not measured.
+**Cost.** A hash and two lookups for each send, and about 130 bytes for each pruned one. Not measured.

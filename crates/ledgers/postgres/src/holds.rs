@@ -39,7 +39,8 @@ pub(crate) struct Holds {
 }
 
 fn is_known_bad_data(cause: &str, hold: &Hold) -> bool {
-    hold.is_overdue && matches!(cause.get(..2), Some("22" | "23"))
+    // These classes are too many rows, bad values, constraints, check options, and STRICT and ASSERT.
+    hold.is_overdue && matches!(cause.get(..2), Some("21" | "22" | "23" | "44" | "P0"))
 }
 
 impl Holds {
@@ -116,13 +117,13 @@ mod tests {
         let at = |seconds| start + Duration::from_secs(seconds);
         fail(&mut holds, 0, &["23503"], (0..50).map(at));
         holds.on_success(|_| true);
-        let causes = ["23503", "42P01", "53100"];
+        let causes = ["23503", "42P01", "53100", "P0002"];
         fail(&mut holds, 0, &causes, (50..110).map(at));
         assert!(holds.overdue(&[effect(0)], at(110)).is_empty());
         fail(&mut holds, 0, &causes, (110..111).map(at));
-        assert_eq!(holds.overdue(&[effect(0)], at(111))["paris"], ["23503", "42P01"]);
+        assert_eq!(holds.overdue(&[effect(0)], at(111))["paris"], ["23503", "42P01", "P0002"]);
         holds.on_success(|lane| lane == "paris");
-        assert_eq!(holds.overdue(&[effect(1)], at(3000))["paris"], ["23503"]);
+        assert_eq!(holds.overdue(&[effect(1)], at(3000))["paris"], ["23503", "P0002"]);
         assert!(holds.overdue(&[effect(1)], at(4000)).is_empty());
     }
 

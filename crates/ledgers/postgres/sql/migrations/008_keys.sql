@@ -134,13 +134,16 @@ begin
     end if;
 
     hashed_key := tidewater_private.hash(sender, key);
-    insert into tidewater_private.sends as s (key, sender, destination, recipient, asset, amount, reference, expires_at)
-    values (arg.key, arg.sender, arg.destination, arg.recipient, arg.asset,
-            round(send.amount, decimals), arg.reference, send.expires_at)
-    on conflict (sender, key) do nothing
-    returning s.id into id;
+    -- This first look only spares the repeats of a pruned key a dead row each.
+    if current_setting('transaction_isolation') <> 'read committed' or not tidewater_private.is_pruned(hashed_key) then
+        insert into tidewater_private.sends as s (key, sender, destination, recipient, asset, amount, reference, expires_at)
+        values (arg.key, arg.sender, arg.destination, arg.recipient, arg.asset,
+                round(send.amount, decimals), arg.reference, send.expires_at)
+        on conflict (sender, key) do nothing
+        returning s.id into id;
+    end if;
     -- The insert has waited for any `prune` that was moving this key, so the check must follow it.
-    is_new := found and not tidewater_private.is_pruned(hashed_key);
+    is_new := id is not null and not tidewater_private.is_pruned(hashed_key);
     if is_new then
         insert into tidewater_private.queue (destination, xid, send, bytes)
         values (arg.destination, pg_current_xact_id()::text::bigint, id, bytes);
