@@ -26,6 +26,7 @@ struct Hold {
     sequence: Option<u64>,
     /// For how long it has been seen to fail.
     held_for: Duration,
+    last_seen: Instant,
     /// The last time that any error held this lane.
     last_failure: Instant,
     is_overdue: bool,
@@ -75,9 +76,15 @@ impl Holds {
             Some("08" | "53" | "58" | "XX") => self.limit * RESOURCE_FACTOR,
             Some(_) => self.limit,
         };
-        let new = Hold { sequence, held_for: Duration::ZERO, last_failure: now, is_overdue: false };
+        let new = Hold {
+            sequence,
+            held_for: Duration::ZERO,
+            last_seen: now,
+            last_failure: now,
+            is_overdue: false,
+        };
         let hold = self.holds.entry((lane.into(), cause.into())).or_insert(new);
-        hold.held_for += MAX_GAP.min(now - hold.last_failure);
+        hold.held_for += MAX_GAP.min(now - std::mem::replace(&mut hold.last_seen, now));
         hold.is_overdue = hold.held_for >= limit;
         // A batch may meet several errors in turn, and the first must still count after the last.
         let of_lane = self.holds.iter_mut().filter(|((it, _), _)| it == lane);
