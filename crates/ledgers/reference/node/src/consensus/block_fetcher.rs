@@ -42,6 +42,11 @@ impl BlockFetcher {
         self.missing.clear();
     }
 
+    /// Requests the blocks that were found missing since the last poll without their ancestors.
+    pub fn fetch_singly(&mut self) {
+        self.missing.values_mut().for_each(|child| *child = None);
+    }
+
     /// Passes the requests that are due to `send`, and returns when the next one is. `root` is the
     /// height of the last executed block.
     pub fn poll(

@@ -484,7 +484,10 @@ impl<R: Runtime> ConsensusDriver<R> {
     }
 
     fn fetch(&mut self, now_ms: u64) {
-        if self.is_far_behind() {
+        // Without the peers' statuses, as on a saturated link, a run may be of any length.
+        if self.deps.peers.vouched(|status| status.sealed).is_none() {
+            self.fetcher.fetch_singly();
+        } else if self.is_far_behind() {
             // Catch-up downloads the blocks, except those that lack finality proofs.
             self.fetcher.clear();
             let last = self.after_gap.as_ref().map(|(last, _)| last.digest);

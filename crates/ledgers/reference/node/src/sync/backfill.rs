@@ -24,6 +24,10 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
         let client = StateSyncClient { clock: &context, peers, timeout: &timeout };
         let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
         state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
+        let needed = |relay: &RelayState| {
+            relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to)).collect()
+        };
+        store.keep_proofs_from(ledger.with_recent_relay_state(needed));
         let keep = ledger.with_recent_relay_state(|relay| lanes_to_keep(relay, now_ms));
         if state_sync::backfill_messages(store, &client, genesis, peers.me(), now_ms, &keep).await?
         {

@@ -40,8 +40,9 @@ use crate::timing::TIMERS;
 const FAR_BEHIND_BLOCKS: u64 = 1000;
 const FAR_BEHIND_BYTES: u64 = 256 << 20;
 
-/// The timeout of a block request, by peer: twice the duration of the last one, within bounds. A
-/// late response is lost entirely, so on a slow link a fixed timeout would admit none.
+/// The timeout of a block request, by peer: twice the recent peak of their durations, within bounds.
+/// A late response is lost entirely, so on a slow link a fixed timeout would admit none. The peak
+/// decays slowly, or each small response would make the next large one late.
 #[derive(Default)]
 struct Timeouts(Mutex<BTreeMap<u16, Duration>>);
 
@@ -52,7 +53,9 @@ impl Timeouts {
     }
 
     fn on_request_ended(&self, peer: u16, took: Duration) {
-        self.0.lock().insert(peer, took);
+        let mut peaks = self.0.lock();
+        let peak = peaks.entry(peer).or_default();
+        *peak = took.max(*peak * 7 / 8);
     }
 }
 

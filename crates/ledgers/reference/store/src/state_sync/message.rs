@@ -55,6 +55,11 @@ pub enum Request {
         /// That height.
         after: Height,
     },
+    /// Requests one sealed block with its events, for a snapshot.
+    HistoryAt {
+        /// The snapshot's height.
+        height: Height,
+    },
 }
 
 canonical!(enum Request {
@@ -65,6 +70,7 @@ canonical!(enum Request {
     4 => History { from },
     5 => Archive { destination, end },
     6 => NextSealed { after },
+    7 => HistoryAt { height },
 });
 
 /// A peer's response, which is not yet verified. An honest peer never sends an empty list of
@@ -80,7 +86,7 @@ pub enum Response {
     /// Answers [`Request::Blocks`] and [`Request::NextSealed`]. A block's events are omitted if they
     /// cannot be read.
     Blocks(Vec<HistoricBlock>),
-    /// Answers [`Request::History`].
+    /// Answers [`Request::History`] and [`Request::HistoryAt`].
     History(Vec<HistoricBlock>),
     /// The peer has pruned the data.
     Pruned,

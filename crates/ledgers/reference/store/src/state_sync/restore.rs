@@ -88,7 +88,7 @@ async fn fetch_tip(
         }
         _ => None,
     };
-    let tip = sources.fetch(Request::History { from: manifest.height }, verify).await?;
+    let tip = sources.fetch(Request::HistoryAt { height: manifest.height }, verify).await?;
     Some(VerifiedBlock { acknowledged: manifest.acknowledged.clone(), ..tip })
 }
 

@@ -120,6 +120,9 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             read_prefix((0..=from.0).rev(), |height| read_historic_block(store, height))?
                 .map(Response::History)
         }
+        Request::HistoryAt { height } => {
+            read_historic_block(store, height)?.map(|block| Response::History(vec![block]))
+        }
         Request::Archive { destination, end } => {
             store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
         }
