@@ -1,4 +1,4 @@
-# A replica was ready without its history (promises-2), and state sync depended on a fast, honest peer (ledger-6, ledger-15)
+# A replica was ready without its history (promises-2), and a slow peer kept it from pruning (ledger-15)
 
 **How it showed.** A check from outside replaced a ledger's four disks in turn, each when `health` was green. Receipts and notices that were two minutes old were then
 gone for good, and so were the consistency proofs that a returning validator needed. An independent review of the replica found that a state sync never ended on a link
@@ -21,3 +21,7 @@ is not ready until that peer answers or the retention has passed. Each replica h
 quiet lane could not tell expiry from a gap. A failed state sync still begins again from nothing, and the timeout stops growing at ten minutes a request.
 
 **What remains.** No header commits to the age of an archive chunk, so a Byzantine peer can make a replica take its archive for complete while the honest peers are unreachable.
+
+The slow link is only partly mended. On real processes (`testing/regressions/ledger/slow-link.toml`, debug builds on a busy machine) the snapshot is now restored in about
+5 s, and the audit is clean. But the download of the blocks after it stalls for up to 50 s, so the replica needs 86 to 88 s where 80 are allowed, and gets there only once the
+link is fast again. Letting the download's timeout decay slowly did not help, and neither did withholding batch requests while the peers' statuses are missing. The cause is not known.
