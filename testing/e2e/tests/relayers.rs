@@ -23,6 +23,20 @@ fn one_honest_relayer_delivers_everything_past_nine_attackers() {
 }
 
 #[test]
+fn relayers_that_replay_and_misroute_go_on_attacking_after_a_join() {
+    play(
+        "network = { ledgers = 2, validators = 4, relayers = 3 }
+        traffic.accounts = 100
+        phase = [{ seconds = 20, rate = 100 }]
+        fault = [
+            { at = 0, do = 'byzantine', who = ['relayer/0..1'], behaviour = ['replay', 'misroute'] },
+            { at = 2, do = 'join' },
+        ]
+        expect.evidence = 0",
+    );
+}
+
+#[test]
 fn a_relayer_that_cannot_reach_a_quorum_holds_up_no_other() {
     play(
         "network = { ledgers = 2, validators = 7, relayers = 2 }

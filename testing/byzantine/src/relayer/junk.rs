@@ -20,8 +20,8 @@ use super::{
 };
 
 const CONNECTIONS_PER_REPLICA: usize = 160;
-/// With so many, all the connections together stay within a listed key's bytes.
-const MESSAGES: u64 = 1 << 18;
+/// Nearly the most that a delivery may weigh. One with more is refused before any hashing.
+const MESSAGES: u64 = 190_000;
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// The longest lane's size and destination, and the submission for it.
@@ -66,5 +66,21 @@ async fn queue(relayer: &ByzantineRelayer, ledger: LedgerId, replica: Contact, t
             }
         }
         sleep(PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_protocol::Lane;
+    use tidewater_server::pool::limits::{DELIVERY_WEIGHT, weight};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_junk_is_light_enough_to_be_hashed() {
+        let lane = Lane { source: LedgerId(0), destination: LedgerId(1) };
+        let packed = vec![0; 4 * MESSAGES as usize];
+        let batch = MessageBatch::from_packed(lane, Sequence(0), packed.into()).unwrap();
+        assert!((DELIVERY_WEIGHT * 9 / 10..=DELIVERY_WEIGHT).contains(&weight(&batch)));
     }
 }

@@ -52,6 +52,8 @@ pub(super) struct Opportunities {
     news: SelectAll<BoxStream<'static, Event>>,
     /// The shortest time between two opportunities on one lane.
     pause: Duration,
+    /// The ledgers that the attacker is connected to. It leaves those that join later alone.
+    ledgers: Vec<LedgerId>,
     lanes: BTreeMap<Lane, LaneView>,
     batches: VecDeque<BatchWithProof>,
     ready: VecDeque<Opportunity>,
@@ -70,6 +72,7 @@ impl Opportunities {
             follower: subscribe(network.genesis().clone(), dialer.clone(), sources.to_vec()),
             news: stream::select_all(checkpoints.chain(inbound)),
             pause,
+            ledgers: network.ledgers().collect(),
             lanes: BTreeMap::new(),
             batches: VecDeque::new(),
             ready: VecDeque::new(),
@@ -108,7 +111,10 @@ impl Opportunities {
 
     fn on_certified(&mut self, certified: &VerifiedCertificate) {
         let checkpoint = certified.checkpoint();
-        let heads = (0..=u16::MAX).map(LedgerId).zip(&checkpoint.outbound);
+        if !self.ledgers.contains(&checkpoint.source) {
+            return;
+        }
+        let heads = self.ledgers.clone().into_iter().zip(&checkpoint.outbound);
         for (destination, head) in heads.filter(|(to, _)| *to != checkpoint.source) {
             let lane = Lane { source: checkpoint.source, destination };
             let before = self.lanes.entry(lane).or_default().certified.replace(certified.clone());

@@ -44,7 +44,6 @@ fn make_chain(workspace: &Workspace, colluders: &ColludingValidators) -> Quorum 
 }
 
 #[test]
-#[ignore = "takes over a minute"]
 fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
     let workspace = &Workspace::new();
     let _up = workspace.up(THREE_LEDGERS);
@@ -69,7 +68,6 @@ fn evidence_at_the_end_of_a_long_chain_can_be_exported() {
 }
 
 #[test]
-#[ignore = "takes over a minute"]
 fn a_relayer_that_starts_watches_a_new_era_before_it_has_read_the_old_ones_handovers() {
     let workspace = &Workspace::new();
     let _up = workspace.up(&format!("{THREE_LEDGERS} --recovery-delay 0"));
