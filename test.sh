@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs every test, after installing what a fresh machine lacks. Arguments go to `cargo test`, and leave out Python.
+# Runs every test, after installing what a fresh machine lacks. Arguments go to `cargo nextest run`, and leave out the rest.
 set -euo pipefail
 cd "$(dirname "$0")"
 
@@ -9,10 +9,13 @@ if ! command -v cargo >/dev/null; then
 fi
 
 # The cryptography libraries bring C and assembly of their own, some tests look for processes with `ps`,
-# and some run PostgreSQL servers of their own.
+# some run PostgreSQL servers of their own, and the scripts of testing/regressions use a few more programs.
 missing=()
 command -v cc >/dev/null || missing+=(build-essential)
 command -v ps >/dev/null || missing+=(procps)
+for program in curl jq openssl; do command -v $program >/dev/null || missing+=($program); done
+PATH=$PATH:/usr/sbin:/sbin command -v ip >/dev/null || missing+=(iproute2)
+python3 -c 'import ensurepip' 2>/dev/null || missing+=(python3-venv)
 command -v "${TIDEWATER_POSTGRES_BIN:+$TIDEWATER_POSTGRES_BIN/}initdb" >/dev/null ||
   compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || missing+=(postgresql)
 if [ ${#missing[@]} != 0 ]; then
@@ -25,10 +28,41 @@ if [ ${#missing[@]} != 0 ]; then
   $as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes "${missing[@]}"
 fi
 
-cargo test --workspace --all-features --locked "$@"
+target=${CARGO_TARGET_DIR:-target}
+PATH=$PATH:$(realpath -m "$target/tools/bin")
+command -v cargo-nextest >/dev/null || cargo install --quiet --locked --root "$target/tools" cargo-nextest@0.9.143
+testing/regressions/venv.sh
 
-if [ $# = 0 ]; then
+# Every test is a process of its own, in a network namespace of its own. Most of them wait for a
+# network of processes, which needs more than one core.
+rust_tests() {
+  local host profile=default
+  host=$(rustc --print host-tuple | tr 'a-z-' 'A-Z_')
+  if [ "$(id -u)" != 0 ]; then
+    profile=unprivileged
+    echo "The tests that need root are left out: those named as_root." >&2
+  fi
+  env "CARGO_TARGET_${host}_RUNNER=$PWD/testing/isolate" NEXTEST_TEST_THREADS="${NEXTEST_TEST_THREADS:-$((($(nproc) * 5 + 7) / 8))}" \
+    cargo nextest run --profile $profile --workspace --all-features --locked "$@"
+}
+
+# These share the machine's ports, so they run one after another.
+python_tests() {
   sdk/python/test.sh
   crates/ledgers/sqlite-example/test.sh
-  testing/checker/run "${TIDEWATER_BIN:-${CARGO_TARGET_DIR:-target}/debug/tidewater}"
+  testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"
+}
+
+if [ $# != 0 ]; then
+  rust_tests "$@"
+  exit
 fi
+
+rust_tests --no-run
+cargo test --quiet --workspace --all-features --locked --doc
+python_tests >"$target/python-tests.log" 2>&1 &
+python=$! status=0
+rust_tests || status=$?
+wait $python || status=$?
+cat "$target/python-tests.log"
+exit $status
