@@ -3,14 +3,18 @@
 //! A script exits with 0 if the system is right, with 1 for its bug, and with 2 if its set-up
 //! failed. While a bug is open, its test is marked `should_panic` with the words that the script
 //! prints for that bug. The test then fails if the script passes, or fails for another reason.
+//!
+//! Some open bugs show only if they win a race, or as a time that depends on the machine. Their
+//! tests end in `or "words"`, and may pass. They still fail for any other reason.
 #![allow(clippy::unwrap_used)]
 
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::Path;
 use std::process::Command;
 
-/// Runs a script, given as its path under `testing/regressions` and its arguments.
-fn run(line: &str) {
+/// Runs a script, given as its path under `testing/regressions` and its arguments. It must pass,
+/// unless it fails with the `excused` words.
+fn run(line: &str, excused: Option<&str>) {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
     let folder = root.join("testing/regressions");
     let python = folder.join(".venv/bin");
@@ -46,21 +50,388 @@ fn run(line: &str) {
         .unwrap();
 
     let printed = String::from_utf8_lossy(&std::fs::read(log).unwrap()).into_owned();
-    assert!(status.code() != Some(1), "{line} failed:\n{printed}");
-    // The output stays out of this message, so that a failed set-up never passes for a known bug.
-    println!("{printed}");
-    assert!(status.success(), "{line} could not run: {status}");
+    if status.code() == Some(1) {
+        assert!(excused.is_some_and(|it| printed.contains(it)), "{line} failed:\n{printed}");
+    } else {
+        // The output stays out of this message, so that a failed set-up never passes for a known bug.
+        println!("{printed}");
+        assert!(status.success(), "{line} could not run: {status}");
+    }
 }
 
 /// Declares a test for each `claim: "script and arguments";`.
 macro_rules! scripts {
-    ($($(#[$mark:meta])* $claim:ident: $line:literal;)*) => {
+    ($($(#[$mark:meta])* $claim:ident: $line:literal $(or $excused:literal)?;)*) => {
         $(
             $(#[$mark])*
             #[test]
             fn $claim() {
-                crate::run($line);
+                crate::run($line, None$(.or(Some($excused)))?);
             }
         )*
     };
+}
+
+// The bugs that are fixed.
+scripts! {
+    // promises-1
+    two_lost_disks_undo_no_receipt:
+        "promises/two-lost-disks.sh";
+    // promises-2
+    replacing_each_disk_in_turn_keeps_the_history:
+        "promises/new-disks.sh";
+    // promises-2
+    replacing_each_disk_in_turn_keeps_a_validators_proofs:
+        "promises/new-disks-validator.sh";
+    // clients-2
+    up_erases_no_database_for_a_missing_file:
+        "clients/up_erases_database.py";
+    // database-2
+    no_trigger_hides_a_cancelled_wait_for_the_standby:
+        "database/hidden_warning.py";
+    // clients-1
+    a_payment_that_is_called_invalid_is_never_made:
+        "clients/invalid_but_paid.py";
+    // clients-3
+    a_repeated_pay_out_pays_once:
+        "clients/pay_out_twice.py";
+    // clients-4
+    no_gateway_makes_python_pay_twice:
+        "clients/python_lying_gateway.py pruned redirect";
+    // clients-10
+    two_commands_never_report_one_payment:
+        "clients/other_payment_reported.py";
+    // governors-1
+    an_executed_order_is_never_called_invalid:
+        "governors/executed_order_called_invalid.py";
+    // governors-10
+    two_equal_claims_are_both_paid:
+        "governors/two_claims_one_payment.py";
+    // database-1
+    send_runs_once_however_it_is_written:
+        "database/send_star.py";
+    // users-1
+    unfinished_calls_abort_no_replica:
+        "users/unfinished-calls.py";
+    // clients-11
+    a_caller_pins_little_of_a_gateways_memory:
+        "clients/gateway_memory.py";
+    // load-1
+    a_stranger_fills_no_log:
+        "load/stranger-fills-log.py";
+    // power-4
+    a_log_that_cannot_be_written_ends_no_process:
+        "power/unwritable_log.py";
+    // clients-7
+    a_sources_word_alone_proves_no_delivery:
+        "clients/false_delivery_proof.py";
+    // clients-12
+    a_member_sees_all_of_the_change_that_it_approves:
+        "clients/unseen_identity.py";
+    // clients-12
+    a_governor_sees_a_limit_order_before_signing_it:
+        "clients/blind_order.py";
+    // clients-12
+    a_governor_sees_how_a_recovery_changes_the_committee:
+        "clients/recovery_order_diff.py";
+    // governors-2
+    a_restore_brings_back_no_replaced_committee:
+        "governors/replaced_committee_returns.py";
+    // governors-8
+    a_plan_hides_nothing_from_its_signers:
+        "governors/unseen_in_plan.py";
+    // power-1
+    a_failed_sync_and_a_reboot_lose_no_payment:
+        "power/failed_sync_then_reboot.py";
+    // power-1
+    a_failed_sync_and_a_reboot_lose_no_vote:
+        "power/failed_sync_of_a_vote.py";
+    // power-3
+    a_power_cut_takes_no_new_key_or_folder:
+        "power/unsynced_names.py";
+    // power-5
+    a_power_cut_empties_no_file_that_a_command_wrote:
+        "power/commands_files.py";
+    // clients-8
+    one_stale_replica_hides_no_pause:
+        "clients/one_stale_replica.py";
+    // clients-9
+    a_slow_start_hides_no_joined_ledger:
+        "clients/missed_join.py";
+    // promises-7
+    answers_about_a_joining_ledger_are_true:
+        "promises/join-answers.sh";
+    // clients-20
+    a_refund_never_goes_back_to_refused:
+        "clients/refund_goes_back.py";
+    // promises-6
+    a_refund_stays_refunded_while_its_destination_is_down:
+        "promises/refunded-goes-back.sh";
+    // governors-11
+    health_polls_no_committee_that_has_left:
+        "governors/health_old_committee.py";
+    // clients-6
+    no_receipt_of_a_lost_history_decides:
+        "clients/after_restore.py";
+    // clients-17
+    a_page_of_notices_leaves_none_out:
+        "clients/notices_skipped.py";
+    // promises-3
+    pages_and_timelines_stay_true_after_pruning:
+        "promises/after-pruning.sh";
+    // plain-4
+    a_reader_of_evidence_misses_none:
+        "plain/evidence_pages.py";
+    // database-4
+    one_bad_payment_refuses_no_good_one:
+        "database/bisection_refuses_good.py";
+    // database-4
+    a_function_with_a_temporary_table_survives_a_bad_payment:
+        "database/bisection_refuses_good.py --temporary";
+    // database-10
+    a_rewritten_table_refuses_no_payment:
+        "database/alter_refuses_good.py";
+    // postgres-10
+    a_passing_failure_refuses_no_payment:
+        "database/passing_failures.py --exhausted";
+    // known-23
+    no_plan_is_written_while_evidence_cannot_be_read:
+        "governors/unread_evidence.py";
+    // clients-18
+    metrics_call_no_healthy_ledger_down:
+        "clients/false_alarm.py";
+    // governors-9
+    adopt_takes_no_earlier_recovery_for_the_plans:
+        "governors/adopted_too_early.py";
+    // governors-9
+    order_takes_no_rival_plan_for_its_own:
+        "governors/rival_plan_in_effect.py";
+    // governors-9
+    a_newcomer_can_adopt_a_recovery_from_before_its_join:
+        "governors/newcomer_cannot_adopt.py";
+    // database-9
+    connector_check_fails_connectors_that_create_money:
+        "database/check_passes_wrong_connectors.py";
+    // database-11
+    a_repeat_beside_pruning_is_taken_for_no_other_send:
+        "database/repeat_beside_prune.py";
+    // plain-8
+    the_verifiers_name_the_same_governors:
+        "plain/whose_governors.py";
+    // plain-9
+    waits_fuel_and_nonces_are_reported_truly:
+        "plain/smaller.py";
+    // clients-19
+    a_web_page_cannot_read_through_the_local_gateway:
+        "clients/rebinding.py";
+    // load-2
+    a_removed_founder_reads_no_closed_network:
+        "load/removed-founder.py";
+    // database-3
+    an_agent_reads_nothing_from_the_old_primary:
+        "database/reads_from_old_primary.py";
+    // plain-2
+    an_idle_python_client_can_pay:
+        "plain/python_idle_client.py";
+    // plain-6
+    a_late_payment_gets_its_receipt_while_the_backlog_is_full:
+        "plain/no_receipt_after_deadline.py";
+    // stall-1
+    a_faulty_replica_silences_no_validator_with_an_empty_disk:
+        "stall/old_checkpoint_for_empty_disk.py";
+    // stall-12
+    a_validator_that_slept_through_many_joins_votes_again:
+        "stall/validator_sleeps_through_many_joins.py";
+    // known-5
+    a_damaged_rotation_file_silences_no_validator:
+        "known/damaged-rotation-file.sh";
+    // stall-3
+    a_clock_that_is_ahead_delays_a_source_only_by_the_excess:
+        "stall/clock_ahead.py";
+    // known-4
+    a_step_of_an_agents_clock_stops_no_lane:
+        "known/agent-clock-step.sh";
+    // stall-10
+    an_unlisted_relayer_carries_a_committee_that_has_more_than_doubled:
+        "stall/unlisted_relayer_and_larger_committee.py";
+    // plain-1
+    two_wrong_clocks_put_no_ledger_an_hour_ahead:
+        "plain/clock_leap.py";
+    // database-5
+    an_agent_with_three_connections_reconnects:
+        "database/three_connections.py";
+    // database-6
+    a_standby_takes_over_from_a_hung_agent:
+        "database/paused_agent.py";
+    // database-7
+    a_second_install_stops_no_agent:
+        "database/install_again.py";
+    // database-8
+    a_publication_of_all_tables_stops_no_agent:
+        "database/publication.py";
+    // clients-14
+    a_postgresql_ledger_can_be_a_candidate:
+        "clients/postgres_candidate.py";
+    // clients-15
+    no_gateway_disables_an_account_or_holds_a_payment:
+        "clients/python_lying_gateway.py nonce drip";
+    // clients-16
+    up_resumes_its_network:
+        "clients/up_never_resumes.py";
+    // governors-12
+    the_candidate_command_can_be_repeated:
+        "governors/candidate_twice.py";
+    // plain-3
+    a_ledger_that_is_down_blocks_no_other_payment_of_python:
+        "plain/python_one_ledger_down.py";
+    // plain-7
+    the_notices_command_ends:
+        "plain/notices_never_end.py";
+    // agreement-2
+    an_oversized_proposal_ends_no_change_of_committee:
+        "agreement/oversized-join.sh";
+    // agreement-3
+    leavers_erase_no_key_that_a_pending_recovery_needs:
+        "agreement/change-during-recovery-delay.sh";
+    // clients-21
+    a_strangers_unknown_accounts_hold_up_no_payment:
+        "clients/gateway_no_account.py";
+    // known-6
+    every_ledger_hands_over_to_a_larger_committee_through_an_unlisted_relayer:
+        "known/unlisted-relayer-large-committee.sh";
+    // database-12
+    a_database_with_another_encoding_blocks_no_lane:
+        "database/latin1_copy.py";
+    // governors-13
+    approve_calls_no_proposal_decided_that_never_was:
+        "governors/decided_below_anchor.py";
+    // governors-16
+    a_backup_with_a_pending_recovery_can_be_recovered:
+        "governors/restore_with_pending_recovery.py";
+    // governors-17
+    a_repeated_order_abandons_no_final_block:
+        "governors/repeat_abandons_blocks.py";
+    // governors-19
+    up_outlasts_a_node_that_cannot_be_started:
+        "governors/node_cannot_start.py";
+    // governors-30
+    an_order_is_not_taken_for_an_earlier_equal_one:
+        "governors/equal_order_reported.py";
+    // governors-31
+    an_order_that_is_called_void_is_never_executed:
+        "governors/void_order_executed.py";
+    // governors-33
+    adopt_trusts_no_committee_that_the_plan_removes:
+        "governors/adopts_removed_committee.py";
+    // governors-34
+    governors_abandon_no_block_unseen:
+        "governors/abandoned_unseen.py";
+    // governors-35
+    one_ledger_silences_no_objection_to_a_plan:
+        "governors/one_ledger_vouches.py";
+    // promises-12
+    a_state_sync_keeps_the_acknowledged_messages:
+        "plain/acknowledged_after_state_sync.py";
+    // promises-13
+    a_peers_log_of_votes_counts_as_lost:
+        "plain/another_replicas_folder.py";
+    // power-6
+    an_erased_key_never_returns:
+        "power/erased_key_returns.py";
+    // power-7
+    writing_a_file_removes_no_draft_of_the_users:
+        "power/own_draft.py";
+    // power-8
+    a_candidate_can_be_made_again_after_a_failed_write:
+        "power/candidate_again.py";
+    // power-9
+    a_flood_on_the_metrics_port_ends_no_replica:
+        "power/metrics_flood.py";
+    // power-10
+    up_goes_on_when_it_cannot_print:
+        "power/unwritable_output.py";
+    // power-11
+    tiny_frames_pin_little_memory:
+        "power/tiny_frames.py";
+}
+
+/// The README's known issues.
+mod open {
+    scripts! {
+        // Known issue promises-4
+        one_intact_replica_restores_the_other_three:
+            "promises/last-replica.sh" or "70 s later:";
+        // Known issue governors-7
+        a_ledger_that_shows_two_histories_is_frozen:
+            "governors/fork_not_frozen.py" or "Nothing froze";
+        // Known issue governors-4
+        #[should_panic(expected = "they wait to be admitted")]
+        a_joined_ledger_restarts_after_a_recovery_of_the_committee:
+            "governors/newcomer_never_starts_again.py";
+        // Known issue governors-5
+        #[should_panic(expected = "the newcomers never vote")]
+        new_validators_vote_after_a_recovery_of_the_committee:
+            "governors/rotation_after_recovery.py";
+        // Known issue governors-6
+        #[should_panic(expected = "delivers nothing from the ledger that had joined")]
+        a_new_anchor_stops_no_joined_ledgers_lanes:
+            "governors/trust_stops_joined_ledger.py";
+        // Known issue known-18
+        #[should_panic(expected = "and its database grew by")]
+        refused_notices_fill_no_database:
+            "agent/refused-bodies.sh";
+        // Known issue governors-3
+        #[should_panic(expected = "a new asset stopped every lane")]
+        a_new_asset_stops_no_lane_while_a_recovery_is_pending:
+            "governors/asset_during_recovery_delay.py";
+        // Known issue stall-4
+        a_faulty_replicas_frames_hold_up_no_validator:
+            "stall/replica_floods_validators.py" or "the longest wait was";
+        // Known issue stall-7
+        a_strangers_frames_hold_up_no_validator:
+            "stall/stranger_stalls_validator.py" or "under the flood:";
+        // Known issue clients-13
+        #[should_panic(expected = "falls ever further behind")]
+        a_stream_from_a_database_keeps_up:
+            "clients/stream_falls_behind.py";
+        // Known issue plain-5
+        a_burst_of_lost_races_is_answered_in_time:
+            "plain/lost_races.py" or "the burst got";
+    }
+}
+
+/// Scripts that need several cores each.
+mod heavy {
+    scripts! {
+        // Known issue stall-5
+        faulty_validators_frames_hold_up_no_relayer:
+            "stall/validators_flood_relayer.py" or "the longest wait was";
+        // Known issue stall-8
+        listed_keys_hold_up_no_validator:
+            "stall/listed_keys_block_validators.py" or "the longest wait was";
+        // Known issue stall-6
+        a_faulty_replica_slows_no_backlog:
+            "stall/replica_grants_single_messages.py" or "healed, with";
+        // Known issue stall-9
+        one_address_starves_no_unlisted_relayer:
+            "stall/one_address_starves_unlisted_relayer.py" or "the longest wait was";
+        // Known issue load-3
+        a_quiet_ledger_restarts_quickly:
+            "load/quiet-restart.py" or "load-3: the restart took";
+        // Known issue known-16
+        a_backlog_drains_into_a_database_within_ten_seconds:
+            "load/database-drain.py" or "BROKEN: P4";
+    }
+}
+
+/// Scripts that change user, or make namespaces of their own.
+mod as_root {
+    scripts! {
+        // power-2
+        a_local_database_starts_after_a_reboot:
+            "power/stale_server_lock.py";
+        // governors-15
+        a_name_that_gets_no_answer_stops_no_lane:
+            "governors/silent_name.py";
+    }
 }
