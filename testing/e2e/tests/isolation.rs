@@ -11,7 +11,12 @@ mod as_root {
         let port = outside.local_addr().unwrap().port();
         let listen = format!("import socket; socket.create_server(('127.0.0.1', {port}))");
         let succeeds_through = |wrapper| {
-            Command::new(wrapper).args(["python3", "-c", &listen]).output().unwrap().status.success()
+            Command::new(wrapper)
+                .args(["python3", "-c", &listen])
+                .output()
+                .unwrap()
+                .status
+                .success()
         };
         assert!(!succeeds_through("env"));
         assert!(succeeds_through(concat!(env!("CARGO_MANIFEST_DIR"), "/../isolate")));

@@ -353,6 +353,45 @@ scripts! {
     // power-11
     tiny_frames_pin_little_memory:
         "power/tiny_frames.py";
+    // clients-23
+    notices_can_be_read_after_uneven_pruning:
+        "plain/notices_after_uneven_pruning.py";
+    // clients-24
+    a_busy_account_can_be_read_from_distant_replicas:
+        "plain/busy_account_at_distance.py";
+    // clients-25
+    a_saved_proof_is_not_replaced_by_a_weaker_one:
+        "plain/proof_is_kept.py";
+    // clients-30
+    lanes_names_a_ledger_without_a_quorum:
+        "clients/lanes_without_quorum.py";
+    // clients-31
+    send_gives_its_advice_however_it_ends:
+        "clients/send_ends_abruptly.py";
+    // clients-32
+    no_receipt_of_a_restored_destinations_lost_history_counts:
+        "clients/restored_destination.py";
+    // clients-33
+    endless_headers_hold_no_python_request:
+        "clients/python_endless_headers.py";
+    // clients-35
+    a_reader_of_notices_skips_none_after_a_restore:
+        "clients/notices_after_restore.py";
+    // database-20
+    send_runs_once_with_a_subquery_as_an_argument:
+        "database/send_star_subquery.py";
+    // database-21
+    explain_shows_no_other_applications_payment:
+        "database/explain_reads_others.py";
+    // database-22
+    an_empty_last_signed_file_keeps_no_standby_out:
+        "database/empty_last_signed.py";
+    // database-24
+    a_trusted_reader_can_read_the_views:
+        "database/auditor_reads_views.py";
+    // database-25
+    an_old_hold_refuses_no_later_payment:
+        "database/stale_hold.py";
 }
 
 /// The README's known issues.
@@ -397,6 +436,22 @@ mod open {
         // Known issue plain-5
         a_burst_of_lost_races_is_answered_in_time:
             "plain/lost_races.py" or "the burst got";
+        // Known issue governors-14
+        #[should_panic(expected = "reaches no validator")]
+        the_public_reaches_the_validators_after_a_change_of_committee:
+            "governors/public_after_change.py";
+        // Known issue governors-20
+        #[should_panic(expected = "listens on IPv4 only")]
+        a_candidate_listens_at_its_ipv6_address:
+            "governors/ipv6_candidate.py";
+        // Known issue governors-21
+        #[should_panic(expected = "still wait for their admission")]
+        a_ledger_can_join_after_a_recovery_of_the_committee:
+            "governors/join_after_recovery.py";
+        // Known issue clients-34
+        #[should_panic(expected = "is undecided for ever")]
+        python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
+            "clients/python_kept_payment.py";
     }
 }
 

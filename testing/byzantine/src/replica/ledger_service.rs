@@ -20,6 +20,7 @@ pub type Frames<T> = BoxStream<'static, Result<T, Status>>;
 type Reply<T> = Result<Response<T>, Status>;
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "an attacker has only one")]
 pub enum ServiceBehaviour {
     Liar(Falsifier),
     Censor(Censor),
