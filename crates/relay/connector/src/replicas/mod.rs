@@ -98,7 +98,7 @@ pub struct Replicas {
     /// The moving average latency of small and of bulk requests.
     average_latency: Mutex<[Duration; 2]>,
     newest: Mutex<Position>,
-    /// When f + 1 replicas last showed their newest header.
+    /// When a quorum last showed their newest header.
     polled: Mutex<Option<Instant>>,
 }
 
@@ -212,22 +212,18 @@ impl Replicas {
             self.verify(&SignedHeader::from_bytes(reply.finality)?)
         };
         let tips = self.gather(request_fn, |tips| self.quorums.is_quorum(tips.len())).await?;
-        if self.quorums.confirms(tips.len()) {
-            *self.polled.lock() = Some(Instant::now());
-        }
         tips.into_iter()
             .max_by_key(|tip| tip.header().position())
             .ok_or_else(|| self.quorums.absence(&[]))
     }
 
-    /// Returns the newest era that f + 1 or more replicas have shown, and asks them unless they were asked a
-    /// moment ago. A receipt of an earlier era may be of a history that the ledger has lost.
+    /// Returns the ledger's era. "There is no later one" needs a quorum, which is asked unless it
+    /// answered a moment ago. A receipt of an earlier era may be of a history that has been lost.
     pub async fn era(&self) -> Result<Era, LedgerError> {
         if self.polled.lock().is_none_or(|polled| polled.elapsed() > ERA_TTL) {
-            self.tip().await?;
+            self.newest().await?;
         }
-        let is_polled = self.polled.lock().is_some_and(|polled| polled.elapsed() <= DEADLINE);
-        is_polled.then(|| self.seen_era()).ok_or_else(|| self.quorums.absence(&[]))
+        Ok(self.seen_era())
     }
 
     /// The newest era of any header that was verified here.
@@ -359,13 +355,24 @@ impl Replicas {
         T: PartialEq,
         F: Future<Output = Result<(Height, T), ReplicaError>>,
     {
-        let (_, floor) = *self.newest.lock();
+        let (era, floor) = *self.newest.lock();
         let request_fn = &request_fn;
+        // A restore uses heights again, so a replica counts only once it has entered our era.
+        let fresh_answer = &|stub: Stub| async move {
+            if era > Era(0) {
+                let status = stub.clone().relay().status(pb::StatusRequest {}).await?.into_inner();
+                // The header needs no verification: a Byzantine replica can claim to be current anyway.
+                if SignedHeader::from_bytes(status.finality)?.header.era < era {
+                    return Ok(None);
+                }
+            }
+            request_fn(stub).await.map(|(height, answer)| (height >= floor).then_some(answer))
+        };
         let ask = |replica: usize, pause: bool| async move {
             if pause {
                 sleep(MIN_HEDGE_DELAY / 4).await;
             }
-            (replica, request_fn(self.stub(replica)).await)
+            (replica, fresh_answer(self.stub(replica)).await)
         };
         let rounds = async {
             let mut asked = FuturesUnordered::from_iter((0..self.len()).map(|it| ask(it, false)));
@@ -376,7 +383,7 @@ impl Replicas {
             while let Some((replica, reply)) = asked.next().await {
                 errors.remove(&replica);
                 match reply {
-                    Ok((height, answer)) if height >= floor => {
+                    Ok(Some(answer)) => {
                         recent[replica].retain(|earlier| *earlier != answer);
                         let others = recent.iter().filter(|it| it.contains(&answer)).count();
                         if self.quorums.confirms(others + 1) {
@@ -386,7 +393,7 @@ impl Replicas {
                         recent[replica].push_front(answer);
                         replies += 1;
                     }
-                    Ok(_) => replies += 1,
+                    Ok(None) => replies += 1,
                     Err(error) => _ = errors.insert(replica, error),
                 }
                 let absence = self.quorums.absence(&Vec::from_iter(errors.values().cloned()));

@@ -45,7 +45,7 @@ const MAX_BATCH: usize = 256 << 10;
 const SEND_QUEUE_BYTES: usize = 64 << 20;
 const MAX_COMMANDS: usize = 16_384;
 const MAX_LOOKUPS: usize = 32;
-/// The pause after a lookup of messages that proved nothing.
+/// The pause after a lookup of messages or of the era that proved nothing.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -108,7 +108,15 @@ impl Driver {
 
     pub async fn run(mut self, mut inbox: mpsc::Receiver<Command>) {
         let replicas = self.replicas.clone();
-        let mut blocks = stream::repeat(replicas).flat_map(|replicas| blocks(replicas, None));
+        let blocks = stream::repeat(replicas.clone()).flat_map(|replicas| blocks(replicas, None));
+        // One replica can stream a lost history, so no block counts until a quorum has shown the era.
+        let era_is_known = async move {
+            while replicas.era().await.is_err() {
+                sleep(LOOKUP_PAUSE).await;
+            }
+        };
+        let era_is_known = era_is_known.boxed().shared();
+        let mut blocks = blocks.then(move |block| era_is_known.clone().map(|()| block));
         let mut links =
             stream::select_all(self.queues.iter().enumerate().map(|(replica, queue)| {
                 let (stub, queue) = (self.replicas.bulk_stub(replica), queue.clone());

@@ -59,7 +59,12 @@ impl Chain {
         let bodies = runs.flat_map(MessageBatch::iter);
         self.outbox.lock().extend(bodies.map(|(_, body)| Bytes::copy_from_slice(body)));
         self.blocks.lock().push(block);
-        let record = (testing::finalize(&executed.header), executed.events);
+        let mut header = executed.header;
+        // The state knows nothing of a restore.
+        if let Some((tip, _)) = self.history.borrow().last() {
+            (header.era, header.height) = (tip.header.era, tip.header.height.next());
+        }
+        let record = (testing::finalize(&header), executed.events);
         self.history.send_modify(|history| history.push(record));
     }
 

@@ -6,6 +6,7 @@ mod chain;
 mod lane_diff;
 mod network;
 mod replica;
+mod restore;
 
 use std::time::Duration;
 

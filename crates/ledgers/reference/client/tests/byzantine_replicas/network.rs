@@ -24,6 +24,8 @@ pub const ACCOUNTS: u64 = 8;
 pub struct TestNetwork {
     pub file: Network,
     pub chains: [Arc<Chain>; 2],
+    /// What each ledger's [`Behaviour::Stale`] replicas serve.
+    pub stale_chains: [Arc<Chain>; 2],
     _servers: JoinSet<()>,
 }
 
@@ -72,15 +74,15 @@ impl TestNetwork {
         let network = Network::new(network_file).expect("a valid network");
         let keys = Bytes::from(owner().verifying_key().0.repeat(ACCOUNTS as usize));
         let mut servers = JoinSet::new();
+        let stale_chains =
+            [0, 1].map(|it| Chain::new(network.genesis(), LedgerId(it), keys.clone()));
         let chains = ledgers.map(|(ledger, listeners)| {
             let chain = Chain::new(network.genesis(), ledger, keys.clone());
             for (index, listener) in (0..).zip(listeners) {
                 let replica = Replica(
                     match behaviour {
                         Behaviour::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
-                        Behaviour::Stale if index < 2 => {
-                            Chain::new(network.genesis(), ledger, keys.clone())
-                        }
+                        Behaviour::Stale if index < 2 => stale_chains[ledger.index()].clone(),
                         _ => chain.clone(),
                     },
                     match (index, behaviour) {
@@ -99,7 +101,7 @@ impl TestNetwork {
             }
             chain
         });
-        Self { file: network, chains, _servers: servers }
+        Self { file: network, chains, stale_chains, _servers: servers }
     }
 
     /// Signs a transfer from an account of ledger 0 to account `to` of ledger 1.

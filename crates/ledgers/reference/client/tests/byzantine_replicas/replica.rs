@@ -288,6 +288,10 @@ serving! { Relay {
     }
 
     async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+        // These three differ from an honest replica only in their lookups.
+        if matches!(self.1, Behaviour::Pruned | Behaviour::Early | Behaviour::Late) {
+            return self.reply(pb::HeaderReply { finality: self.0.tip().to_bytes() }).await;
+        }
         Ok(self.look_up(None).await?.map(|reply| pb::HeaderReply { finality: reply.finality }))
     }
 }
