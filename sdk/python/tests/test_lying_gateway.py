@@ -258,3 +258,16 @@ def test_a_broken_stream_resumes_where_it_was(
     mallory.streams(*receipts[1:])
     assert [o.message for o in islice(victim.follow(0, 1, refused[0].sequence), 3)] == refused
     assert mallory.asked[-1][0].endswith(f"?from={refused[1].sequence}")
+
+
+def test_the_evidence_of_a_silent_ledger_is_not_called_absent(
+    mallory: Mallory, victim: Client
+) -> None:
+    for silent in [1], [], [1]:
+        mallory.says({"items": [], "next": None, "silent": silent})
+    assert list(victim.convictions()) == []
+    assert len(mallory.asked) == 2
+    url = f"http://127.0.0.1:{mallory.server_port}"
+    mallory.answers *= 100
+    with Client(url, victim.genesis, patience_s=3) as hasty, pytest.raises(TimeoutError):
+        list(hasty.convictions())

@@ -294,6 +294,7 @@ class Client:
         return decode(Body, self.proof(message).shown.message().body)
 
     def convictions(self) -> Iterator[VerifiedEvidence]:
+        """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full."""
         for item in self._gateway.pages("/v1/evidence"):
             yield decode(OfflineEvidence, hexadecimal(item, "evidence")).verify(self.genesis)
 

@@ -140,10 +140,18 @@ class Gateway:
         raise TimeoutError(f"no answer to {path} in {self._patience_s} s: {cause}") from cause
 
     def pages(self, path: str) -> Iterator[Any]:
-        page = self.ask(path)
-        while page["items"]:
-            yield from page["items"]
-            page = self.ask(path, after=page["next"])
+        """The items of a list. It has no end while a page names `silent` ledgers."""
+        cursor: dict[str, Any] = {}
+        deadline = None
+        while (page := self.ask(path, **cursor))["items"] or page.get("silent"):
+            if page["items"]:
+                yield from page["items"]
+                cursor = {"after": page["next"]}
+                continue
+            deadline = deadline or time.monotonic() + self._patience_s
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"cannot tell what the ledgers {page['silent']} hold")
+            time.sleep(PAUSE_S)
 
     def events(self, path: str, **query: int) -> Iterator[dict[str, Any]]:
         """The events of one connection. It ends quietly if the caller should make another."""
