@@ -4,8 +4,11 @@
 
 **Cause.** The tests were wrong. They asked once, and a command gives a ledger only a few seconds.
 
-**Fix.** The driver repeats a command that only reads while it fails for want of an answer, and the tests ask again while a stage or a count is unknown. The
+**Fix.** In `accountability` alone, the driver repeats a command that only reads while it fails for want of an answer, and the tests ask again while a stage or a count is unknown. The
 first definite answer is still final, right or wrong, and a command that never gives one still fails the test. The names of the three tests were not
 recorded, so we changed every such read in `accountability`.
+
+**What failed on the way.** At first the driver repeated reads in every end-to-end test. A review found that weaker about availability: a read could go unanswered for 180 s
+unnoticed. Everywhere else, `Workspace::run` asks only once, as it did before.
 
 **Not explained.** The fourth failure of that run, a true delivery that was not applied in 180 s, is another matter.

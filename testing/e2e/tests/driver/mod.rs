@@ -19,6 +19,9 @@ pub const OPENING_BALANCE: u64 = 1_000_000_000_000;
 /// Long enough for the slowest machine: no test here measures speed.
 pub const LONG_TIMEOUT: &str = "--timeout 180";
 const TIMEOUT: Duration = Duration::from_secs(180);
+/// Whether [`Workspace::run`] repeats reads. The tests of `accountability` are about who is blamed.
+/// In all others, a read that gets no answer is a failure.
+const REPEATS_READS: bool = matches!(env!("CARGO_CRATE_NAME").as_bytes(), b"accountability");
 /// The commands that change nothing in the network.
 const READS: [&str; 7] =
     ["balance", "committee show", "evidence list", "lanes", "notices", "proof", "status"];
@@ -73,14 +76,14 @@ impl Workspace {
         (output.status.success(), printed.unwrap_or_else(|_| panic!("`{line}`: no JSON\n{log}")))
     }
 
-    /// The result of a command that must succeed. One that only reads is repeated while it fails
-    /// because too few nodes answer in time, which is a true answer on a slow machine.
+    /// The result of a command that must succeed. With [`REPEATS_READS`], one that only reads is
+    /// repeated while too few nodes answer in time, which is a true answer on a slow machine.
     pub fn run(&self, line: &str) -> Value {
-        let only_reads = READS.iter().any(|read| line.starts_with(read));
+        let may_repeat = REPEATS_READS && READS.iter().any(|read| line.starts_with(read));
         let (mut succeeded, mut result) = (false, Value::Null);
         holds_in_time(|| {
             (succeeded, result) = self.attempt(line);
-            !(only_reads && is_no_answer(result["error"].as_str().unwrap_or_default()))
+            !(may_repeat && is_no_answer(result["error"].as_str().unwrap_or_default()))
         });
         assert!(succeeded, "`{line}` failed: {result}");
         result
