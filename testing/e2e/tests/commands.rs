@@ -4,7 +4,7 @@ mod driver;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use driver::{LONG_TIMEOUT, OPENING_BALANCE, SMALL, Workspace, eur, eventually};
 use serde_json::{Value, json};
@@ -256,4 +256,25 @@ fn a_command_gets_through_beside_a_load_that_keeps_the_same_account_busy() {
     eventually(|| workspace.run("lanes")["lanes"][0]["sent"].as_u64() > Some(100));
     let sent = workspace.send("notice --from 0/0 --to 1/0 --text hello");
     assert!(sent["nonce"].as_u64() < Some(1_000_000), "the load left a gap: {sent}");
+}
+
+#[test]
+fn a_fifo_under_the_name_of_its_lock_does_not_hang_a_payment() {
+    let workspace = Workspace::new();
+    let _up = workspace.up(SMALL);
+    let network = workspace.network_dir().network().id();
+    let lock = workspace.path(format!("tidewater-{network:.16}-0-1.lock"));
+    assert!(Command::new("mkfifo").arg(lock).status().unwrap().success());
+    let mut send = workspace.command("send transfer --from 0/1 --to 1/2 --amount 0.01");
+    let mut send = send.env("TMPDIR", workspace.path("")).stderr(Stdio::piped()).spawn().unwrap();
+    eventually(|| send.try_wait().unwrap().is_some());
+    let said = String::from_utf8(send.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("is no plain file: nothing was sent"), "{said}");
+}
+
+#[test]
+fn text_that_an_error_quotes_cannot_control_the_terminal() {
+    let output = Workspace::new().command("lanes --dir \x1b[2Jmissing\x07").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("[2Jmissing") && !said.contains(['\x1b', '\x07']), "{said:?}");
 }

@@ -10,10 +10,10 @@ use serde_json::{Value, json};
 use tidewater_ledger_client::{Client, Event, Session, SessionOptions};
 use tidewater_ledger_state::{AccountId, Action, AssetId, MessageError, Payload, SendRequest};
 use tidewater_postgres::ServerPrograms;
-use tidewater_protocol::LedgerId;
+use tidewater_protocol::{LedgerId, SigningKey};
 
 use crate::client::Gateway;
-use crate::driver::{LONG_TIMEOUT, Up, Workspace, eventually, signal};
+use crate::driver::{LONG_TIMEOUT, SMALL, Up, Workspace, eventually, signal};
 
 const FLAGS: &str =
     "--kinds postgres,postgres --ledgers 3 --validators 4 --relayers 1 --accounts 30";
@@ -235,4 +235,17 @@ fn old_payments_keep_their_blocks_receipts_and_proofs_after_the_agent_has_droppe
         assert_eq!(block_of(&message), block);
         assert_proves(&workspace, &message, "delivered");
     }
+}
+
+#[test]
+fn the_faucet_opens_no_account_that_it_cannot_fund() {
+    let workspace = Workspace::new();
+    let up = workspace.up(&format!("{SMALL} --kinds reference,postgres"));
+    let gateway = Gateway::of(&up);
+    let applicant = json!({ "ledger": 0, "key": SigningKey::from_seed([7; 32]).verifying_key() });
+    gateway.post("/v1/faucet/accounts", &applicant).refused(404, "not-found");
+    // Account 0 signs each opening.
+    let opener = || gateway.get("/v1/ledgers/0/accounts/0");
+    eventually(|| opener().status == 200);
+    assert_eq!(opener().ok()["next_nonce"], 0);
 }

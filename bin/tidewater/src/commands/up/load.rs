@@ -147,3 +147,26 @@ fn funded(network: &Network, ledger: LedgerId) -> u64 {
 fn skewed_account(count: u64, rng: &mut impl Rng) -> AccountId {
     AccountId((((count + 1) as f64).powf(rng.random()) as u64).clamp(1, count) - 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use tidewater_connector::replicas::DEADLINE;
+    use tidewater_deploy::{Shape, Topology};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_load_waits_for_ledgers_that_do_not_answer_at_first() {
+        let shape = Shape { ledgers: 2, replicas: 4, validators: 4, relayers: 1, accounts: 2 };
+        let topology = Topology::local(shape, Ipv4Addr::LOCALHOST.into()).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("network");
+        tidewater_deploy::init(&topology, &path).unwrap();
+        let dir = NetworkDir::open(path).unwrap();
+        // No node runs, so each read fails within its deadline.
+        let ended = tokio::time::timeout(2 * DEADLINE, start(&dir, &dir.local().unwrap(), 1)).await;
+        assert!(ended.is_err(), "{ended:?}");
+    }
+}
