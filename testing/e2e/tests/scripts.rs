@@ -392,6 +392,9 @@ scripts! {
     // database-25
     an_old_hold_refuses_no_later_payment:
         "database/stale_hold.py";
+    // ledger-17
+    a_lost_store_beside_a_kept_log_undoes_no_receipt:
+        "plain/lost_store_kept_log.py";
 }
 
 /// The README's known issues.

@@ -17,6 +17,7 @@ use crate::progress::{Progress, RestartRefusal, VotingLimits};
 use crate::runtime::Runtime;
 use crate::timing::TIMERS;
 use crate::validator_reports;
+use crate::view::View;
 
 pub struct Rejoin {
     pub ledger: Arc<Ledger>,
@@ -28,6 +29,7 @@ pub struct Rejoin {
 impl Rejoin {
     /// Follows the ledger until this replica may vote, and then runs the engine.
     pub async fn run(self, mut context: impl Runtime, engine: Engine) {
+        let lost_view = self.view_of_lost_block(&engine.wal);
         let (decision, observed) = self.await_decision(&mut context, &engine).await;
         let Engine { wal, reporter, .. } = &engine;
         let (doubtful_through, intact) = match decision {
@@ -52,7 +54,11 @@ impl Rejoin {
         let limits =
             VotingLimits { abstains_through, min_era: observed.recovery.unwrap_or_default() };
         reporter.pacemaker.lock().on_start(reporter.clock.now());
-        self.progress.on_joined(self.peers.me(), observed.decided, limits);
+        self.progress.on_joined(
+            self.peers.me(),
+            observed.decided.max(lost_view.unwrap_or(0)),
+            limits,
+        );
         let (wal, filter) = (wal.clone(), VoteFilter::new(wal.clone(), doubtful_through, intact));
         let engine = engine.start(context.child("engine"), start, filter.clone());
         tokio::select! {
@@ -60,6 +66,22 @@ impl Rejoin {
             _ = engine => {}
             () = self.watch_doubtful_views(&context, &wal, &filter, observed) => {}
         }
+    }
+
+    /// The view of a block that this replica voted to finalize, and that its store has since lost.
+    /// The block may have been confirmed, so clients must see nothing older.
+    fn view_of_lost_block(&self, wal: &ConsensusWal) -> Option<View> {
+        let (view, block) = wal.newest_finalize_vote()?;
+        if view <= self.progress.executed_view()
+            || matches!(self.ledger.store.block(&block), Ok(Some(_)))
+        {
+            return None;
+        }
+        tracing::warn!(
+            view,
+            "the store is older than the log of votes; not answering before this view"
+        );
+        Some(view)
     }
 
     /// Returns the first decision other than [`RejoinDecision::Wait`], and what it was based on.

@@ -123,9 +123,11 @@ impl CheckedSender for AddressedSender<'_> {
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let Sender { channel, peers, wal, filter, .. } = self.sender;
         let message = Bytes::from(message.into().coalesce());
-        if filter.as_ref().is_none_or(|it| it.may_send(&message))
-            && wal.prepare_to_send(Outgoing::of(*channel, &message))
-        {
+        let is_allowed = filter.as_ref().is_none_or(|it| it.may_send(&message));
+        if is_allowed && matches!(channel, Channel::Votes) {
+            wal.on_own_vote(&message);
+        }
+        if is_allowed && wal.prepare_to_send(Outgoing::of(*channel, &message)) {
             peers.send(self.to, &Frame::Engine(*channel, message));
         }
         Unreliable::new(Feedback::Ok)

@@ -11,6 +11,7 @@
 
 mod completeness;
 mod context;
+mod finalize_vote;
 mod storage;
 mod sync_rule;
 
