@@ -395,6 +395,9 @@ scripts! {
     // ledger-17
     a_lost_store_beside_a_kept_log_undoes_no_receipt:
         "plain/lost_store_kept_log.py";
+    // ledger-16
+    a_slow_download_sends_no_governor_to_a_recovery:
+        "plain/false_recovery_advice.py";
 }
 
 /// The README's known issues.

@@ -2,6 +2,7 @@
 //! [`super::rejoin_rules`], and then starts the consensus engine.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidewater_ledger_state::LedgerState;
@@ -99,6 +100,7 @@ impl Rejoin {
         };
         let (mut progress, mut caught_up_at) = ((context.current(), 0), None);
         let mut previous = Vec::new();
+        let mut download = DownloadWatch::new(context.current());
         loop {
             context.sleep(TIMERS.join_poll).await;
             let statuses = self.peers.statuses();
@@ -138,8 +140,13 @@ impl Rejoin {
                 observed.lacks_final_header || (!observed.is_current && !observed.are_peers_voting)
             });
             observed.has_operators_word |= self.progress.take_operators_word();
+            let executed = self.progress.executed().height;
+            let is_offered = statuses.iter().any(|(_, status)| status.sealed > executed);
+            let is_behind = observed.lacks_final_header || observed.executed < observed.decided;
+            let is_downloading = download.is_under_way(now, executed, is_behind, is_offered);
             previous = statuses;
             match observed.decide() {
+                RejoinDecision::Wait if is_downloading => self.report(None),
                 RejoinDecision::Wait => self.report(refusal(&observed, check)),
                 decision => return (decision, observed),
             }
@@ -223,6 +230,46 @@ fn observe_own_votes(wal: &ConsensusWal, votes: &[VoteKind], observed: &mut Obse
         }
     }
     observed.has_lost_votes = wal.complete_after().is_none();
+}
+
+/// Tells a slow download from a lack of blocks that needs an operator. A peer's false claim of more
+/// blocks can hide that lack only for a bounded time.
+struct DownloadWatch {
+    executed: Height,
+    advanced_at: SystemTime,
+    /// When this replica last had every block that it could prove to exist.
+    level_at: SystemTime,
+    downloading_at: Option<SystemTime>,
+}
+
+impl DownloadWatch {
+    fn new(now: SystemTime) -> Self {
+        Self { executed: Height(0), advanced_at: now, level_at: now, downloading_at: None }
+    }
+
+    /// Whether blocks are arriving, or did so lately that the rejoin may still follow by itself.
+    /// `is_behind` rests on proofs, and `is_offered` on one peer's claim of more blocks.
+    fn is_under_way(
+        &mut self,
+        now: SystemTime,
+        executed: Height,
+        is_behind: bool,
+        is_offered: bool,
+    ) -> bool {
+        let since = |then| now.duration_since(then).unwrap_or_default();
+        if std::mem::replace(&mut self.executed, executed) < executed {
+            self.advanced_at = now;
+        }
+        if !is_behind {
+            self.level_at = now;
+        }
+        let patience = if is_offered { TIMERS.longest_download_timeout } else { Duration::ZERO };
+        // A replica that follows a running ledger is behind for a moment with each block.
+        if since(self.level_at) >= TIMERS.restart_wait && since(self.advanced_at) <= patience {
+            self.downloading_at = Some(now);
+        }
+        self.downloading_at.is_some_and(|then| since(then) < 2 * TIMERS.nonce_wait)
+    }
 }
 
 /// Why a waiting replica does not vote, once it is clear that more waiting is unlikely to help.
