@@ -398,6 +398,9 @@ scripts! {
     // ledger-16
     a_slow_download_sends_no_governor_to_a_recovery:
         "plain/false_recovery_advice.py";
+    // ledger-18
+    an_operators_word_that_is_called_accepted_counts:
+        "plain/discarded_word.py";
 }
 
 /// The README's known issues.

@@ -1,7 +1,7 @@
 //! The files that say more about a replica's past than its data can: that its key has never voted,
 //! that its operator lets it vote without its log, and that it has seen its ledger fork.
 
-use std::fs;
+use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -17,6 +17,10 @@ use crate::timing::TIMERS;
 
 /// How long the operator's command waits for the replica to take its word.
 const WORD_TIMEOUT: Duration = Duration::from_secs(10);
+/// The extension of the file that the operator's command keeps locked while it runs.
+const LOCK: &str = "lock";
+/// The extension that the replica gives to the word's file when it takes the word.
+const ACCEPTED: &str = "accepted";
 
 /// Removes a file, and returns whether it was there.
 fn take(file: &Path) -> io::Result<bool> {
@@ -44,33 +48,49 @@ impl Config {
     }
 
     /// Tells the running replica, which has lost its log of votes and waits, to vote all the same.
-    /// Returns whether it took the word. The word is never kept for a later start.
+    /// Returns whether it took the word. The word counts only while this call holds its lock.
     pub fn tell_to_vote_without_log(&self) -> Result<bool, FatalError> {
-        let (file, end) = (self.word_file(), Instant::now() + WORD_TIMEOUT);
+        let file = self.word_file();
         let tell = || {
-            fs::write(&file, "")?;
+            let lock = fs::File::create(file.with_extension(LOCK))?;
+            lock.lock()?;
+            let (accepted, end) = (file.with_extension(ACCEPTED), Instant::now() + WORD_TIMEOUT);
+            take(&accepted)?;
+            durable_file::create(&file, &[])?;
             while file.exists() && Instant::now() < end {
                 std::thread::sleep(TIMERS.status_poll);
             }
-            take(&file).map(|is_left| !is_left)
+            take(&file)?;
+            take(&accepted)
         };
         tell().map_err(|error| FatalError::File(file.clone(), error))
     }
 
+    /// Acknowledges the word of a command that still runs, and returns whether there was one.
+    fn accept_word(&self) -> io::Result<bool> {
+        let file = self.word_file();
+        let is_held =
+            |lock: fs::File| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock));
+        if !fs::File::open(file.with_extension(LOCK)).is_ok_and(is_held) {
+            return Ok(false);
+        }
+        match fs::rename(&file, file.with_extension(ACCEPTED)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            renamed => renamed.map(|()| true),
+        }
+    }
+
     /// Passes the operator's word to `replica` while it waits for it. It returns only on an error.
     pub(crate) async fn await_operators_word(&self, replica: &Replica) -> FatalError {
-        let file = self.word_file();
-        // A word that was given before this start was meant for another.
-        let mut taken = take(&file).map(|_| false);
         loop {
-            match taken {
-                Ok(true) => replica.vote_without_log(),
-                Ok(false) => {}
-                Err(error) => return FatalError::File(file, error),
-            }
             tokio::time::sleep(TIMERS.status_poll).await;
-            let is_waiting = replica.restart_refusal() == Some(RestartRefusal::LostVotes);
-            taken = if is_waiting { take(&file) } else { Ok(false) };
+            if replica.restart_refusal() == Some(RestartRefusal::LostVotes) {
+                match self.accept_word() {
+                    Ok(true) => replica.vote_without_log(),
+                    Ok(false) => {}
+                    Err(error) => return FatalError::File(self.word_file(), error),
+                }
+            }
         }
     }
 
