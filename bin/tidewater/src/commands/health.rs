@@ -203,7 +203,8 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
             "{} has lost its log of votes, and waits for the other replicas to decide a block without it. \
              Start those that are down. Only if one is gone for good or faulty, run \
              `tidewater replica --config {}.toml --vote-without-log` in its host's directory: blocks that \
-             only the missing replica holds may then be lost.",
+             only the missing replica holds may then be lost. For a faulty one that still answers, add \
+             `--faulty` and its number.",
             it.name,
             it.name.replace('/', "-")
         )

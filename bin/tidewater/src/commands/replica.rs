@@ -16,6 +16,10 @@ pub struct Args {
     /// for the replicas that do not answer. Blocks that only they hold may be lost
     #[arg(long)]
     vote_without_log: bool,
+
+    /// Also ignore this replica of the same ledger, such as 3 for ledger/0/3, although it answers
+    #[arg(long, value_name = "NUMBER", requires = "vote_without_log")]
+    faulty: Vec<u16>,
 }
 
 pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
@@ -24,11 +28,12 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<ExitCode> {
         return Err(tidewater_ledger_node::run(&config).into());
     }
     anyhow::ensure!(
-        config.tell_to_vote_without_log()?,
+        config.tell_to_vote_without_log(&args.faulty)?,
         "this replica is not running, or is not waiting for its operator, so nothing was changed. \
          See `tidewater health`"
     );
-    let text = "The replica will vote as soon as it has caught up with a quorum of replicas.";
+    let text = "The replica will vote as soon as it has every block of the replicas that answer. \
+                If all answer, it goes on waiting, unless `--faulty` names one to ignore.";
     out.result(&serde_json::json!({ "accepted": true }), text)?;
     Ok(ExitCode::SUCCESS)
 }

@@ -112,7 +112,7 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
             && replica.restart_refusal() == Some(RestartRefusal::LostVotes)
         {
             world.note("words of an operator", first);
-            replica.vote_without_log();
+            replica.vote_without_log(&[]);
         }
         holds(tip(&world, first) > Some(heights[LEDGER.index()]), "the ledger has not gone on")
     };

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use tidewater_net::{durable_file, keyfile};
-use tidewater_protocol::{Encode, SignedHeader};
+use tidewater_protocol::{Decode, Encode, SignedHeader};
 
 use crate::error::FatalError;
 use crate::process::Config;
@@ -49,14 +49,15 @@ impl Config {
 
     /// Tells the running replica, which has lost its log of votes and waits, to vote all the same.
     /// Returns whether it took the word. The word counts only while this call holds its lock.
-    pub fn tell_to_vote_without_log(&self) -> Result<bool, FatalError> {
+    pub fn tell_to_vote_without_log(&self, faulty: &[u16]) -> Result<bool, FatalError> {
         let file = self.word_file();
         let tell = || {
             let lock = fs::File::create(file.with_extension(LOCK))?;
             lock.lock()?;
             let (accepted, end) = (file.with_extension(ACCEPTED), Instant::now() + WORD_TIMEOUT);
+            take(&file)?;
             take(&accepted)?;
-            durable_file::create(&file, &[])?;
+            durable_file::create(&file, &faulty.to_vec().to_bytes())?;
             while file.exists() && Instant::now() < end {
                 std::thread::sleep(TIMERS.status_poll);
             }
@@ -66,17 +67,20 @@ impl Config {
         tell().map_err(|error| FatalError::File(file.clone(), error))
     }
 
-    /// Acknowledges the word of a command that still runs, and returns whether there was one.
-    fn accept_word(&self) -> io::Result<bool> {
+    /// Acknowledges the word of a command that still runs, and returns the replicas that it calls
+    /// faulty.
+    fn accept_word(&self) -> io::Result<Option<Vec<u16>>> {
         let file = self.word_file();
         let is_held =
             |lock: fs::File| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock));
         if !fs::File::open(file.with_extension(LOCK)).is_ok_and(is_held) {
-            return Ok(false);
+            return Ok(None);
         }
+        let word = fs::read(&file).ok().and_then(|it| Decode::from_bytes(it.into()).ok());
+        let Some(faulty) = word else { return Ok(None) };
         match fs::rename(&file, file.with_extension(ACCEPTED)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-            renamed => renamed.map(|()| true),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            renamed => renamed.map(|()| Some(faulty)),
         }
     }
 
@@ -86,8 +90,8 @@ impl Config {
             tokio::time::sleep(TIMERS.status_poll).await;
             if replica.restart_refusal() == Some(RestartRefusal::LostVotes) {
                 match self.accept_word() {
-                    Ok(true) => replica.vote_without_log(),
-                    Ok(false) => {}
+                    Ok(Some(faulty)) => replica.vote_without_log(&faulty),
+                    Ok(None) => {}
                     Err(error) => return FatalError::File(self.word_file(), error),
                 }
             }

@@ -110,7 +110,7 @@ struct State {
     joined_at: (View, Height),
     limits: VotingLimits,
     refusal: Option<RestartRefusal>,
-    has_operators_word: bool,
+    operators_word: Option<Vec<u16>>,
     is_ledger_stalled: bool,
 }
 
@@ -203,13 +203,14 @@ impl Progress {
         std::mem::replace(&mut self.state.lock().refusal, refusal)
     }
 
-    pub fn give_operators_word(&self) {
-        self.state.lock().has_operators_word = true;
+    pub fn give_operators_word(&self, faulty: Vec<u16>) {
+        self.state.lock().operators_word = Some(faulty);
     }
 
-    /// Whether the operator has told this replica to vote without its log since the last call.
-    pub fn take_operators_word(&self) -> bool {
-        std::mem::take(&mut self.state.lock().has_operators_word)
+    /// The peers to ignore, if the operator has told this replica to vote without its log since the
+    /// last call.
+    pub fn take_operators_word(&self) -> Option<Vec<u16>> {
+        self.state.lock().operators_word.take()
     }
 
     /// Whether this replica has no tip yet, but has all that its peers have, and nothing has been

@@ -149,11 +149,12 @@ impl Replica {
         self.progress.refusal()
     }
 
-    /// Lets a replica that has lost its log of votes go on with the peers that answer. This is its
-    /// operator's word that no other replica holds a newer block, and it counts for this run only.
-    pub fn vote_without_log(&self) {
-        tracing::warn!("the operator has told this replica to vote without its log");
-        self.progress.give_operators_word();
+    /// Lets a replica that has lost its log of votes go on with the peers that answer, other than
+    /// the `faulty` ones. This is its operator's word that no other replica holds a newer block, and
+    /// it counts for this run only.
+    pub fn vote_without_log(&self, faulty: &[u16]) {
+        tracing::warn!(?faulty, "the operator has told this replica to vote without its log");
+        self.progress.give_operators_word(faulty.to_vec());
     }
 
     /// How far this machine's clock is ahead of the validators', or zero if it is within the skew.

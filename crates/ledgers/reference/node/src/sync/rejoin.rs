@@ -121,6 +121,7 @@ impl Rejoin {
             observed.decided = application.decided_view();
             observed.nonce_view = self.progress.own_nonce_view();
             observed.executed = self.progress.executed_view();
+            self.observe_word(&mut observed);
             self.observe_peers(&statuses, &mut observed);
             // Only a newer decision counts as progress, or a Byzantine peer could stall the restart
             // by replaying old ones.
@@ -139,7 +140,6 @@ impl Rejoin {
             observed.recovery = recovery.filter(|_| {
                 observed.lacks_final_header || (!observed.is_current && !observed.are_peers_voting)
             });
-            observed.has_operators_word |= self.progress.take_operators_word();
             let executed = self.progress.executed().height;
             let is_offered = statuses.iter().any(|(_, status)| status.sealed > executed);
             let is_behind = observed.lacks_final_header || observed.executed < observed.decided;
@@ -163,9 +163,12 @@ impl Rejoin {
         mut observed: Observations,
     ) {
         let mut report_at = context.current() + 2 * TIMERS.nonce_wait;
+        observed.has_operators_word = false;
         while wal.complete_after().is_none() {
-            if self.progress.take_operators_word() {
-                self.observe_peers(&self.peers.statuses(), &mut observed);
+            self.observe_word(&mut observed);
+            self.observe_peers(&self.peers.statuses(), &mut observed);
+            if observed.has_operators_word && observed.may_follow_peers() {
+                observed.has_operators_word = false;
                 filter.follow(observed.peers_to_follow());
                 report_at = context.current() + 2 * TIMERS.nonce_wait;
             }
@@ -176,19 +179,26 @@ impl Rejoin {
         std::future::pending().await
     }
 
+    fn observe_word(&self, observed: &mut Observations) {
+        if let Some(faulty) = self.progress.take_operators_word() {
+            (observed.has_operators_word, observed.faulty) = (true, faulty);
+        }
+    }
+
     fn observe_peers(&self, statuses: &[(u16, Status)], observed: &mut Observations) {
+        let statuses =
+            Vec::from_iter(statuses.iter().filter(|(peer, _)| !observed.faulty.contains(peer)));
         let (peers, executed) = (&self.peers, self.progress.executed().height);
-        let all = |holds: &dyn Fn(&Status) -> bool| {
-            statuses.iter().filter(|(_, status)| holds(status)).count() == peers.others().count()
-        };
+        observed.do_all_respond = statuses.len() == peers.others().count();
         let vouched = peers.vouched(|status| status.sealed).unwrap_or(Height(0));
         // This replica signed the headers in a quarantined store, so it must recover them before it
         // votes.
         let vouched = vouched.max(self.ledger.store.salvageable().unwrap_or_default().sealed);
         observed.is_caught_up = statuses.len() + 1 >= peers.quorum() && executed >= vouched;
-        observed.has_all_blocks = all(&|status| status.sealed <= executed);
+        observed.has_all_blocks = statuses.iter().all(|(_, status)| status.sealed <= executed);
         observed.are_peers_voting = peers.vouched(|status| status.is_running) == Some(true);
-        observed.is_new = all(&|status| status.is_new);
+        observed.is_new =
+            observed.do_all_respond && statuses.iter().all(|(_, status)| status.is_new);
         observed.intact_peers =
             statuses.iter().filter_map(|(peer, it)| Some((*peer, it.logged_view?))).collect();
     }

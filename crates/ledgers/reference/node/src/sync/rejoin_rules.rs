@@ -49,8 +49,9 @@ pub struct Observations {
     /// Whether a quorum responds, and this replica has executed every block that f + 1 peers
     /// report.
     pub is_caught_up: bool,
-    /// Whether all peers respond, and this replica has executed every block that any of them
-    /// reports.
+    /// Whether all peers respond.
+    pub do_all_respond: bool,
+    /// Whether this replica has executed every block that any responding peer reports.
     pub has_all_blocks: bool,
     /// Whether all peers respond, and none has a block yet.
     pub is_new: bool,
@@ -65,6 +66,8 @@ pub struct Observations {
     pub recovery: Option<Era>,
     /// Whether the operator has told this run of the replica to vote without its log.
     pub has_operators_word: bool,
+    /// The peers that the operator has called faulty. They count as not responding.
+    pub faulty: Vec<u16>,
     /// The time since the last decision.
     pub stalled: Duration,
     /// The time since this replica first caught up.
@@ -94,7 +97,10 @@ impl Observations {
         let is_confirmed = self.are_peers_voting || self.is_current || self.recovery.is_some();
         match (self.is_caught_up && is_confirmed, self.has_lost_votes) {
             (true, false) if self.has_waited_for_nonce() => RejoinDecision::Vote,
-            (true, true) if self.has_operators_word || self.may_go_on_unaided() => {
+            (true, true)
+                if (self.has_operators_word && self.may_follow_peers())
+                    || self.may_go_on_unaided() =>
+            {
                 RejoinDecision::VoteInDoubtThrough(self.last_doubtful_view())
             }
             _ => RejoinDecision::Wait,
@@ -115,28 +121,27 @@ impl Observations {
             || self.waited >= TIMERS.nonce_wait
     }
 
-    /// Whether the intact replicas are too few to decide the nonce, and no peer has a block that
-    /// this replica lacks. The wait only lets the peers find out whether their own logs are old.
-    fn may_go_on_unaided(&self) -> bool {
-        self.intact_peers.len() < self.quorum
-            && self.has_all_blocks
-            && self.stalled >= TIMERS.nonce_wait
+    /// Whether the intact peers are too few to decide the nonce, and no responding peer has a block
+    /// that this replica lacks. The operator's word waives only the answers of the other peers.
+    pub fn may_follow_peers(&self) -> bool {
+        self.is_caught_up && self.intact_peers.len() < self.quorum && self.has_all_blocks
     }
 
-    /// The peers to follow through the doubtful views: all intact ones. Only on the operator's word
-    /// can they be more than a quorum needs, and then a Byzantine one must not be able to hold it up.
+    /// The wait only lets the peers find out whether their own logs are old.
+    fn may_go_on_unaided(&self) -> bool {
+        self.do_all_respond && self.may_follow_peers() && self.stalled >= TIMERS.nonce_wait
+    }
+
+    /// The peers to follow through the doubtful views: all intact ones.
     pub fn peers_to_follow(&self) -> IntactPeers {
-        let peers = Vec::from_iter(self.intact_peers.iter().map(|(peer, _)| *peer));
-        IntactPeers { needed: peers.len().min(self.quorum - 1), peers }
+        self.intact_peers.iter().map(|(peer, _)| *peer).collect()
     }
 
     /// A previous run entered its last view by a certificate with an intact peer's vote, and that
     /// peer's log is at most [`UNSYNCED_VIEWS`] behind the vote.
     fn last_doubtful_view(&self) -> View {
-        let mut logged = Vec::from_iter(self.intact_peers.iter().map(|(_, view)| *view));
-        logged.sort_unstable();
-        logged.truncate(self.peers_to_follow().needed);
-        let newest = logged.into_iter().chain(self.seen_voting).chain(self.logged_view);
+        let logged = self.intact_peers.iter().map(|(_, view)| *view);
+        let newest = logged.chain(self.seen_voting).chain(self.logged_view);
         newest.fold(self.past(), View::max).saturating_add(UNSYNCED_VIEWS + 1)
     }
 }

@@ -43,7 +43,7 @@ fn a_replica_that_lost_its_votes_abstains_through_every_view_in_which_it_may_hav
                 cluster.crash(3).await;
                 cluster.start(3).await;
             }
-            cluster.replica(3).vote_without_log();
+            cluster.replica(3).vote_without_log(&[]);
             cluster.pay_through((dead + 1) % 3).await;
             let approved = votes.try_iter().filter(|(_, approves)| *approves).map(|it| it.0).min();
             assert!(approved > Some(last_seen + 2), "view {approved:?}, after {last_seen}");

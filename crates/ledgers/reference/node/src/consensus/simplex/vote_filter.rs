@@ -23,13 +23,8 @@ use parking_lot::Mutex;
 use super::wal::ConsensusWal;
 use crate::view::View;
 
-/// The peers whose nullify votes this replica may follow in a doubtful view.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct IntactPeers {
-    pub peers: Vec<u16>,
-    /// How many of them must have voted.
-    pub needed: usize,
-}
+/// The peers that must all have voted to nullify a doubtful view before this replica does.
+pub type IntactPeers = Vec<u16>;
 
 #[derive(Default)]
 struct State {
@@ -43,9 +38,8 @@ struct State {
 
 impl State {
     fn may_nullify(&self, view: View) -> bool {
-        let has_voted = |peer: &&u16| self.nullified.get(peer) == Some(&view);
-        let intact = self.intact.as_ref();
-        intact.is_some_and(|it| it.peers.iter().filter(has_voted).count() >= it.needed)
+        let has_voted = |peer: &u16| self.nullified.get(peer) == Some(&view);
+        self.intact.as_ref().is_some_and(|peers| peers.iter().all(has_voted))
     }
 }
 
