@@ -36,3 +36,6 @@ pruned the height of its newest sealed block before it returns.
 
 **What failed on the way.** Dropping only the replica's outgoing votes would not do, because the engine counts its own vote at once and would send it inside a
 certificate. The filter therefore withholds the peers' votes from the engine too.
+
+`a_corrupt_journal_of_votes_is_treated_as_a_lost_one` later hung on a busy machine. It had stopped a second replica about 0.1 s after the first had started without
+its log, and the first then waited, as it now must. The test now lets it rejoin before it stops the second, and makes the same claims.

@@ -34,6 +34,10 @@ fn prepare(workspace: &Workspace) -> (Up, Host) {
 /// Starts the victim and then stops another, so that nothing is final without the victim's vote.
 fn rely_on_the_victim(workspace: &Workspace) {
     workspace.run(&format!("nodes start {VICTIM}"));
+    rely_on_the_running_victim(workspace);
+}
+
+fn rely_on_the_running_victim(workspace: &Workspace) {
     pay(workspace);
     workspace.run("nodes stop ledger/0/1");
     pay(workspace);
@@ -113,7 +117,12 @@ fn a_corrupt_journal_of_votes_is_treated_as_a_lost_one() {
         let workspace = Workspace::new();
         let (_up, host) = prepare(&workspace);
         damage(&host.data(victim()).join("engine"), first);
-        rely_on_the_victim(&workspace);
+        let joins = || fs::read_to_string(host.log(victim())).unwrap().matches("; voting").count();
+        let before = joins();
+        workspace.run(&format!("nodes start {VICTIM}"));
+        // Without its log, it may rejoin unaided only while the other three run.
+        eventually(|| joins() > before);
+        rely_on_the_running_victim(&workspace);
     }
 }
 
