@@ -19,8 +19,13 @@ use crate::timing::TIMERS;
 pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalError> {
     let Replica { ledger, progress, peers, clock, .. } = &replica;
     let (store, genesis, names) = (&ledger.store, ledger.genesis(), &ledger.config.names);
-    let (mut tip, timeout) = (progress.tip(), TransferTimeout::default());
-    while tip.wait_for(Option::is_some).await.is_ok() {
+    let (tip, timeout) = (progress.tip(), TransferTimeout::default());
+    loop {
+        // This polls, because a `watch` channel wakes several readers in a random order, and the
+        // simulation would then not replay.
+        while tip.borrow().is_none() {
+            context.sleep(TIMERS.status_poll).await;
+        }
         let client = StateSyncClient { clock: &context, peers, timeout: &timeout };
         let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
         state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
@@ -42,7 +47,6 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
         }
         context.sleep(TIMERS.maintenance_interval).await;
     }
-    Ok(())
 }
 
 /// The lanes whose messages the peers keep beyond the retention: all of them during a dispute.
