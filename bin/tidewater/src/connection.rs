@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::names;
 use crate::network_dir::NetworkDirArg;
-use crate::sender::Undecided;
+use crate::undecided::Undecided;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const NETWORK_DOWN_HINT: &str = "Is the network up? `tidewater up` starts a local one";

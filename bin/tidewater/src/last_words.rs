@@ -9,7 +9,7 @@ use std::sync::{Mutex, PoisonError};
 use tidewater_cli::shutdown_signal;
 use tokio::signal::unix::SignalKind;
 
-use crate::sender::Undecided;
+use crate::undecided::Undecided;
 
 /// The advice, and whether the transaction is final.
 static WORDS: Mutex<Option<(String, bool)>> = Mutex::new(None);

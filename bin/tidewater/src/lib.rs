@@ -22,6 +22,7 @@ mod query_target;
 mod register_change;
 mod sender;
 mod table;
+mod undecided;
 
 use std::process::ExitCode;
 
@@ -29,7 +30,7 @@ use clap::Parser;
 use tidewater_cli::Output;
 
 use crate::commands::Command;
-use crate::sender::Undecided;
+use crate::undecided::Undecided;
 
 /// Relays messages between ledgers, with proofs that each destination verifies for itself.
 #[derive(Parser)]

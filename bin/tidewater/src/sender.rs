@@ -29,6 +29,7 @@ use tokio::time::timeout;
 use crate::address::Address;
 use crate::connection::{retry, seconds};
 use crate::deadline::Deadline;
+use crate::undecided::Undecided;
 use crate::{last_words, names};
 
 #[derive(clap::Args)]
@@ -66,23 +67,6 @@ pub struct Sent {
     pub nonce: u64,
     pub accepted: Accepted,
 }
-
-/// The error of a command whose transaction has taken effect or still may, so that paying anew
-/// could pay twice. It has an exit code of its own.
-#[derive(Debug)]
-pub struct Undecided(pub String);
-
-impl Undecided {
-    pub const EXIT_CODE: u8 = 3;
-}
-
-impl fmt::Display for Undecided {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
-}
-
-impl std::error::Error for Undecided {}
 
 impl Sender {
     /// The account that `--from` names.

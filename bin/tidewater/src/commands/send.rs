@@ -20,7 +20,8 @@ use crate::connection::{seconds, with_client};
 use crate::message_outcome::MessageOutcome;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
-use crate::sender::{Sender, Undecided};
+use crate::sender::Sender;
+use crate::undecided::Undecided;
 
 #[derive(clap::Args)]
 pub struct Args {
