@@ -279,3 +279,8 @@ def test_a_cap_refuses_a_transfer_and_a_refund_over_it_is_proved_to_be_in_suspen
         client.send(alice, 1, 2, Transfer(3, 5001))
     for ledger in range(2):
         govern(ledger, f"set {1 - ledger}/{ledger} --asset 3 --cap 1000000")
+
+
+def test_an_infinite_patience_is_accepted(network: Network, client: Client) -> None:
+    with Client(network.url, client.genesis, patience_s=float("inf")) as patient:
+        assert patient.reported_balances("london", 1)

@@ -72,6 +72,8 @@ class Client:
         """
         self.genesis = genesis
         self.units = Units(genesis)
+        # A timer cannot be set to infinity.
+        patience_s = min(patience_s, 1e6)
         self._patience_s, self._deadline_s = patience_s, deadline_s
         self._gateway = Gateway(url, patience_s)
         self._nonce_lock = threading.Lock()
