@@ -21,6 +21,10 @@ Each begins with a summary.
 | [One cost and one budget](budgets.md) | current |
 | [A new leader for every block](rotating-leaders.md) | current |
 
+## Bugs
+
+Each file `bug-ID.md` says how one bug showed, who found it, its cause, its fix, its test and its cost. [The checks of the promises](promise-checks.md) records each check from outside.
+
 ## Votes and certificates
 
 | entry | status |

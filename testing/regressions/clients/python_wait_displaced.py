@@ -1,0 +1,65 @@
+"""clients-40: while the source does not answer, Python's `wait` calls a credited payment displaced.
+
+Needs sdk/python on PYTHONPATH. With --control london keeps running.
+"""
+
+import os
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from common import SMALL, Cut, Net, shutil, sys, until, verdict
+from tidewater import Client, Displaced, Key, reported_genesis
+
+sys.excepthook = lambda *error: (traceback.print_exception(*error), sys.stdout.flush(), os._exit(2))
+CONTROL = "--control" in sys.argv
+
+with Net() as net:
+    assert net.up(*SMALL)
+    genesis = reported_genesis(net.url)
+    alice = Client(net.url, genesis).faucet("london", Key.generate())
+    net.down()
+    data = sorted(net.host.glob("data/ledger-0-*"))
+    for folder in data:
+        shutil.copytree(folder, net.root / folder.name)
+    link = Cut(net, ledger=1, replica=0)
+
+    # One payment is made, and then lost with london's disks.
+    assert net.up()
+    client = Client(net.url, genesis)
+    client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
+    until(lambda: False, 2)
+    net.run("nodes", "stop", "ledger/0/0..3")
+    for folder in data:
+        shutil.rmtree(folder)
+        shutil.copytree(net.root / folder.name, folder)
+    net.run("nodes", "start", "ledger/0/0..3")
+    assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
+    net.run("recovery", "propose", "plan.toml")
+    for key in net.governors(0)[1::2]:
+        net.run("recovery", "order", "plan.toml", "--key", key)
+    assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+
+    # A new payment takes the same number. One replica of frankfurt is cut off, and the others credit it.
+    credited = float(net.balance("frankfurt/9"))
+    message = Client(net.url, genesis).pay(alice, "frankfurt/9", "50", "EUR")
+    link.cut()
+    for ledger in (1, 2):
+        for key in net.governors(ledger)[1::2]:
+            net.run("recovery", "adopt", "plan.toml", "--from", "london", "--key", key)
+    assert until(lambda: float(net.balance("frankfurt/9")) == credited + 50, 60)
+    CONTROL or net.run("nodes", "stop", "ledger/0/0..3")
+
+    def wait(_):
+        try:
+            return f"refused: {client.wait(message).refused}"
+        except Displaced:
+            return "displaced"
+        except Exception as error:
+            return type(error).__name__
+
+    client = Client(net.url, genesis, patience_s=10)
+    with ThreadPoolExecutor(5) as pool:
+        answers = Counter(pool.map(wait, range(200)))
+    print(f"frankfurt has credited {message.id}, and 200 calls of `wait` gave", dict(answers))
+    verdict(not answers["displaced"], "Python's `wait` called a credited payment displaced")

@@ -1,0 +1,16 @@
+"""clients-45: a statement that sends a batch fails if two neighbouring rows have one key.
+
+--control puts another row between the two.
+"""
+
+from bank import *
+
+with Bank() as net:
+    keys = "('a'), ('b'), ('a')" if CONTROL else "('a'), ('a'), ('b')"
+    try:
+        rows = sql(net.db[0].owner, f"select s.* from (values {keys}) v(k), lateral tidewater.send(k, '0', 'frankfurt', '7', 'EUR', 1) s")
+    except psycopg.errors.CardinalityViolation as error:
+        rows = None
+        print(error)
+    print(rows)
+    verdict(rows is not None, "a repeated key in one statement failed, instead of returning the first id")

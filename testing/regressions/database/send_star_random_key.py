@@ -1,0 +1,36 @@
+"""clients-41: `select (tidewater.send(..)).*` sends twice if the key is generated and an argument is a subquery.
+
+--control names the currency without a subquery.
+"""
+
+from bank import *
+
+ASSET = "'EUR'" if CONTROL else "(select code from ledger_private.home_currency)"
+PAY = f"""
+create table ledger_private.home_currency as select 'EUR'::text as code;
+create function ledger.transfer(sender text, destination text, recipient text, amount numeric) returns bigint
+language plpgsql security definer set search_path = pg_catalog, pg_temp as $$
+declare
+    sent record;
+begin
+    select (tidewater.send(gen_random_uuid()::text, sender, destination, recipient, {ASSET}, amount)).* into sent;
+    if sent.is_new then
+        perform ledger_private.debit(sender, 'EUR', amount);
+        insert into ledger_private.entries (send, debit, credit, asset, amount) values (sent.id, sender, 'clearing:' || destination, 'EUR', amount);
+    end if;
+    return sent.id;
+end $$"""
+
+with Bank() as net:
+    london, frankfurt = net.db
+    sql(london.owner, PAY)
+    before = balance(london, "0"), balance(frankfurt, "7")
+    for n in range(10):
+        try:
+            sql(london.app, "select ledger.transfer('0', 'frankfurt', '7', 100)")
+        except psycopg.Error as error:
+            print("the call failed, which is safe:", error)
+    need(ended(london, 60), "the sends did not end")
+    debited, credited = before[0] - balance(london, "0"), balance(frankfurt, "7") - before[1]
+    print(sql(london.app, "select status, count(*) from tidewater.sends group by 1"), f"debited {debited}, credited {credited}")
+    verdict(debited == credited, "one expanded call of tidewater.send made two sends for one debit")

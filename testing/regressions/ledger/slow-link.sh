@@ -1,0 +1,3 @@
+#!/bin/bash
+# ledger-6: a wiped replica behind a link of 15 Mbit/s catches up within 80 s.
+exec "${TIDEWATER_BIN:?}" bench "$(dirname "$0")/slow-link.toml" --seed 1
