@@ -116,3 +116,18 @@ A third reader found it as strict. A replica must now be level in two looks inst
 
 The check first expected a row in `tidewater.received` for an expired message, as the guide implied. The agent refuses such a message before the database sees it, so the guide was corrected.
 The check now demands that there is no row, and another requires the sender to be told "expired". A second reader found that as strict.
+
+## With the first fixes of the bugs of `3dea7f5b`
+
+Each `bug-ID.md` names the tests that its fix replaced, and a tester who wrote none of them read the changes. Most were as strict, or had asserted the bug. These were not:
+
+| change | verdict |
+| --- | --- |
+| Every end-to-end test repeated a read that could not tell | Weaker about availability. It is now limited to `accountability`. |
+| `governors_pause_and_resume_their_own_lane`, `every_kind.py` and one test of `trusted_host` | Wrong or weaker. All three were made strict again. |
+| `evidence_pages.py` | It checks nothing when the ids happen to ascend, which is at most one run in 24. |
+| `claims.rs` | It no longer checks that a pay-out without a claim is refused. That refusal moved to the intake, where it has no test. |
+| `old_checkpoint_for_empty_disk.py` | It passes on the kept proofs alone, and so does not show the catch-up before a first vote. |
+| `governors_are_told_that_the_ledger_refused_their_pay_out` | Its assertion is stricter, but its timeout rose from 10 s to 60. |
+| `application.py` | Its attack with a prepared write no longer aims at two of the views. |
+| The simulation's check of votes | Stricter than before, but it does not take a replica's own signature in a decision for proof of an old disk. |

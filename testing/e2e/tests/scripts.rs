@@ -439,9 +439,8 @@ mod open {
         a_strangers_frames_hold_up_no_validator:
             "stall/stranger_stalls_validator.py" or "under the flood:";
         // Known issue clients-13
-        #[should_panic(expected = "falls ever further behind")]
         a_stream_from_a_database_keeps_up:
-            "clients/stream_falls_behind.py";
+            "clients/stream_falls_behind.py" or "falls ever further behind";
         // Known issue plain-5
         a_burst_of_lost_races_is_answered_in_time:
             "plain/lost_races.py" or "the burst got";
@@ -461,6 +460,32 @@ mod open {
         #[should_panic(expected = "is undecided for ever")]
         python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
             "clients/python_kept_payment.py";
+        // Known issue clients-40
+        python_calls_no_credited_payment_displaced:
+            "clients/python_wait_displaced.py" or "called a credited payment displaced";
+        // Known issue clients-41
+        #[should_panic(expected = "two sends for one debit")]
+        send_runs_once_with_a_generated_key:
+            "database/send_star_random_key.py";
+        // Known issue clients-42
+        #[should_panic(expected = "read the name of another's account")]
+        explain_shows_no_other_accounts_name:
+            "database/explain_reads_accounts.py";
+        // Known issue clients-43
+        up_resumes_although_one_replica_cannot_start:
+            "clients/up_with_a_broken_replica.py" or "stopped the whole network";
+        // Known issue clients-45
+        #[should_panic(expected = "a repeated key in one statement failed")]
+        a_repeated_key_in_a_batch_returns_the_first_id:
+            "database/repeated_key_in_a_batch.py";
+        // Known issue stall-21
+        #[should_panic(expected = "one intact copy of its record stays down")]
+        one_unreadable_rotation_file_stops_no_validator:
+            "clients/unreadable_rotation_file.py";
+        // Known issue stall-22
+        #[should_panic(expected = "erased their keys, and its lane stands")]
+        leavers_erase_no_key_that_a_pending_plan_names:
+            "clients/leavers_of_a_pending_plan.py";
     }
 }
 
@@ -485,6 +510,9 @@ mod heavy {
         // Known issue known-16
         a_backlog_drains_into_a_database_within_ten_seconds:
             "load/database-drain.py" or "BROKEN: P4";
+        // Known issue ledger-6
+        a_wiped_replica_behind_a_narrow_link_catches_up_in_time:
+            "ledger/slow-link.sh" or "catch_up_s is";
     }
 }
 

@@ -80,7 +80,7 @@ fn a_captured_ledger_costs_the_other_no_more_than_its_cap_and_frames_no_validato
 
 #[test]
 fn several_lost_disks_or_one_beside_a_byzantine_replica_fork_no_ledger() {
-    let counters = pass(Scenario::LOST_DISK_SEEDS.take(24));
+    let counters = pass(Scenario::LOST_DISK_SEEDS.take(100));
     for event in [
         "two lost disks",
         "three lost disks",
