@@ -14,3 +14,6 @@ The last waited until the proofs were gone, which no longer happens, so it now w
 
 **Cost.** A source's disk grows by 4 to 33 bytes a message until the next change of committee: about 7 GB a day over all sources at 20,000 messages a second, on each replica of theirs, by arithmetic.
 A network that never changes its committee never frees that. A first vote costs one more round trip, and waits for a quorum of the source's replicas.
+
+**What failed on the way.** `no_vote_appears_for_a_block_without_a_valid_finality_proof` expected a validator with no history to vote on the word of one replica, which is now a bug.
+The three other replicas now answer its question for the newest header, and nothing else. The lies, their one sender, the time limit and the assertion are unchanged.

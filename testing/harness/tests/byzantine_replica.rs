@@ -1,10 +1,10 @@
-//! The attack on KelpDAO: the only replica that a validator can reach serves blocks that are not
-//! final.
+//! The attack on KelpDAO: the only replica that sends checkpoints to a validator serves blocks that
+//! are not final. The others tell it only their newest header, which it needs before its first vote.
 #![allow(clippy::unwrap_used)]
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream, stream::BoxStream};
+use futures::{StreamExt, future::select_all, stream, stream::BoxStream};
 use tidewater_connector::connect_all;
 use tidewater_deploy::{Shape, Topology};
 use tidewater_ledger_rpc::pb::{
@@ -25,25 +25,35 @@ use tokio::sync::{Mutex, mpsc};
 
 const LEDGER: LedgerId = LedgerId(0);
 
-/// Answers each call for checkpoints with the next of its claims.
-struct ByzantineReplica(Mutex<mpsc::Receiver<SignedHeader>>);
+enum Replica {
+    /// Answers each call for checkpoints with the next of its claims.
+    Byzantine(Mutex<mpsc::Receiver<SignedHeader>>),
+    /// Answers each call for the latest header with this one.
+    Honest(Box<SignedHeader>),
+}
 
 type Reply<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
-macro_rules! answering_only_checkpoints {
+macro_rules! refusing {
     ($($call:ident($request:ty) -> $reply:ty;)+) => {
         #[async_trait]
-        impl Relay for ByzantineReplica {
+        impl Relay for Replica {
             type CheckpointsStream = Replies<pb::CheckpointUpdate>;
             type SubmitStream = Replies<pb::SubmitReply>;
             type InboundStream = Replies<pb::InboundUpdate>;
 
             async fn checkpoints(&self, _: Request<pb::CheckpointsRequest>) -> Reply<Self::CheckpointsStream> {
-                let claim = self.0.lock().await.recv().await.ok_or(Status::unavailable("no more"))?;
+                let Self::Byzantine(claims) = self else { return Err(Status::unavailable("no")) };
+                let claim = claims.lock().await.recv().await.ok_or(Status::unavailable("no more"))?;
                 let (height, finality) = (claim.header.height.0, claim.to_bytes());
                 let item = pb::CheckpointUpdate { height, finality, ..Default::default() };
                 Ok(Response::new(stream::iter([Ok(item)]).boxed()))
+            }
+
+            async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {
+                let Self::Honest(latest) = self else { return Err(Status::unavailable("no")) };
+                Ok(Response::new(pb::HeaderReply { finality: latest.to_bytes() }))
             }
 
             $(async fn $call(&self, _: Request<$request>) -> Reply<$reply> {
@@ -53,9 +63,8 @@ macro_rules! answering_only_checkpoints {
     };
 }
 
-answering_only_checkpoints! {
+refusing! {
     limits(pb::LimitsRequest) -> pb::LimitsReply;
-    latest_header(pb::LatestHeaderRequest) -> pb::HeaderReply;
     status(pb::StatusRequest) -> pb::StatusReply;
     header_at(pb::HeaderAtRequest) -> pb::HeaderReply;
     consistency(pb::ConsistencyRequest) -> pb::ConsistencyReply;
@@ -77,7 +86,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     let topology = Topology::local(shape, [127, 0, 0, 1].into()).unwrap();
     let dir = tidewater_deploy::init(&topology, &folder.path().join("site")).unwrap();
     let (network, host) = (dir.network(), dir.local().unwrap());
-    let keys = [0, 1, 2].map(|index| {
+    let keys = [0, 1, 2, 3].map(|index| {
         let path = host.config(NodeName::Replica(LEDGER, index));
         let config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
         keyfile::read_signing_key(&path.with_file_name(config["key"].as_str().unwrap())).unwrap()
@@ -104,7 +113,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         signatures: signers.iter().map(|(index, key)| (*index, header(height).sign(key))).collect(),
         header: header(height),
     };
-    let [own, second, third] = &keys;
+    let [own, second, third, _] = &keys;
     let truth = signed(1, &[(0, own), (1, second), (2, third)]);
     let (claims, served) = mpsc::channel(8);
     for claim in [
@@ -118,8 +127,14 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
         claims.try_send(claim).unwrap();
     }
 
-    let listener = listen(network.replicas(LEDGER)[0].address.parse().unwrap()).unwrap();
-    let routes = Routes::new(RelayServer::new(ByzantineReplica(served.into())));
+    // Every lie has the true header's era, time and lanes, so none is skipped for being stale.
+    let honest = std::iter::repeat_with(|| Replica::Honest(truth.clone().into()));
+    let replicas = std::iter::once(Replica::Byzantine(served.into())).chain(honest);
+    let servers = keys.iter().zip(replicas).enumerate().map(|(index, (key, replica))| {
+        let listener = listen(network.replicas(LEDGER)[index].address.parse().unwrap()).unwrap();
+        Box::pin(serve(listener, key, Routes::new(RelayServer::new(replica))))
+    });
+    let servers = select_all(servers);
     let config = Config::load(host.config(NodeName::Validator(0))).unwrap();
     let (sources, _) = connect_all(network, &config.dialer().unwrap(), 0);
     let validator = network.file().validators[0].contact();
@@ -137,7 +152,7 @@ async fn no_vote_appears_for_a_block_without_a_valid_finality_proof() {
     };
     // A new listener is sent the highest vote, so one on any of the lies would show, however late.
     tokio::select! {
-        _ = serve(listener, own, routes) => unreachable!(),
+        _ = servers => unreachable!(),
         stopped = tidewater_validator::run(config, |_, ledger| sources[ledger.index()].clone()) => panic!("{stopped:?}"),
         () = tokio::time::sleep(Duration::from_secs(120)) => panic!("the final block got no vote"),
         vote = first_vote => assert_eq!(vote.checkpoint, truth.header.checkpoint()),
