@@ -11,6 +11,7 @@ mod consistency_prefetch;
 mod key_erasure;
 mod latest_headers;
 mod rotation_task;
+mod running_time;
 mod service;
 mod vote_timestamps;
 mod voter;

@@ -10,7 +10,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Error, Node};
+use super::{Error, Node, running_time::timed};
 use crate::timing::TIMERS;
 use crate::{DurableRotation, ProposalInbox, Rotation, Signer};
 use tidewater_aggregator::{
@@ -62,7 +62,6 @@ pub(super) struct RotationTask {
 struct Peer {
     channel: Channel,
     last: Option<Reply>,
-    asked: Instant,
     /// When to poll the peer next. `None` while a request is in flight.
     due: Option<Instant>,
 }
@@ -134,8 +133,9 @@ impl RotationTask {
             let work = spawn_blocking(move || {
                 self.core.on_chain(&chain);
                 taken.into_iter().for_each(|offer| _ = self.core.on_offer(offer));
-                let answered =
-                    replies.into_iter().map(|(from, bytes)| (from, self.on_reply(&from, bytes)));
+                let answered = replies
+                    .into_iter()
+                    .map(|(from, (bytes, took))| (from, self.on_reply(&from, bytes), took));
                 (Vec::from_iter(answered), self.step(key), self)
             });
             let (answered, synced);
@@ -154,15 +154,10 @@ impl RotationTask {
                 peers.clear();
                 requests = JoinSet::new();
             }
-            for (from, last) in answered {
+            for (from, last, took) in answered {
                 if let Some(peer) = peers.get_mut(&from) {
                     // The slower a peer answers, the less often it is asked, so polling cannot deepen an overload.
-                    // No peer takes longer than the timeout: the rest was a pause of this validator's own.
-                    let took = peer
-                        .asked
-                        .elapsed()
-                        .min(tidewater_aggregator::TIMERS.rotation_request_timeout);
-                    let slowness = 2 * took.saturating_sub(2 * TIMERS.rotation_poll);
+                    let slowness = 2 * Duration::saturating_sub(took, 2 * TIMERS.rotation_poll);
                     let pause = if last.is_some() {
                         slowness
                     } else {
@@ -182,16 +177,19 @@ impl RotationTask {
                 let dial = || Peer {
                     channel: dialer.channel(&validator.contact()),
                     last: None,
-                    asked: now,
                     due: Some(now),
                 };
                 let peer = peers.entry(to).or_insert_with(dial);
                 if peer.due.take_if(|due| *due <= now).is_some() {
                     let (genesis, channel) = (node.genesis.clone(), peer.channel.clone());
-                    peer.asked = now;
                     let request = synced.request(peer.last.as_ref());
-                    requests
-                        .spawn(async move { (to, exchange(&genesis, channel, &request).await) });
+                    requests.spawn(async move {
+                        (
+                            to,
+                            timed(TIMERS.rotation_poll, exchange(&genesis, channel, &request))
+                                .await,
+                        )
+                    });
                 }
             }
             let pause =
