@@ -1,0 +1,23 @@
+# What we know of the open bugs that the first fixes left or caused
+
+The README's [known issues](../README.md#known-issues) say what each costs a user. This page keeps the causes, and the fixes that are left to try. None of those has been built.
+
+| entries | found by | cause | fix to try |
+| --- | --- | --- | --- |
+| safety-20, safety-21, safety-22, stall-20 | Testers of outcomes and of validators | The fixes of users-8, safety-5, known-21, agreement-3, safety-6 and plain-6 changed execution, and the new rules also apply when old blocks and steps are replayed. The logs are converted before the replay. | Make the rules part of the state, so that the new ones begin at a block that says so. Convert the logs only after the replay. |
+| safety-23 | A tester of outcomes | An old snapshot gives an empty `in_flight`, while a replay from an earlier one fills it. A voting replica whose header differs from the quorum's neither stops nor says so. | The same, and stop such a replica. |
+| clients-41 | A tester of the clients | Each expanded call of `send` has a key of its own, so it looks like a batch. | Return a scalar, or fail any second send of one statement. Both change what owners write. |
+| clients-45 | A tester of the clients | The guard against an expanded call also catches a batch with a repeated key. | It goes with a scalar result. |
+| clients-42, clients-44 | A tester of the clients | The example's tables have planner statistics, and an upgrade does not delete those of ours. | Set them to 0, and drop the old ones. |
+| clients-34 | A tester of the clients | Since the fix of clients-5, Python refuses every receipt of an earlier era. | Prove the kept message under a header of the current era. |
+| stall-22 | A tester of validators | A change is held back only if the pending recovery names exactly the sitting committee. | Hold any change that drops a key which the recovery names. |
+| governors-14 | A tester of the operator's tools | From epoch 1 every address comes from the decision, which has the private ones. | Let the local file override an address wherever a node is dialled. |
+| governors-21 | A tester of the operator's tools | A newcomer follows only its folder's chain, and drops other changes without a word. | Fail in `ledger candidate`, and say to copy the anchor file. |
+| ledger-6 | An independent review of the replica | Not known. `slow-link.toml` took 86 to 88 s of 80 in three runs with one seed, and 7 s with another. The download of blocks after the snapshot stalls. | |
+
+Smaller things that were noticed and not mended:
+
+- While a replica waits for its operator, `health` gives the right advice, but also says that the ledger cannot keep up with its load.
+- A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
+- Only the lanes' state has a type that proves a quorum's fresh word, and no one test asks every route under every fault.
+- The simulation does not yet draw the replica of ledger-2, and its counter of votes in doubt stays at 0.

@@ -1,0 +1,38 @@
+"""A network that 3dea7f5b ($TIDEWATER_OLD_BIN) made is stopped in good order and upgraded.
+
+`pause`: before that, under load, governors pause a lane for 11 s and resume it.
+`recovery`: before that, the committee changes while a recovery to the sitting committee is pending.
+`postgres` makes the second ledger a database. CONTROL=1 leaves out the pause or the recovery. OLD=1 resumes with the old release."""
+import common
+from common import *
+
+new, old, is_control = common.BIN, os.environ["TIDEWATER_OLD_BIN"], os.environ.get("CONTROL")
+with Net() as net:
+    pay = lambda: net.run("send", "transfer", "--amount", "1", "--asset", "EUR", "--to", "frankfurt/1", "--wait", check=False).returncode == 0
+    common.BIN = old
+    kinds = ["--kinds", "reference,postgres"] if "postgres" in sys.argv else []
+    load = ["--load", "2000"] if "pause" in sys.argv else []
+    net.up("--ledgers", "2", "--validators", 4 if load else 5, *SMALL[4:], *kinds, *load) and pay() or sys.exit(2)
+    if "pause" in sys.argv:
+        is_control or net.run("limits", "pause", "london/frankfurt", *net.governors(1))
+        time.sleep(11)
+        is_control or net.run("limits", "resume", "london/frankfurt", *net.governors(1))
+    else:
+        if not is_control:
+            net.run("recovery", "propose", "plan.toml")
+            for n in (0, 1):
+                net.run("recovery", "order", "plan.toml", "--key", net.dir / f"faucet/governor-0-{n}.key")
+        net.change("--remove", "validator/4")
+        net.settled() or sys.exit(2)
+    pay() or sys.exit(2)
+    time.sleep(2)
+    net.down()
+    for name, common.BIN in (("new", old if os.environ.get("OLD") else new), ("old", old), ("new", new)):
+        works = net.up(wait_s=70) and pay()
+        print(f"the {name} release:", "pays" if works else (net.root / "up.out").read_text()[-600:], flush=True)
+        if not works and name == "new":
+            print((net.host / "logs/ledger-1-0.log").read_text()[-700:], flush=True)
+        net.down()
+        if works:
+            break
+    verdict(works, "after the upgrade, neither release runs the network")
