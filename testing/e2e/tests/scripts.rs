@@ -406,6 +406,9 @@ scripts! {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue ledger-31
+        a_recovery_goes_on_beside_newer_logs_of_votes:
+            "plain/recovery_beside_kept_logs.py" or "beside a kept log of votes";
         // Known issue promises-4
         one_intact_replica_restores_the_other_three:
             "promises/last-replica.sh" or "70 s later:";
@@ -519,6 +522,9 @@ mod heavy {
 /// Scripts that change user, or make namespaces of their own.
 mod as_root {
     scripts! {
+        // ledger-30
+        a_replica_takes_the_word_of_another_user_whatever_the_umask:
+            "plain/word_from_another_user.py";
         // power-2
         a_local_database_starts_after_a_reboot:
             "power/stale_server_lock.py";

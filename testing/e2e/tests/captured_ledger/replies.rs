@@ -119,6 +119,9 @@ fn receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session() {
             burned: Vec::new(),
         })
     };
+    // A session takes no block until a quorum has shown the ledger's era.
+    let finality = finalize(&capture.keys, capture.tip.clone()).to_bytes();
+    capture.answer("LatestHeader", encode(pb::HeaderReply { finality }));
     // Every other block is about a ledger that does not exist, and each time another.
     let (keys, tip, sent) =
         (capture.keys.clone(), capture.tip.clone(), Arc::new(AtomicU16::new(0)));

@@ -1,8 +1,9 @@
 //! The files that say more about a replica's past than its data can: that its key has never voted,
 //! that its operator lets it vote without its log, and that it has seen its ledger fork.
 
-use std::fs::{self, TryLockError};
+use std::fs::{self, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,8 @@ const WORD_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK: &str = "lock";
 /// The extension that the replica gives to the word's file when it takes the word.
 const ACCEPTED: &str = "accepted";
+/// The mode of the word's file and of its lock.
+const READABLE: u32 = 0o644;
 
 /// Removes a file, and returns whether it was there.
 fn take(file: &Path) -> io::Result<bool> {
@@ -54,10 +57,14 @@ impl Config {
         let tell = || {
             let lock = fs::File::create(file.with_extension(LOCK))?;
             lock.lock()?;
+            // The replica may be another user's, and must read both files whatever our umask is. If
+            // this fails, it has taken the word already, or the command reports that it has not.
+            let _ = lock.set_permissions(Permissions::from_mode(READABLE));
             let (accepted, end) = (file.with_extension(ACCEPTED), Instant::now() + WORD_TIMEOUT);
             take(&file)?;
             take(&accepted)?;
             durable_file::create(&file, &faulty.to_vec().to_bytes())?;
+            let _ = fs::set_permissions(&file, Permissions::from_mode(READABLE));
             while file.exists() && Instant::now() < end {
                 std::thread::sleep(TIMERS.status_poll);
             }
