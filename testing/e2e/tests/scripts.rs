@@ -401,6 +401,9 @@ scripts! {
     // ledger-18
     an_operators_word_that_is_called_accepted_counts:
         "plain/discarded_word.py";
+    // clients-40
+    python_calls_no_credited_payment_displaced:
+        "clients/python_wait_displaced.py";
 }
 
 /// The README's known issues.
@@ -463,9 +466,6 @@ mod open {
         #[should_panic(expected = "is undecided for ever")]
         python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
             "clients/python_kept_payment.py";
-        // Known issue clients-40
-        python_calls_no_credited_payment_displaced:
-            "clients/python_wait_displaced.py" or "called a credited payment displaced";
         // Known issue clients-41
         #[should_panic(expected = "two sends for one debit")]
         send_runs_once_with_a_generated_key:

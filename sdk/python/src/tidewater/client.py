@@ -236,15 +236,19 @@ class Client:
         """The proved outcome of these very bytes. Raises `Displaced`, `NotYet` or `TooOld`.
 
         Given only a name, the gateway's word is taken for which bytes the source sent under it.
+        `Displaced` needs the source's answer. Without one, other bytes end in `TimeoutError`.
         """
         if not isinstance(message, Message):
-            return self._applied(message, any_bytes=False)[1]
-        applied, outcome = self._applied(message.id, any_bytes=True)
+            return self._applied(message)[1]
+        applied, outcome = self._applied(message.id, any_bytes="true")
         if applied == message:
             return outcome
         # That receipt may be of a history that a recovery has replaced, or is about to.
         try:
-            applied, outcome = self._applied(message.id, any_bytes=False)
+            applied, outcome = self._applied(message.id)
+            if applied != message:
+                # Only the source can tell whether it has a recovery that reopens the number.
+                applied, outcome = self._applied(message.id, confirmed="true")
         except Problem as problem:
             if problem.kind != "displaced":
                 raise
@@ -252,11 +256,11 @@ class Client:
             raise Displaced(message.id)
         return outcome
 
-    def _applied(self, name: MessageId, any_bytes: bool) -> tuple[Message, Outcome]:
+    def _applied(self, name: MessageId, **query: str) -> tuple[Message, Outcome]:
         path = f"/v1/messages/{name}/receipt"
         # At least one poll must end within the patience, so that its "not yet" is heard.
         wait_ms = min(10_000, int(self._patience_s * 1000 / 3))
-        answer = self._gateway.ask(path, wait_ms=wait_ms, any_bytes=str(any_bytes).lower())
+        answer = self._gateway.ask(path, wait_ms=wait_ms, **query)
         outcome = next(self._outcomes(answer, name))
         batch_with_proof = decode(BatchWithProof, hexadecimal(answer, "excerpt"))
         receipt = decode(Receipt, hexadecimal(answer, "receipt"))

@@ -23,6 +23,7 @@ use super::{
     bulkheads::Bulkhead,
     extractors::{Body, find_account, find_lane},
     host_check,
+    messages::SourceCheck,
     problem::{HttpResult, Problem, ProblemKind},
 };
 use crate::TransactionReceipt;
@@ -236,8 +237,9 @@ pub async fn open_account(
     let sequence = Sequence(paid.spans.first().ok_or_else(|| failed(&paid))?.start);
     let id = MessageId { lane, sequence };
     let _permit = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
-    let receipt =
-        gateway.once_applied(id, Bulkhead::Wakeups, None, || gateway.receipt(id, false)).await?;
+    let receipt = gateway
+        .once_applied(id, Bulkhead::Wakeups, None, || gateway.receipt(id, SourceCheck::IfItAnswers))
+        .await?;
     if let Some(refusal) = receipt.refusal(sequence) {
         let why =
             format!("account {account} is open, but its funds were refused: {}", refusal.reason);

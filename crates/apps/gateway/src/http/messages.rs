@@ -54,6 +54,17 @@ pub struct Wait {
     /// asking the source what it sent. This is for a sender that compares the proved bytes with its
     /// own message.
     any_bytes: Option<bool>,
+    /// Return a receipt only once the source has confirmed that it sent the applied bytes. This
+    /// overrides `any_bytes`.
+    confirmed: Option<bool>,
+}
+
+/// How the applied bytes are compared with those that the source sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SourceCheck {
+    Skipped,
+    IfItAnswers,
+    Required,
 }
 
 /// The receipt of a message, with the proof that it is about the message's own bytes.
@@ -66,7 +77,7 @@ pub struct Wait {
 pub async fn receipt(
     Extension(gateway): Shared,
     Path(path): Path<MessagePath>,
-    Query(Wait { wait_ms, any_bytes }): Query<Wait>,
+    Query(Wait { wait_ms, any_bytes, confirmed }): Query<Wait>,
 ) -> HttpResult<Json<MessageReceipt>> {
     let id = path.on(&gateway.observer.network)?;
     let wait = match wait_ms.unwrap_or_default() {
@@ -77,7 +88,12 @@ pub async fn receipt(
             );
         }
     };
-    let look = || gateway.receipt(id, any_bytes.unwrap_or_default());
+    let check = match (confirmed, any_bytes) {
+        (Some(true), _) => SourceCheck::Required,
+        (_, Some(true)) => SourceCheck::Skipped,
+        _ => SourceCheck::IfItAnswers,
+    };
+    let look = || gateway.receipt(id, check);
     if wait.is_zero() {
         let _permit = gateway.bulkheads.take(Bulkhead::Lane(id.lane), 1)?;
         return Ok(Json(Box::pin(look()).await?));
@@ -87,10 +103,14 @@ pub async fn receipt(
 }
 
 impl Gateway {
-    pub async fn receipt(&self, id: MessageId, any_bytes: bool) -> Result<MessageReceipt, Error> {
-        let status = match any_bytes {
-            true => self.observer.client.status(id).await?,
-            false => match self.observer.resolution(id).await? {
+    pub async fn receipt(
+        &self,
+        id: MessageId,
+        check: SourceCheck,
+    ) -> Result<MessageReceipt, Error> {
+        let status = match check {
+            SourceCheck::Skipped => self.observer.client.status(id).await?,
+            _ => match self.observer.resolve(id, check == SourceCheck::Required).await? {
                 Resolution::Applied(bound) => MessageStatus::Applied(bound),
                 Resolution::Displaced => return Err(Error::Displaced(id)),
                 Resolution::Pending => MessageStatus::Pending,

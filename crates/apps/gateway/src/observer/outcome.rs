@@ -28,6 +28,16 @@ impl Observer {
     /// bytes that the destination applied, which the receipt shows. On a frozen lane those bytes
     /// may be forged, so there is then no result.
     pub(crate) async fn resolution(&self, id: MessageId) -> Result<Resolution, Error> {
+        self.resolve(id, false).await
+    }
+
+    /// Like [`Self::resolution`]. With `needs_source`, an applied number has no result until the
+    /// source answers.
+    pub(crate) async fn resolve(
+        &self,
+        id: MessageId,
+        needs_source: bool,
+    ) -> Result<Resolution, Error> {
         let applied = match self.client.status(id).await? {
             MessageStatus::Applied(applied) => applied,
             MessageStatus::Pending => return Ok(Resolution::Pending),
@@ -45,10 +55,21 @@ impl Observer {
                 MessageStatus::Pruned => Ok(Resolution::Pruned),
             },
             Err(Error::Ledger(LedgerError::NotYet)) => Ok(Resolution::Displaced),
+            Err(error) if needs_source => {
+                Err(LedgerError::Unavailable(format!("cannot ask the source: {error}")).into())
+            }
             Err(error) => {
                 let lanes = self.client.inbound(id.lane.destination).await?;
                 let is_frozen = lanes.iter().any(|it| it.source == id.lane.source && it.frozen);
-                if is_frozen { Err(error) } else { Ok(Resolution::Applied(applied)) }
+                if is_frozen {
+                    return Err(error);
+                }
+                // The first receipt may be a stale replica's, from before an adoption.
+                Ok(match self.client.agreed_status(id).await? {
+                    MessageStatus::Applied(it) => Resolution::Applied(it),
+                    MessageStatus::Pending => Resolution::Pending,
+                    MessageStatus::Pruned => Resolution::Pruned,
+                })
             }
         }
     }

@@ -37,6 +37,19 @@ pub async fn current_status(
 ) -> Result<MessageStatus<BoundReceipt>, LedgerError> {
     let era = source.newest().await?.header().era;
     let adopted = destination.newest().await?.header().adopted.get(id.lane.source.index()).copied();
+    Ok(match agreed_status(destination, id).await? {
+        MessageStatus::Applied(it) if !is_ours(&it.batch.messages) && adopted < Some(era) => {
+            MessageStatus::Pending
+        }
+        status => status,
+    })
+}
+
+/// Returns what the destination holds under `id` now, by the word of f + 1 current replicas.
+pub async fn agreed_status(
+    destination: &Replicas,
+    id: MessageId,
+) -> Result<MessageStatus<BoundReceipt>, LedgerError> {
     let request_fn = |stub: Stub| async move {
         let status = stub.clone().relay().status(pb::StatusRequest {}).await?.into_inner();
         let height = SignedHeader::from_bytes(status.finality)?.header.height;
@@ -48,11 +61,6 @@ pub async fn current_status(
         Ok((height, Answer(answer)))
     };
     Ok(match destination.agree(request_fn).await {
-        Ok(Answer(MessageStatus::Applied(it)))
-            if !is_ours(&it.batch.messages) && adopted < Some(era) =>
-        {
-            MessageStatus::Pending
-        }
         Ok(Answer(status)) => status,
         Err(LedgerError::Pruned) => MessageStatus::Pruned,
         Err(unanswered) => return Err(unanswered),

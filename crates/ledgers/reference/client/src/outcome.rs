@@ -16,7 +16,10 @@ use tidewater_protocol::{
 };
 
 use crate::{
-    Client, Error, MessageStatus, client::RETRY, displacement::current_status, lookup::Lookups,
+    Client, Error, MessageStatus,
+    client::RETRY,
+    displacement::{agreed_status, current_status},
+    lookup::Lookups,
 };
 
 impl Client {
@@ -25,6 +28,13 @@ impl Client {
     pub async fn status(&self, id: MessageId) -> Result<MessageStatus, Error> {
         self.ledger(id.lane.source)?;
         Ok(self.ledger(id.lane.destination)?.find_message(id).await?)
+    }
+
+    /// Like [`status`](Self::status), but never from a stale replica. It needs a quorum of the
+    /// destination.
+    pub async fn agreed_status(&self, id: MessageId) -> Result<MessageStatus, Error> {
+        self.ledger(id.lane.source)?;
+        Ok(agreed_status(self.ledger(id.lane.destination)?, id).await?)
     }
 
     /// Like [`status`](Self::status), for a caller that was shown other bytes than `is_ours`
