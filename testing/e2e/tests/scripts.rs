@@ -404,6 +404,9 @@ scripts! {
     // clients-40
     python_calls_no_credited_payment_displaced:
         "clients/python_wait_displaced.py";
+    // stall-21
+    one_unreadable_rotation_file_stops_no_validator:
+        "clients/unreadable_rotation_file.py";
 }
 
 /// The README's known issues.
@@ -481,10 +484,6 @@ mod open {
         #[should_panic(expected = "a repeated key in one statement failed")]
         a_repeated_key_in_a_batch_returns_the_first_id:
             "database/repeated_key_in_a_batch.py";
-        // Known issue stall-21
-        #[should_panic(expected = "one intact copy of its record stays down")]
-        one_unreadable_rotation_file_stops_no_validator:
-            "clients/unreadable_rotation_file.py";
         // Known issue stall-22
         #[should_panic(expected = "erased their keys, and its lane stands")]
         leavers_erase_no_key_that_a_pending_plan_names:

@@ -52,14 +52,15 @@ fn copies(path: &Path) -> [PathBuf; 2] {
     [path.into(), path.with_added_extension("copy")]
 }
 
-/// Reads the record of `key` from the first intact copy. Another version or network is an error.
+/// Reads the record of `key` from the first intact copy. Another version or network is an error,
+/// and so is a failed read unless the other copy is intact.
 pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Result<Record> {
-    let mut record = Record::Lost;
+    let (mut is_unused, mut failure) = (false, None);
     for copy in copies(path) {
         match fs::read(copy) {
             // The file that was made with the key may have been put back beside a later copy.
             Ok(file) if file == keyfile::unused_rotation_record(key).as_bytes() => {
-                record = Record::Unused;
+                is_unused = true;
             }
             Ok(file) if keyfile::is_unused_rotation_record(&file) => {
                 return Err(io::Error::other("it is the record of another vote key"));
@@ -67,11 +68,11 @@ pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Resu
             Ok(file) if checked_body(&file).is_some() => {
                 return decode(file.into(), network).map(Record::Stored);
             }
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => failure = Some(error),
             _ => {}
         }
     }
-    Ok(record)
+    if is_unused { Ok(Record::Unused) } else { failure.map_or(Ok(Record::Lost), Err) }
 }
 
 /// Replaces both copies of a record. No vote leaves before both hold it, so either is enough.
@@ -88,12 +89,21 @@ pub fn repair_record(
     record: &Record,
 ) -> io::Result<()> {
     match record {
-        Record::Stored(state) => write_record(path, network, state),
-        Record::Unused => copies(path).iter().try_for_each(|copy| {
+        Record::Stored(state) => repair_copies(path, |copy| write(copy, network, state)),
+        Record::Unused => repair_copies(path, |copy| {
             durable_file::create_private(copy, keyfile::unused_rotation_record(key).as_bytes())
         }),
         Record::Lost => Ok(()),
     }
+}
+
+/// Calls `write` for each copy. One that can be neither read nor replaced, such as a link to a
+/// failed disk, is removed and written anew.
+fn repair_copies(path: &Path, write: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+    copies(path).iter().try_for_each(|copy| match write(copy) {
+        Err(_) if fs::read(copy).is_err() && fs::remove_file(copy).is_ok() => write(copy),
+        written => written,
+    })
 }
 
 fn checked_body(file: &[u8]) -> Option<&[u8]> {
