@@ -407,6 +407,9 @@ scripts! {
     // stall-21
     one_unreadable_rotation_file_stops_no_validator:
         "clients/unreadable_rotation_file.py";
+    // clients-43
+    up_resumes_although_one_replica_cannot_start:
+        "clients/up_with_a_broken_replica.py";
 }
 
 /// The README's known issues.
@@ -477,9 +480,6 @@ mod open {
         #[should_panic(expected = "read the name of another's account")]
         explain_shows_no_other_accounts_name:
             "database/explain_reads_accounts.py";
-        // Known issue clients-43
-        up_resumes_although_one_replica_cannot_start:
-            "clients/up_with_a_broken_replica.py" or "stopped the whole network";
         // Known issue clients-45
         #[should_panic(expected = "a repeated key in one statement failed")]
         a_repeated_key_in_a_batch_returns_the_first_id:

@@ -19,7 +19,7 @@ use tidewater_cli::{Output, block_on_threads, shutdown_signal};
 use tidewater_deploy::{HostRunner, NetworkDir};
 use tidewater_gateway::{Lanes, LedgerHealth, Observer};
 use tidewater_net::NodeName;
-use tidewater_protocol::{AssetId, LedgerId, LedgerKind};
+use tidewater_protocol::{AssetId, LedgerId, LedgerKind, faults};
 use tokio::signal::unix::SignalKind;
 use tokio::sync::watch;
 
@@ -35,7 +35,7 @@ const THREADS: usize = 2;
 const RECONCILE_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How often a ledger's node may exit before `up` gives up on resuming.
+/// How often a ledger's node may exit before `up` counts it as failed.
 const RESUME_TRIES: u32 = 3;
 
 #[derive(clap::Args)]
@@ -145,12 +145,9 @@ impl Up {
         let mut exits = BTreeMap::new();
         loop {
             for exit in self.runner.reconcile()? {
-                // A network that has run can do without some validators and relayers. A ledger's
-                // node is awaited, so it gets a few tries.
-                let tries = exits.entry(exit.name).or_insert(0);
-                *tries += 1;
-                let is_awaited = matches!(exit.name, NodeName::Replica(..) | NodeName::Database(_));
-                if !self.is_resuming || is_awaited && *tries >= RESUME_TRIES {
+                // A network that has run can do without some validators, relayers and replicas.
+                *exits.entry(exit.name).or_insert(0) += 1;
+                if !self.is_resuming || self.leaves_no_quorum(exit.name, &exits) {
                     let log = self.runner.host().log(exit.name);
                     bail!("{exit}\nThe whole log is {}", log.display());
                 }
@@ -165,6 +162,20 @@ impl Up {
             self.display
                 .progress(format!("Started {nodes} nodes; {ready} of {ledgers} ledgers are ready"));
             tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Whether `node` has failed, with more of its ledger's nodes than that ledger can do without.
+    fn leaves_no_quorum(&self, node: NodeName, exits: &BTreeMap<NodeName, u32>) -> bool {
+        let has_failed = |it: &NodeName| exits.get(it).is_some_and(|&count| count >= RESUME_TRIES);
+        match node {
+            NodeName::Replica(ledger, _) if has_failed(&node) => {
+                let mut replicas = self.runner.host().nodes();
+                replicas.retain(|it| matches!(it, NodeName::Replica(of, _) if *of == ledger));
+                replicas.iter().filter(|it| has_failed(it)).count() > faults(replicas.len())
+            }
+            NodeName::Database(_) => has_failed(&node),
+            _ => false,
         }
     }
 
