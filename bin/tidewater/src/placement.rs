@@ -1,6 +1,6 @@
 //! Parses the address of a node that is to be created.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use tidewater_deploy::Placement;
 
@@ -9,8 +9,11 @@ pub fn placement(address: &str) -> Result<Placement, &'static str> {
     let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     let port = port.filter(|port| (1..u16::MAX).contains(port));
     let port = port.ok_or("expected a host and a port, like north.example.org:7100")?;
-    let is_loopback = address.parse().is_ok_and(|it: SocketAddr| it.ip() == Ipv4Addr::LOCALHOST);
-    let listen = if is_loopback { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    let listen: IpAddr = match address.parse().map(|it: SocketAddr| it.ip()) {
+        Ok(ip) if ip == Ipv4Addr::LOCALHOST || ip == Ipv6Addr::LOCALHOST => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
     let metrics = (Ipv4Addr::LOCALHOST, port + 1).into();
     Ok(Placement { address: address.into(), listen: (listen, port).into(), metrics })
 }

@@ -410,6 +410,9 @@ scripts! {
     // clients-43
     up_resumes_although_one_replica_cannot_start:
         "clients/up_with_a_broken_replica.py";
+    // governors-20
+    a_candidate_listens_at_its_ipv6_address:
+        "governors/ipv6_candidate.py";
 }
 
 /// The README's known issues.
@@ -460,10 +463,6 @@ mod open {
         #[should_panic(expected = "reaches no validator")]
         the_public_reaches_the_validators_after_a_change_of_committee:
             "governors/public_after_change.py";
-        // Known issue governors-20
-        #[should_panic(expected = "listens on IPv4 only")]
-        a_candidate_listens_at_its_ipv6_address:
-            "governors/ipv6_candidate.py";
         // Known issue governors-21
         #[should_panic(expected = "still wait for their admission")]
         a_ledger_can_join_after_a_recovery_of_the_committee:
