@@ -9,6 +9,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | clients-41 | A tester of the clients | Each expanded call of `send` has a key of its own, so it looks like a batch. | Return a scalar, or fail any second send of one statement. Both change what owners write. |
 | clients-45 | A tester of the clients | The guard against an expanded call also catches a batch with a repeated key. | It goes with a scalar result. |
 | clients-42, clients-44 | A tester of the clients | The example's tables have planner statistics, and an upgrade does not delete those of ours. | Set them to 0, and drop the old ones. |
+| clients-50 | A tester of the last fixes | `as_sent` in the gateway reads the source under a tip that needs no quorum, and may be of the lost era. | Read under a quorum's newest header when the source's word is required. |
 | clients-34 | A tester of the clients | Since the fix of clients-5, Python refuses every receipt of an earlier era. | Prove the kept message under a header of the current era. |
 | stall-22 | A tester of validators | A change is held back only if the pending recovery names exactly the sitting committee. | Hold any change that drops a key which the recovery names. |
 | governors-14 | A tester of the operator's tools | From epoch 1 every address comes from the decision, which has the private ones. | Let the local file override an address wherever a node is dialled. |
@@ -19,6 +20,8 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 Smaller things that were noticed and not mended:
 
 - While a replica waits for its operator, `health` gives the right advice, but also says that the ledger cannot keep up with its load.
+- `--vote-without-log`, typed as root, follows a symbolic link that the replica's user has put in its data folder. It truncates the target and makes it readable.
+- An unused rotation record that was put back beside a later copy which cannot be read passes for the true one.
 - A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
 - Only the lanes' state has a type that proves a quorum's fresh word, and no one test asks every route under every fault.
 - The simulation does not yet draw the replica of ledger-2, and its counter of votes in doubt stays at 0.

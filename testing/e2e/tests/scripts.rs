@@ -418,6 +418,9 @@ scripts! {
 /// The README's known issues.
 mod open {
     scripts! {
+        // Known issue clients-50
+        one_stale_replica_of_a_source_makes_no_payment_displaced:
+            "clients/stale_source_confirms.py" or "call a payment displaced that was then credited";
         // Known issue ledger-31
         a_recovery_goes_on_beside_newer_logs_of_votes:
             "plain/recovery_beside_kept_logs.py" or "beside a kept log of votes";

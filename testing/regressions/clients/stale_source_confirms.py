@@ -1,0 +1,74 @@
+"""clients-50: one source replica with the lost history "confirms" the lost bytes, so Python's `wait`
+calls a payment displaced that is then credited.
+
+Needs sdk/python on PYTHONPATH. With --control that replica stays paused.
+"""
+
+import os
+import traceback
+
+from common import SMALL, Net, http, shutil, signal, sys, until, verdict
+from tidewater import Client, Displaced, Key, reported_genesis
+
+sys.excepthook = lambda *error: (traceback.print_exception(*error), sys.stdout.flush(), os._exit(2))
+CONTROL = "--control" in sys.argv
+
+with Net() as net:
+    assert net.up(*SMALL)
+    genesis = reported_genesis(net.url)
+    alice = Client(net.url, genesis).faucet("london", Key.generate())
+    net.down()
+    data = sorted(net.host.glob("data/ledger-0-*"))[:3]
+    for folder in data:
+        shutil.copytree(folder, net.root / folder.name)
+
+    # One payment is made, and then lost with three of london's disks. The fourth replica is paused.
+    assert net.up()
+    client = Client(net.url, genesis)
+    client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
+    until(lambda: False, 2)
+    stale = net.pid("ledger/0/3")
+    os.kill(stale, signal.SIGSTOP)
+    net.run("nodes", "stop", "ledger/0/0..2")
+    for folder in data:
+        shutil.rmtree(folder)
+        shutil.copytree(net.root / folder.name, folder)
+    net.run("nodes", "start", "ledger/0/0..2")
+    assert until(lambda: "was restored" in net.run("health", check=False).stdout, 60)
+    net.run("recovery", "propose", "plan.toml")
+    for key in net.governors(0)[1::2]:
+        net.run("recovery", "order", "plan.toml", "--key", key)
+    assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+
+    # A new payment takes the same number. Then the three go down, and the fourth goes on.
+    credited = float(net.balance("frankfurt/9"))
+    message = Client(net.url, genesis).pay(alice, "frankfurt/9", "50", "EUR")
+    until(lambda: False, 2)
+    net.run("nodes", "stop", "ledger/0/0..2")
+    CONTROL or os.kill(stale, signal.SIGCONT)
+    until(lambda: False, 3)
+
+    def wait(url):
+        try:
+            return f"refused: {Client(url, genesis, patience_s=10).wait(message).refused}"
+        except Displaced:
+            return "displaced"
+        except Exception as error:
+            return type(error).__name__
+
+    answers = []
+    for name, url in ("a new gateway", net.explorer()[1]), ("the running gateway", net.url):
+        answers.append(wait(url))
+        code = http(f"{url}/v1/messages/{message.id}/receipt?confirmed=true")[0]
+        print(f"{name}: `wait` gave {answers[-1]}, and confirmed=true gave {code}")
+
+    os.kill(stale, signal.SIGKILL)
+    net.run("nodes", "stop", "ledger/0/3", check=False)
+    net.run("nodes", "start", "ledger/0/0..2")
+    assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+    for ledger in (1, 2):
+        for key in net.governors(ledger)[1::2]:
+            net.run("recovery", "adopt", "plan.toml", "--from", "london", "--key", key)
+    assert until(lambda: float(net.balance("frankfurt/9")) == credited + 50, 60)
+    print(f"frankfurt has credited {message.id}, and `wait` now gives", wait(net.url))
+    verdict("displaced" not in answers, "a stale source replica made `wait` call a payment displaced that was then credited")
