@@ -50,7 +50,6 @@ rust_tests() {
 python_tests() {
   sdk/python/test.sh
   crates/ledgers/sqlite-example/test.sh
-  testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}"
 }
 
 if [ $# != 0 ]; then
@@ -65,4 +64,6 @@ python=$! status=0
 rust_tests || status=$?
 wait $python || status=$?
 cat "$target/python-tests.log"
+# The checker holds answers to time limits, so it does not share the machine with other networks.
+testing/checker/run "${TIDEWATER_BIN:-$target/debug/tidewater}" || status=$?
 exit $status

@@ -133,3 +133,4 @@ Each `bug-ID.md` names the tests that its fix replaced, and a tester who wrote n
 | The simulation's check of votes | Stricter than before, but it does not take a replica's own signature in a decision for proof of an old disk. |
 | `a_stream_from_a_database_keeps_up` | It was expected to fail, and passed once on a busy machine, where fewer payments were made. It may now pass, which is weaker. |
 | `receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session` | The captured ledger now also shows its era, without which a session reads none of its blocks. The blocks and the bound are unchanged. |
+| The first outside checker in `./test.sh` | For a short time it ran beside the Rust tests, and failed once in three runs there ([clients-51](open-bugs.md)). It runs after them again, as it always had. Its checks are unchanged. |

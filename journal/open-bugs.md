@@ -10,6 +10,7 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | clients-45 | A tester of the clients | The guard against an expanded call also catches a batch with a repeated key. | It goes with a scalar result. |
 | clients-42, clients-44 | A tester of the clients | The example's tables have planner statistics, and an upgrade does not delete those of ours. | Set them to 0, and drop the old ones. |
 | clients-50 | A tester of the last fixes | `as_sent` in the gateway reads the source under a tip that needs no quorum, and may be of the lost era. | Read under a quorum's newest header when the source's word is required. |
+| clients-51 | The first outside checker, in CI | At a load average of 341, two timelines of the fork play had no block for their acknowledgement, probably because its search timed out. The bound that stood in for it is the time of the outcome, which was 3 s earlier. Four plays on a quiet machine passed, two of them with that seed. | Bound the step by the present, and find out why the search failed. |
 | clients-34 | A tester of the clients | Since the fix of clients-5, Python refuses every receipt of an earlier era. | Prove the kept message under a header of the current era. |
 | stall-22 | A tester of validators | A change is held back only if the pending recovery names exactly the sitting committee. | Hold any change that drops a key which the recovery names. |
 | governors-14 | A tester of the operator's tools | From epoch 1 every address comes from the decision, which has the private ones. | Let the local file override an address wherever a node is dialled. |
