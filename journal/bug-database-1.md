@@ -13,4 +13,4 @@
 **Cost.** `send` can no longer be called inside an aggregate or a `case`, which now fails with an error. Tested on PostgreSQL 15 only.
 
 **What failed on the way (database-20).** A second check from outside found that PostgreSQL does not merge the calls if an argument is a subquery. `send` now has a last argument, whose default is a stable function and so has the calling statement's snapshot. It tells whether that statement has just made a send, and a repeat of that send then fails. `send_star_subquery.py` shows it.
-One form stays open: `.*` with both a subquery and a key that differs in each evaluation makes two sends, which `send` cannot tell from a batch. Only a scalar result would end that, and it would break every owner's function. Putting `is_new` first would make callers that read by position debit a repeat.
+That left one form open, which [clients-41](bug-clients-41.md) closes.

@@ -110,6 +110,15 @@ scripts! {
     // database-1
     send_runs_once_however_it_is_written:
         "database/send_star.py";
+    // clients-41
+    send_runs_once_with_a_generated_key:
+        "database/send_star_random_key.py";
+    // clients-42
+    explain_shows_no_other_accounts_name:
+        "database/explain_reads_accounts.py";
+    // clients-45
+    a_repeated_key_in_a_batch_returns_the_first_id:
+        "database/repeated_key_in_a_batch.py";
     // users-1
     unfinished_calls_abort_no_replica:
         "users/unfinished-calls.py";
@@ -474,18 +483,6 @@ mod open {
         #[should_panic(expected = "is undecided for ever")]
         python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
             "clients/python_kept_payment.py";
-        // Known issue clients-41
-        #[should_panic(expected = "two sends for one debit")]
-        send_runs_once_with_a_generated_key:
-            "database/send_star_random_key.py";
-        // Known issue clients-42
-        #[should_panic(expected = "read the name of another's account")]
-        explain_shows_no_other_accounts_name:
-            "database/explain_reads_accounts.py";
-        // Known issue clients-45
-        #[should_panic(expected = "a repeated key in one statement failed")]
-        a_repeated_key_in_a_batch_returns_the_first_id:
-            "database/repeated_key_in_a_batch.py";
         // Known issue stall-22
         #[should_panic(expected = "erased their keys, and its lane stands")]
         leavers_erase_no_key_that_a_pending_plan_names:

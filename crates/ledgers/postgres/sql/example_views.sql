@@ -7,6 +7,10 @@
 alter table ledger_private.entries add if not exists step bigint;
 alter table ledger_private.entries alter step set default nullif(current_setting('tidewater.step', true), '')::bigint;
 
+select tidewater_private.drop_statistics('ledger_private.accounts', 'address'),
+       tidewater_private.drop_statistics('ledger_private.entries', 'debit', 'credit', 'amount'),
+       tidewater_private.drop_statistics('ledger_private.totals', 'account', 'debited', 'credited');
+
 create or replace view ledger_private.durable_entries as
 select at, send, debit, credit, asset, amount from ledger_private.entries
 where step is null or debit not like 'clearing:%' or step <= (select max(step) from tidewater_private.watermark);

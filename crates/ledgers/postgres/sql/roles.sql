@@ -30,7 +30,8 @@ begin
         select o.*, case when o.name in ('tidewater', 'tidewater.ledgers', 'tidewater.assets', 'tidewater.sends',
                                          'tidewater.outcomes', 'tidewater.received') then array[app, sender]
                          -- The views and `send` call these as their caller, who cannot name them.
-                         when o.name ~ '^tidewater_private\.(check_isolation|has_statement_sent)$' then '{public}'
+                         when o.name ~ ('^tidewater_private\.(check_isolation|has_statement_sent|check_place|'
+                                        'has_place_ids|place_id|planned_id)$') then '{public}'
                          when o.name = 'tidewater.send' then array[sender]
                          when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load))?$' then array[agent]
                          when o.name ~ '^ledger(\.(accounts|entries|balances|pay|notify))?$' then array[app]

@@ -53,16 +53,17 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         )
     };
     for (role, expected) in [
-        ("public", "check_isolation has_statement_sent"),
-        ("tidewater_app", "check_isolation has_statement_sent notify pay"),
-        ("tidewater_sender", "check_isolation has_statement_sent send"),
-        (
-            "tidewater_agent",
-            "check_isolation commit confirm end_blocking_sessions has_statement_sent load open poll schema_version",
-        ),
+        ("public", ""),
+        ("tidewater_app", "notify pay"),
+        ("tidewater_sender", "send"),
+        ("tidewater_agent", "commit confirm end_blocking_sessions load open poll schema_version"),
     ] {
+        let public =
+            "check_isolation check_place has_place_ids has_statement_sent place_id planned_id";
+        let mut expected = Vec::from_iter(public.split(' ').chain(expected.split_whitespace()));
+        expected.sort_unstable();
         let may_call = functions(&format!("has_function_privilege('{role}', oid, 'execute')"));
-        assert_eq!(run(&ledger.owner, &may_call).await, expected, "{role}");
+        assert_eq!(run(&ledger.owner, &may_call).await, expected.join(" "), "{role}");
     }
     let unsafe_path =
         "prosecdef and coalesce(proconfig[1], '') <> 'search_path=pg_catalog, pg_temp'";

@@ -92,6 +92,30 @@ async fn an_upgrade_by_a_superuser_keeps_the_rows_the_prefix_the_owner_and_the_p
 }
 
 #[tokio::test]
+async fn an_upgrade_deletes_the_statistics_of_payments_and_keeps_the_views() {
+    let ledger = Ledger::start().await;
+    let owner = install_version_6(&ledger).await;
+    let app = bank(&ledger, Login::App).connect().await.unwrap();
+    for key in ["a", "b", "c"] {
+        run(&app, &pay(key, "alice", "10")).await;
+    }
+    let own_view =
+        "create view public.payers as select distinct sender from tidewater_private.sends";
+    run(&owner, &format!("{own_view}; analyze")).await;
+    let samples = "select count(*) > 0 from pg_stats where schemaname ~ '_private$'
+                   and concat(most_common_vals, histogram_bounds) ~ 'alice|carol'";
+    assert_eq!(run(&owner, samples).await, "t");
+
+    install(&bank(&ledger, Login::Owner), InstallOptions::default()).await.unwrap();
+    run(&owner, "analyze").await;
+    assert_eq!(run(&owner, samples).await, "f");
+    assert_eq!(run(&owner, "table public.payers").await, "alice");
+    assert_eq!(run(&app, "select count(*) from tidewater.sends").await, "3");
+    let options = "select reloptions from pg_class where oid = 'tidewater.sends'::regclass";
+    assert_eq!(run(&owner, options).await, "{security_barrier=true}");
+}
+
+#[tokio::test]
 async fn an_upgrade_takes_back_what_a_second_prefix_was_given() {
     let ledger = Ledger::start().await;
     let owner = install_version_6(&ledger).await;

@@ -1,0 +1,16 @@
+# clients-41, database-20 and clients-45: an expanded `send` with a random key sent twice for one debit
+
+**How it showed.** An owner's function wrote `select (tidewater.send(..)).*`, with a random key and a subquery as arguments. It debited 1,000 EUR and 2,000 arrived. The guard that [database-1](bug-database-1.md) had added caught only a repeated key, and so it also failed a batch in which two neighbouring rows had one key (clients-45).
+
+**Who found it.** A tester of the clients, who attacked the fix of database-1.
+
+**Cause.** PostgreSQL makes one call for each column. Each call had a key of its own, so `send` took them for a batch.
+
+**Fix.** `send` now tells the places in a statement apart, and not the keys. The default of its last argument is a value that the planner computes once for each place. A batch calls one place many times. A statement that has sent from one place fails at any other, and sends nothing.
+On PostgreSQL 15 each call of an SQL function has a plan of its own, so equal calls are still merged and a plain `.*` works. A server that shares such plans is detected, and there every `.*` of a new send fails.
+
+**Tests.** `an_expanded_send_with_a_random_key_sends_nothing_and_a_batch_may_repeat_a_key`, which imitates such a server too, and the scripts `send_star_random_key.py` and `repeated_key_in_a_batch.py`, which both failed before. The list of functions that an application may call, in `an_application_can_neither_mint_…`, has the four new ones.
+
+**Cost.** Two calls of `send` that are written in one statement fail. Each statement that sends plans one more small function, which was not measured. The schema has version 13. Only PostgreSQL 15 was tested.
+
+**What failed on the way.** A scalar result was rejected: an owner's `select * into id, is_new` would go on working with a null flag, and would never debit.
