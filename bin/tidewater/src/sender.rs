@@ -10,10 +10,12 @@
 
 use std::fmt;
 use std::fs::{File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::OFlags;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::{Accepted, Client, Error, Salt, TransactionId};
@@ -191,12 +193,13 @@ impl Sender {
         let (Address { ledger, account }, network) = (from, dir.network().id());
         let name = format!("tidewater-{network:.16}-{ledger}-{account}.lock");
         let path = std::env::temp_dir().join(name);
-        // The folder is shared, and opening another user's FIFO would block.
-        let is_other = path.symlink_metadata().is_ok_and(|it| !it.is_file());
-        ensure!(!is_other, "{} is no plain file: nothing was sent", path.display());
-        let file =
-            File::open(&path).or_else(|_| File::create_new(&path)).or_else(|_| File::open(&path));
+        // The folder is shared, and opening another user's FIFO would otherwise block.
+        let flags = OFlags::NONBLOCK | OFlags::NOFOLLOW;
+        let open = || File::options().read(true).custom_flags(flags.bits() as i32).open(&path);
+        let file = open().or_else(|_| File::create_new(&path)).or_else(|_| open());
         let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+        let is_file = file.metadata().is_ok_and(|it| it.is_file());
+        ensure!(is_file, "{} is no plain file: nothing was sent", path.display());
         let is_taken = |error: &_| matches!(error, TryLockError::WouldBlock);
         let locked = retry(self.timeout, is_taken, async || file.try_lock()).await;
         locked.context("another command is still sending from this account: nothing was sent")?;

@@ -122,6 +122,12 @@ scripts! {
     // users-1
     unfinished_calls_abort_no_replica:
         "users/unfinished-calls.py";
+    // database-27
+    a_kept_receipt_of_a_database_is_never_too_old:
+        "database/too_old_after_idle_steps.py";
+    // database-28
+    a_replaced_agent_denies_nothing:
+        "database/replaced_agent_answers.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";

@@ -40,7 +40,10 @@ impl History for HistoryService {
     ) -> Result<Response<pb::ReceiptReply>, Status> {
         let (connection, request) = self.0.accept(request)?;
         let source = self.0.other_ledger(request.source)?;
-        // "Not yet" must not be said of a step whose header may already have been shown.
+        // "Not yet" must not be said of a step whose header this agent, or its successor, has shown.
+        if self.0.tip()?.header().header().cursor(source) <= request.sequence {
+            self.0.confirm_lease().await?;
+        }
         self.0.wait_until_final(self.0.ledger.signed_height()).await?;
         let (ledger, tip) = (self.0.ledger.clone(), self.0.tip()?);
         let read = move || receipt(&ledger, tip.header().header(), source, request);

@@ -56,7 +56,7 @@ impl std::ops::Deref for AgentLedger {
 
 pub struct Shared {
     pub agent: Arc<Agent>,
-    /// Notified when the pool grows, or more outcomes are known.
+    /// Notified when the pool grows, more outcomes are known, or a caller awaits the lease.
     pub work: Notify,
     /// How far the validators' clocks are ahead of this machine's, if by more than the allowed skew.
     pub clock_correction_ms: AtomicI64,
@@ -67,6 +67,8 @@ pub struct Shared {
     pool: Mutex<SubmissionPool>,
     /// The digest of the last order whose pay-out the connector refused, and when that was.
     refused_order: Mutex<Option<(Digest, Instant)>>,
+    /// When the last call began that the connector accepted under this session's lease.
+    lease_held_at: watch::Sender<Option<Instant>>,
     tip: watch::Sender<Option<Arc<Block>>>,
     blocks: broadcast::Sender<Arc<Block>>,
 }
@@ -92,6 +94,7 @@ impl AgentLedger {
             headers: headers.into(),
             pool: pool.into(),
             refused_order: Mutex::default(),
+            lease_held_at: watch::Sender::new(None),
             tip: watch::Sender::new(None),
             blocks: broadcast::Sender::new(subscription::BUFFER),
         }))
@@ -144,6 +147,16 @@ impl AgentLedger {
         let block = Arc::new(Block { header, submissions, events, inbound, scheduled_recovery });
         self.tip.send_replace(Some(block.clone()));
         _ = self.blocks.send(block);
+    }
+
+    /// Records that a `Poll` or a `Commit`, which began at `began`, has succeeded.
+    pub fn on_lease_held(&self, began: Instant) {
+        self.lease_held_at.send_replace(Some(began));
+    }
+
+    /// Whether a caller waits in [`FinalChain::confirm_lease`].
+    pub fn is_lease_awaited(&self) -> bool {
+        !self.lease_held_at.is_closed()
     }
 
     /// Reads a header without signing it. It may block.
@@ -288,6 +301,12 @@ impl FinalChain for AgentLedger {
         self.with_host(|host| host.header().height)
     }
 
+    async fn confirm_lease(&self) {
+        let (asked, mut held_at) = (Some(Instant::now()), self.lease_held_at.subscribe());
+        self.work.notify_one();
+        _ = held_at.wait_for(|it| *it > asked).await;
+    }
+
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {
         let tip = self.tip.borrow().as_ref().map(|tip| tip.header.header().height);
         if Some(height) > tip {
@@ -297,12 +316,16 @@ impl FinalChain for AgentLedger {
     }
 
     fn header_from(&self, height: Height) -> Result<SignedHeader, LedgerError> {
-        let oldest_in_memory = self.headers.lock()[0].height;
-        let stored = if height < oldest_in_memory { self.stored_from(height)? } else { None };
-        match stored {
-            Some((header, _)) => Ok(self.sign(header)),
-            None => self.header_at(height.max(oldest_in_memory)),
-        }
+        let tip = self.tip.borrow().as_ref().map(|tip| tip.header.header().height);
+        // This is a copy, since a step may drop the oldest header while the store is read.
+        let in_memory = {
+            let headers = self.headers.lock();
+            headers.get(height.0.saturating_sub(headers[0].height.0) as usize).cloned()
+        };
+        let in_memory = in_memory.filter(|_| Some(height) <= tip).ok_or(LedgerError::NotYet)?;
+        let stored = if height < in_memory.height { self.stored_from(height)? } else { None };
+        let stored = stored.map(|(header, _)| header).filter(|it| it.height < in_memory.height);
+        Ok(self.sign(stored.unwrap_or(in_memory)))
     }
 
     fn events_at(&self, height: Height) -> Result<Vec<Event<NoEvent>>, LedgerError> {

@@ -75,8 +75,8 @@ impl Sequencer<'_> {
         let input = StepInput { is_first: true, ..self.input(first, true, Vec::new()) };
         self.step(input, Some(&register)).await?;
         tracing::info!(height = self.state.step(), "the agent is active");
-        let [mut next_checkpoint, mut last_step, mut last_poll, mut last_send] =
-            [Instant::now(); 4];
+        let [mut next_checkpoint, mut last_step, mut last_poll, mut last_check, mut last_send] =
+            [Instant::now(); 5];
         loop {
             let (now, submissions) = (Instant::now(), self.select());
             let is_checkpoint_due = now >= next_checkpoint;
@@ -98,7 +98,14 @@ impl Sequencer<'_> {
             if !is_due {
                 let wake =
                     if is_checkpoint_due { last_poll + poll_interval } else { next_checkpoint };
-                let wake = wake.min(last_step + HEARTBEAT);
+                let mut wake = wake.min(last_step + HEARTBEAT);
+                if self.ledger.is_lease_awaited() {
+                    if now >= last_check + BUSY_POLL {
+                        self.poll().await?;
+                        last_check = now;
+                    }
+                    wake = wake.min(last_check + BUSY_POLL);
+                }
                 _ = tokio::time::timeout_at(wake, self.ledger.work.notified()).await;
                 continue;
             }
@@ -138,7 +145,9 @@ impl Sequencer<'_> {
     /// Returns whether a step could take any send, and some unknown destinations that have one.
     async fn poll(&self) -> Result<(bool, Vec<String>), AgentError> {
         let call = self.ledger.agent.records.connector.poll(PollRequest { lease: self.lease });
+        let began = std::time::Instant::now();
         let mut names = with_timeout(call).await?.destinations;
+        self.ledger.on_lease_held(began);
         names.sort_unstable();
         names.dedup();
         let lane =
@@ -261,6 +270,7 @@ impl Sequencer<'_> {
         let (agent, state) = (&self.ledger.agent, &self.state);
         agent.metrics.on_events(&events);
         self.ledger.publish(state, header, input.submissions, events);
+        self.ledger.on_lease_held(started.into_std());
         agent.metrics.on_step(&state.host, &state.queues, commit_time);
         if let Some(mut file) = self.timings {
             _ = file.write_all(format!("{} {committed} {committed}\n", state.step()).as_bytes());

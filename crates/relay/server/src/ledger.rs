@@ -76,6 +76,12 @@ pub trait FinalChain: LiveState {
     /// Returns the greatest height whose header this replica may have signed.
     fn signed_height(&self) -> Height;
 
+    /// Waits until this replica knows that, at the time of the call, no other had taken its place. A
+    /// replica that is a whole quorum and can be replaced must override this.
+    fn confirm_lease(&self) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
+
     /// Reads the signed header at `height`.
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError>;
 

@@ -46,6 +46,13 @@ impl<L: FinalChain> Frontend<L> {
         is_final.then_some(()).ok_or_else(catching_up)
     }
 
+    /// Waits briefly for [`FinalChain::confirm_lease`]. Every answer that says "newest" or "not yet"
+    /// needs that first, like a read under Raft's ReadIndex.
+    pub async fn confirm_lease(&self) -> Result<(), Status> {
+        let confirmed = tokio::time::timeout(FINALITY_WAIT, self.ledger.confirm_lease()).await;
+        confirmed.map_err(|_| Status::unavailable("this agent has no fresh word from its store"))
+    }
+
     /// Checks that a request names a ledger of the network other than this one.
     pub fn other_ledger(&self, number: u32) -> Result<LedgerId, Status> {
         let own = self.ledger.id();
@@ -72,6 +79,7 @@ impl<L: FinalChain> Frontend<L> {
         connection: &Connection,
         read: impl FnOnce(&Host) -> T + Send + 'static,
     ) -> Result<(Height, T), Status> {
+        self.confirm_lease().await?;
         let read = |ledger: &L| ledger.with_host(|host| (host.header().height, read(host)));
         let (height, answer) = self.query(connection, read).await?;
         self.wait_until_final(height).await?;

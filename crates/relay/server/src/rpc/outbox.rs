@@ -13,6 +13,7 @@ use crate::outcomes::source_receipt;
 
 impl<L: FinalChain> Frontend<L> {
     pub(super) async fn latest_header(&self) -> Result<pb::HeaderReply, Status> {
+        self.confirm_lease().await?;
         self.wait_until_final(self.ledger.signed_height()).await?;
         Ok(pb::HeaderReply { finality: self.tip()?.header().proof().to_bytes() })
     }

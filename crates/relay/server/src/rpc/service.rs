@@ -54,7 +54,7 @@ impl<L: FinalChain> Relay for RelayService<L> {
     type InboundStream = Replies<pb::InboundUpdate>;
 
     async fn status(&self, _: Request<pb::StatusRequest>) -> Reply<pb::StatusReply> {
-        self.frontend.status().map(Response::new)
+        self.frontend.status().await.map(Response::new)
     }
 
     async fn latest_header(&self, _: Request<pb::LatestHeaderRequest>) -> Reply<pb::HeaderReply> {

@@ -17,7 +17,9 @@ use crate::ledger::{FinalBlock, FinalChain};
 const EVIDENCE_PAGE_BYTES: usize = 1 << 20;
 
 impl<L: FinalChain> Frontend<L> {
-    pub(super) fn status(&self) -> Result<pb::StatusReply, Status> {
+    pub(super) async fn status(&self) -> Result<pb::StatusReply, Status> {
+        self.tip()?;
+        self.confirm_lease().await?;
         let tip = self.tip()?;
         Ok(pb::StatusReply {
             finality: tip.header().proof().to_bytes(),
