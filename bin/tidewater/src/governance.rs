@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use futures::future::join_all;
-use tidewater_aggregator::{CommitteeChain, CommitteeHistory, SharedChain, ask_for_change};
+use tidewater_aggregator::{
+    CommitteeChain, CommitteeHistory, SharedChain, Successor, ask_for_successor,
+};
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
 use tidewater_net::{Dialer, Network};
@@ -71,10 +73,19 @@ impl GovernanceClient {
     /// The chain of committees from this directory's trust anchor, as far as the validators and the
     /// histories read so far prove it.
     pub async fn chain(&self) -> Result<CommitteeChain> {
+        Ok(self.chain_and_successor().await?.0)
+    }
+
+    /// Returns [`Self::chain`], and whether its last committee is known to have no successor.
+    pub async fn chain_and_successor(&self) -> Result<(CommitteeChain, Successor)> {
         self.chain.load_anchor()?;
         let (genesis, mut chain) = (&self.genesis, self.chain.get());
-        while ask_for_change(genesis, &self.dialer, &mut chain, VALIDATOR_TIMEOUT).await {}
-        Ok(chain)
+        loop {
+            match ask_for_successor(genesis, &self.dialer, &mut chain, VALIDATOR_TIMEOUT).await {
+                Successor::Decided => {}
+                last => return Ok((chain, last)),
+            }
+        }
     }
 
     async fn extend_history(&self, history: CommitteeHistory) -> Result<CommitteeHistory> {

@@ -128,6 +128,15 @@ scripts! {
     // database-28
     a_replaced_agent_denies_nothing:
         "database/replaced_agent_answers.py";
+    // governors-37
+    an_order_that_is_confirmed_late_is_not_called_in_effect:
+        "governors/order_confirmed_late.py";
+    // governors-38
+    health_fails_while_an_outgoing_committee_lacks_its_quorum:
+        "governors/health_of_leavers.py";
+    // governors-40
+    nothing_is_called_settled_while_no_validator_answers:
+        "governors/settled_unheard.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tidewater_cli::Output;
-use tidewater_gateway::{Health, LaneHealth, LedgerHealth, ReplicaCondition};
+use tidewater_gateway::{Health, LaneHealth, LedgerHealth, OutgoingCommittee, ReplicaCondition};
 use tidewater_net::NodeName;
 use tidewater_protocol::LedgerId;
 
@@ -63,11 +63,12 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
     })
 }
 
-fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> {
+fn committee(Health { validators, quorum, margin, outgoing, .. }: &Health) -> Vec<String> {
     let (voting, all) = (validators.iter().filter(|it| it.voting).count(), validators.len());
     let margin_text = match margin {
         1.. => format!("the network can lose {margin} more"),
         0 => "the network can lose no more".to_owned(),
+        _ if voting >= *quorum => "an outgoing committee has lost its quorum".to_owned(),
         _ => format!("every lane is stalled until {} more can vote", -margin),
     };
     let silent = validators.iter().filter(|it| it.lag_ms.is_none()).map(|it| &it.name);
@@ -78,7 +79,18 @@ fn committee(Health { validators, quorum, margin, .. }: &Health) -> Vec<String> 
     let count =
         format!("{voting} of {all} validators are voting, and {quorum} must: {margin_text}.");
     let lists = [line("Silent", comma_separated(silent)), line("Behind", comma_separated(behind))];
-    [count].into_iter().chain(lists.into_iter().flatten()).collect()
+    let outgoing = outgoing.iter().map(|OutgoingCommittee { epoch, ledgers, margin, silent }| {
+        let state = match margin {
+            0.. => format!("can lose {margin} more"),
+            _ => format!("their lanes are stalled until {} more can vote", -margin),
+        };
+        format!(
+            "The committee of epoch {epoch} has yet to hand over ledger {}, and {state}. Its silent members: {}.",
+            comma_separated(ledgers.iter().map(|it| names::ledger(*it))),
+            comma_separated(silent)
+        )
+    });
+    [count].into_iter().chain(lists.into_iter().flatten()).chain(outgoing).collect()
 }
 
 fn recoveries(health: &Health) -> impl Iterator<Item = String> {

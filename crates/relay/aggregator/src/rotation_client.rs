@@ -30,27 +30,51 @@ pub async fn exchange(genesis: &Genesis, channel: Channel, request: &Request) ->
     Some(timeout(TIMERS.rotation_request_timeout, reply).await.ok()?.ok()?.into_inner().message)
 }
 
-/// Asks every member of the chain's newest committee once for a decided successor. At the first
-/// valid decision it extends the chain and returns true.
+/// What a committee's members say about its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Successor {
+    /// One has shown a valid decision.
+    Decided,
+    /// A quorum knows of no decision.
+    Undecided,
+    /// Too few have answered.
+    Unknown,
+}
+
+/// Returns whether [`ask_for_successor`] has extended the chain.
 pub async fn ask_for_change(
     genesis: &Genesis,
     dialer: &Dialer,
     chain: &mut CommitteeChain,
     wait: Duration,
 ) -> bool {
+    ask_for_successor(genesis, dialer, chain, wait).await == Successor::Decided
+}
+
+/// Asks every member of the chain's newest committee once for a decided successor, and extends the
+/// chain with the first valid decision.
+pub async fn ask_for_successor(
+    genesis: &Genesis,
+    dialer: &Dialer,
+    chain: &mut CommitteeChain,
+    wait: Duration,
+) -> Successor {
     let (epoch, committee) = (chain.epoch(), chain.current().digest());
     let request = Request { epoch, committee, offer: None };
     let channels = chain.validators(epoch).into_iter().map(|it| dialer.channel(&it.contact()));
     let mut replies =
         FuturesUnordered::from_iter(channels.map(|it| exchange(genesis, it, &request)));
-    let deadline = Instant::now() + wait;
+    let (deadline, mut undecided) = (Instant::now() + wait, 0);
     while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
-        let reply = reply.map(|bytes| Reply::with_keys_up_to(largest_proposal(genesis), bytes));
-        if let Some(Ok(Reply::Decided(change))) = reply
-            && chain.extend(&change) == Ok(true)
-        {
-            return true;
+        match reply.map(|bytes| Reply::with_keys_up_to(largest_proposal(genesis), bytes)) {
+            Some(Ok(Reply::Decided(change))) if chain.extend(&change) == Ok(true) => {
+                return Successor::Decided;
+            }
+            Some(Ok(Reply::Undecided(of, digest, _))) if (of, digest) == (epoch, committee) => {
+                undecided += 1;
+            }
+            _ => {}
         }
     }
-    false
+    if undecided >= chain.current().quorum() { Successor::Undecided } else { Successor::Unknown }
 }

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use futures::future::{join, join_all};
 use serde::Serialize;
 use serde_json::json;
-use tidewater_aggregator::CommitteeHistory;
+use tidewater_aggregator::{CommitteeHistory, Successor};
 use tidewater_cli::Output;
 use tidewater_connector::InboundLane;
 use tidewater_ledger_client::Client;
@@ -70,13 +70,22 @@ pub async fn run(governance: &GovernanceClient, client: &Client, out: Output) ->
     let inbound = ids().map(async |to| (to, client.inbound(to).await.ok()));
     let (histories, inbound) = join(governance.histories(), join_all(inbound)).await;
     ensure!(histories.iter().any(Option::is_some), "no ledger answers. {NETWORK_DOWN_HINT}");
-    let chain = governance.chain().await?;
+    let (chain, successor) = match governance.chain_and_successor().await? {
+        // The first attempt also had to open its connections.
+        (_, Successor::Unknown) => governance.chain_and_successor().await?,
+        known => known,
+    };
     let (committee, epoch) = (chain.current(), chain.epoch());
-    let ledger_progress =
+    let mut ledger_progress =
         Vec::from_iter(ids().zip(&histories).map(|(ledger, history)| match history {
             Some(history) => LedgerProgress::of(history, committee, &inbound),
             None => LedgerProgress::silent(ledger),
         }));
+    if successor == Successor::Unknown {
+        let doubt = "cannot tell whether a later committee was decided: too few validators answer";
+        let settled = ledger_progress.iter_mut().filter(|it| it.outstanding.is_empty());
+        settled.for_each(|it| it.outstanding.push(doubt.into()));
+    }
 
     let mut members = Table::new(["index", "name", "key", "address"]).left_aligned();
     for (index, it) in committee.indices().zip(chain.validators(epoch)) {

@@ -117,16 +117,15 @@ async fn sign(
     let settles_claims =
         matches!(order.change, LimitChange::PayOut { .. } | LimitChange::Dismiss { .. });
     let mut later_orders = 0;
-    if signed >= needed && file.is_some() && !settles_claims {
+    if signed >= needed && !settles_claims {
         let next =
             next_order(order.lane, client, signing).await.context("this run handed in nothing")?;
         ensure!(
             was_complete || next <= order.number,
-            "number {} of its lane was taken before this file had its signatures, so nothing was handed in. Look at `{}`, and give a new order if one is needed",
+            "number {} of its lane was taken before this order had its signatures, so nothing was handed in. Look at `{}`, and give a new order if one is needed",
             order.number,
             dir_arg.suggest("limits")
         );
-        later_orders = next.saturating_sub(order.number).saturating_sub(1);
     }
     file.map(|file| save(&order, file)).transpose()?;
     let approve = |file: &Path| {
@@ -157,6 +156,13 @@ async fn sign(
         };
         let submitted = governance.submit_until_executed(ledger, submission, signing.wait).await;
         submitted.map_err(|error| error.advising(advice))?;
+        // Others may have given this order and more while it was on its way.
+        if !settles_claims {
+            let next = next_order(lane, client, signing).await.with_context(|| {
+                format!("ledger {} has executed it, but cannot tell whether a later order has undone it", names::ledger(ledger))
+            })?;
+            later_orders = next.saturating_sub(number).saturating_sub(1);
+        }
         let since = match later_orders {
             0 => String::new(),
             _ => format!(

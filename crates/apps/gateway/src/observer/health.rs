@@ -1,13 +1,14 @@
 //! The network's health: its ledgers, its lanes, and how many more validators it can lose.
 //! Validators report their own lag, so a Byzantine validator can look healthy.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join_all, join3};
 use serde::Serialize;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::ValidatorEntry;
-use tidewater_protocol::{Header, Height};
+use tidewater_protocol::{Epoch, Header, Height};
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
@@ -27,8 +28,11 @@ pub struct Health {
     pub epoch: u64,
     /// How many validators must sign.
     pub quorum: usize,
-    /// How many more validators the network can lose. Below zero, every lane stands still.
+    /// How many more validators the network can lose, in this committee or an `outgoing` one. Below
+    /// zero, lanes stand still.
     pub margin: i64,
+    /// The earlier committees that have yet to hand a ledger over, and that have a silent member.
+    pub outgoing: Vec<OutgoingCommittee>,
     /// The ledgers, indexed by id.
     pub ledgers: Vec<LedgerHealth>,
     /// How many more ledgers have joined, according to some ledger's header. This reading lacks
@@ -42,6 +46,19 @@ pub struct Health {
     pub validators: Vec<ValidatorHealth>,
     /// The replicas that report lost blocks, damage or a wrong clock.
     pub conditions: Vec<ReplicaCondition>,
+}
+
+/// A committee that must still sign a handover. Until it has, the lanes from that ledger wait.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct OutgoingCommittee {
+    /// The committee's epoch.
+    pub epoch: u64,
+    /// The ledgers that it has yet to hand over.
+    pub ledgers: Vec<u16>,
+    /// How many more of its members it can lose.
+    pub margin: i64,
+    /// The members that do not answer, or have retired.
+    pub silent: Vec<String>,
 }
 
 /// One validator's status, as it reports it.
@@ -89,8 +106,12 @@ impl Observer {
             let lags = join_all(lags).await;
             (answers, lags)
         };
-        let (Lanes { ledgers, lanes }, (answers, lags)) =
-            join(self.lanes_between(&snapshots), poll_validators).await;
+        let (Lanes { ledgers, lanes }, (answers, lags), outgoing) = join3(
+            self.lanes_between(&snapshots),
+            poll_validators,
+            self.outgoing(&histories, committee_history.epoch()),
+        )
+        .await;
         let validator = |(index, member): (usize, &ValidatorEntry)| {
             let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[index]));
             lags.sort_unstable();
@@ -110,7 +131,8 @@ impl Observer {
             time_ms,
             epoch,
             quorum,
-            margin,
+            margin: outgoing.iter().map(|it| it.margin).fold(margin, i64::min),
+            outgoing,
             unknown_ledgers: listed.unwrap_or(0).saturating_sub(ledgers.len()),
             ledgers,
             lanes,
@@ -120,6 +142,37 @@ impl Observer {
         };
         self.history.record(&health);
         Arc::new(health)
+    }
+
+    /// Polls, for each ledger, the oldest committee before `epoch` that it still needs.
+    async fn outgoing(
+        &self,
+        histories: &[CommitteeHistory],
+        epoch: Epoch,
+    ) -> Vec<OutgoingCommittee> {
+        let mut needed = BTreeMap::<_, (_, _, Vec<_>)>::new();
+        for history in histories {
+            if let Some((old, committee)) =
+                history.active_committees().next().filter(|it| it.0 < epoch)
+            {
+                let new = || (committee.quorum(), history.validators(old), Vec::new());
+                needed.entry(old).or_insert_with(new).2.push(history.source().0);
+            }
+        }
+        let poll =
+            async |(old, (quorum, members, ledgers)): (Epoch, (usize, Vec<ValidatorEntry>, _))| {
+                let answers = self.validators.call(&members, None).await;
+                let silent = members.iter().zip(answers).filter(|(_, answer)| answer.is_none());
+                let silent = Vec::from_iter(silent.map(|(member, _)| member.name.to_string()));
+                let margin = (members.len() - silent.len()) as i64 - quorum as i64;
+                (!silent.is_empty()).then_some(OutgoingCommittee {
+                    epoch: old.0,
+                    ledgers,
+                    margin,
+                    silent,
+                })
+            };
+        join_all(needed.into_iter().map(poll)).await.into_iter().flatten().collect()
     }
 
     /// Returns how far each validator is behind one ledger, by that ledger's clock.
