@@ -137,6 +137,18 @@ scripts! {
     // governors-40
     nothing_is_called_settled_while_no_validator_answers:
         "governors/settled_unheard.py";
+    // clients-52
+    a_timeline_names_no_later_block_as_the_acknowledgement:
+        "database/acknowledgement_after_pruning.py";
+    // database-29
+    a_table_that_is_swapped_refuses_no_payment:
+        "database/swap_refuses_good.py";
+    // database-30
+    a_sessions_stale_plans_refuse_no_payment:
+        "database/stale_plans_refuse.py";
+    // promises-14
+    a_lane_is_not_denied_before_its_destination_has_the_newcomer:
+        "plain/lane_before_handover.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";

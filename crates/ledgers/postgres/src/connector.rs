@@ -208,7 +208,13 @@ impl PostgresConnector {
                     tracing::warn!(step, "repeating a step: {cause}");
                 }
                 Err(Error::Held { lane, sequence, cause, message }) => {
-                    self.holds.lock().on_failure(&lane, sequence, &cause, Instant::now());
+                    let (mut holds, now) = (self.holds.lock(), Instant::now());
+                    holds.on_failure(&lane, sequence, &cause, now);
+                    if holds.needs_new_session(&lane, &cause, session.began, now) {
+                        return Err(Error::Unavailable(format!(
+                            "the owner's function keeps failing, so it is tried in a new session: {message}"
+                        )));
+                    }
                     return Err(Error::Held { lane, sequence, cause, message });
                 }
                 result => break result?,

@@ -20,6 +20,8 @@ const STALE_AFTER: Duration = Duration::from_secs(5 * 60);
 
 /// The most time that counts between two failures, since nobody has seen the error in between.
 const MAX_GAP: Duration = Duration::from_secs(5);
+/// How long an error lasts before it is tried in a new session.
+const NEW_SESSION_AFTER: Duration = Duration::from_secs(5);
 
 struct Hold {
     /// The number of the message that fails.
@@ -37,6 +39,8 @@ struct Hold {
 pub(crate) struct Holds {
     limit: Duration,
     holds: BTreeMap<(String, String), Hold>,
+    /// When each error first held its lane, since that lane last moved. An empty cause is included.
+    first_seen: BTreeMap<(String, String), Instant>,
 }
 
 fn is_known_bad_data(cause: &str, hold: &Hold) -> bool {
@@ -46,7 +50,7 @@ fn is_known_bad_data(cause: &str, hold: &Hold) -> bool {
 
 impl Holds {
     pub fn new(limit: Duration) -> Self {
-        Self { limit, holds: BTreeMap::new() }
+        Self { limit, holds: BTreeMap::new(), first_seen: BTreeMap::new() }
     }
 
     /// Returns, by lane, the causes for which a step with these `effects` refuses a message.
@@ -72,7 +76,7 @@ impl Holds {
     pub fn on_failure(&mut self, lane: &str, sequence: Option<u64>, cause: &str, now: Instant) {
         let limit = match cause.get(..2) {
             // No message has passed, so the time of any other error would prove nothing either.
-            None => return self.on_success(|it| it == lane),
+            None => return self.end_holds(|it| it == lane),
             Some("08" | "53" | "58" | "XX") => self.limit * RESOURCE_FACTOR,
             Some(_) => self.limit,
         };
@@ -91,8 +95,26 @@ impl Holds {
         of_lane.for_each(|(_, hold)| hold.last_failure = now);
     }
 
-    /// Ends the holds of each lane that `has_moved`.
+    /// Records a failure, and returns whether it has lasted only in a session that `began` before it.
+    /// A session keeps compiled functions and plans, which a change of a table can make fail for good.
+    pub fn needs_new_session(
+        &mut self,
+        lane: &str,
+        cause: &str,
+        began: Instant,
+        now: Instant,
+    ) -> bool {
+        let first = *self.first_seen.entry((lane.into(), cause.into())).or_insert(now);
+        began < first && now - first >= NEW_SESSION_AFTER
+    }
+
+    /// Forgets the errors of each lane that `has_moved`.
     pub fn on_success(&mut self, has_moved: impl Fn(&str) -> bool) {
+        self.first_seen.retain(|(lane, _), _| !has_moved(lane));
+        self.end_holds(has_moved);
+    }
+
+    fn end_holds(&mut self, has_moved: impl Fn(&str) -> bool) {
         self.holds.retain(|(lane, cause), hold| !has_moved(lane) || is_known_bad_data(cause, hold));
     }
 }

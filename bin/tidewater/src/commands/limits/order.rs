@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use serde_json::json;
 use tidewater_cli::Output;
+use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
 use tidewater_ledger_client::Client;
 use tidewater_net::{Network, durable_file, keyfile};
@@ -74,9 +75,14 @@ pub fn approve(
 }
 
 async fn next_order(lane: Lane, client: &Client, signing: &SigningArgs) -> Result<u64> {
-    let ask = async || client.limits(lane.destination).await;
-    let lanes = retry(signing.wait.timeout, is_transient, ask).await?;
-    Ok(lanes.iter().find(|it| it.source == lane.source).context("no such lane")?.next_order)
+    let ask = async || {
+        let lanes = client.limits(lane.destination).await?;
+        let number = lanes.iter().find(|it| it.source == lane.source).map(|it| it.next_order);
+        let [source, destination] = [lane.source, lane.destination].map(names::ledger);
+        let why = format!("ledger {destination} has yet to get the change that admits {source}");
+        number.ok_or_else(|| LedgerError::Unavailable(why).into())
+    };
+    Ok(retry(signing.wait.timeout, is_transient, ask).await?)
 }
 
 fn load(file: &Path) -> Result<LimitOrder> {

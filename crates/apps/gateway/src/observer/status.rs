@@ -231,6 +231,16 @@ impl Observer {
                     None,
                 ));
             }
+            Err(_)
+                if to.as_ref().is_some_and(|it| it.tip.outbound.len() <= lane.source.index()) =>
+            {
+                let [source, destination] =
+                    [lane.source, lane.destination].map(|it| self.ledger_name(it));
+                let reason = format!(
+                    "cannot tell whether it was applied: ledger {destination} was last seen without the change that admits {source}, which a relayer carries"
+                );
+                status.cannot_tell(Waiting { cause: Cause::Relayer, reason });
+            }
             Err(_) => {
                 let (cause, age_ms) =
                     (Cause::Destination, to.as_ref().map(LedgerSnapshot::block_age_ms));
@@ -279,9 +289,11 @@ impl Observer {
         let refund = receipt.and_then(|it| it.refusal(message.sequence)?.refund);
         if status.acknowledged == Some(true) {
             let step = async { self.acknowledged(message, receipt?, tip?).await }.await;
-            // A source learns an outcome no earlier than the acknowledgement.
-            let by_ms = status.source_outcome.as_ref().map_or(now_ms(), |it| it.time_ms);
-            status.reach(step.unwrap_or(Step::by(Stage::Acknowledged, message.lane.source, by_ms)));
+            status.reach(step.unwrap_or(Step::by(
+                Stage::Acknowledged,
+                message.lane.source,
+                now_ms(),
+            )));
         }
         let Some(refund) = refund else { return };
         match self.resolution(refund).await {

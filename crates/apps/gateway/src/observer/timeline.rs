@@ -16,10 +16,7 @@ use utoipa::ToSchema;
 use crate::{MessageReceipt, Observer};
 
 /// How long to search for an acknowledgement. It is nearly always a block or two away.
-const SEARCH: Duration = Duration::from_secs(2);
-/// The search starts this long before the message was applied, because the two ledgers' clocks may
-/// differ.
-const SKEW_MS: u64 = 1000;
+const SEARCH: Duration = Duration::from_secs(5);
 
 /// A stage of a message's delivery.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -119,9 +116,15 @@ impl Observer {
     ) -> Option<Step> {
         let search = async {
             let chain = &self.ledger(tip.ledger).ok()?.chain;
-            let first =
-                chain.first(tip, |it| it.time_ms.saturating_add(SKEW_MS) >= applied.time_ms).await;
-            let mut first = first.map_or(tip.height, |it| it.height);
+            // The source takes no certificate that is further ahead of its clock than this.
+            let skew_ms =
+                self.network.register().ledgers().get(tip.ledger.index())?.max_clock_skew_ms;
+            let could_know = |it: &Header| it.time_ms.saturating_add(skew_ms) >= applied.time_ms;
+            // Acknowledgements are cumulative, so a search that begins too late finds a later one.
+            let mut first = match could_know(tip) {
+                true => chain.exactly_first(tip, could_know).await?.height,
+                false => tip.height,
+            };
             loop {
                 let receipt = self.client.acknowledgement(message, first, tip.height).await.ok()?;
                 // An acknowledgement from before the message was applied is for a forgery under the

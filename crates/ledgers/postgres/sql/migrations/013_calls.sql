@@ -1,4 +1,5 @@
--- One statement sends from one place only, and the planner's statistics hold no payment's details.
+-- One statement sends from one place only, the planner's statistics hold no payment's details, and a
+-- table that is swapped during a step refuses nothing.
 
 -- A random value. It is declared immutable so that the planner computes it, once for each plan.
 create function tidewater_private.planned_id() returns text
@@ -84,3 +85,68 @@ end $$;
 select tidewater_private.drop_statistics('tidewater_private.sends', 'key', 'sender', 'recipient', 'amount', 'reference'),
        tidewater_private.drop_statistics('tidewater_private.received', 'sender', 'recipient', 'amount', 'reference', 'detail'),
        tidewater_private.drop_statistics('tidewater_private.outcomes', 'detail');
+
+-- What decides which rows a relation's name stands for, as the caller's snapshot shows it.
+create function tidewater_private.definition(relation oid) returns text
+language plpgsql stable as $$
+begin
+    return (select (c.relfilenode, n.nspname, c.relname, c.relispartition,
+                    array(select xmin from pg_rewrite where ev_class = c.oid order by oid))::text
+            from pg_class c join pg_namespace n on n.oid = c.relnamespace where c.oid = relation);
+end $$;
+
+-- Calls the owner's function once. A call that fails, and any probe, is undone.
+create or replace function tidewater_private.call_owner(effects tidewater_private.effect[], is_probe boolean,
+                                                        out refusals tidewater_private.refusal[], out failure tidewater_private.failure)
+language plpgsql as $$
+declare
+    -- A table that was rewritten or swapped in after a statement's snapshot looks empty to that statement.
+    -- This cursor has the snapshot from before the call, and reads the locks after it. The call itself has
+    -- rewritten or created the tables that it holds exclusively.
+    earlier cursor for
+        select array_agg(relation), array_agg(tidewater_private.definition(relation))
+        from (select relation from pg_locks where pid = pg_backend_pid() and locktype = 'relation'
+              group by relation having not bool_or(mode = 'AccessExclusiveLock')) used;
+    relations oid[];
+    definitions text[];
+    changed regclass;
+    context text;
+    table_name text;
+    constraint_name text;
+begin
+    if not is_probe then
+        open earlier;
+    end if;
+    refusals := array(select (r.index, case when tidewater_private.is_utf8(r.reason) then coalesce(r.reason, 'declined')
+                                            else 'declined' end, null)::tidewater_private.refusal
+                      from tidewater_private.apply(effects) r (index, reason) where r.index is not null);
+    -- A deferred constraint would otherwise fail at commit, where no single effect can be blamed.
+    set constraints all immediate;
+    if is_probe then
+        raise sqlstate 'TW000';
+    end if;
+    fetch earlier into relations, definitions;
+    close earlier;
+    select relation into changed from unnest(relations, definitions) used (relation, definition)
+    where (definition = tidewater_private.definition(relation)) is not true limit 1;
+    if changed is not null then
+        raise serialization_failure using message = format('%s was rewritten or replaced during the step', changed);
+    elsif exists (select index from unnest(refusals) except select index from unnest(effects)) then
+        raise sqlstate 'TW002' using message = 'tidewater_private.apply has refused an index that is not in its batch';
+    end if;
+exception when sqlstate 'TW000' then
+when others or assert_failure then
+    -- Deadlocks, shutdowns, lock timeouts and a read-only database fail the whole step, and so does a
+    -- cancellation, which OTHERS excludes.
+    if left(sqlstate, 2) in ('40', '57', '72', 'TW') or sqlstate in ('55P03', '55006', '25006') then
+        raise;
+    end if;
+    get stacked diagnostics context = pg_exception_context, table_name = table_name, constraint_name = constraint_name;
+    refusals := null;
+    failure := (sqlstate,
+                case when tidewater_private.is_utf8(sqlerrm) then left(sqlerrm, 1000) else 'SQLSTATE ' || sqlstate end,
+                concat_ws(' ', sqlstate, table_name, constraint_name),
+                -- A lost connection, exhausted resources, an I/O error and corruption are never a decision.
+                left(sqlstate, 2) not in ('08', '53', '58', 'XX') and (sqlstate = 'P0001' or
+                    tidewater_private.is_utf8(context) and split_part(context, E'\n', 1) ~ '^[^"]*\mRAISE\M'));
+end $$;
