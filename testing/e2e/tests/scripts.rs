@@ -149,6 +149,9 @@ scripts! {
     // promises-14
     a_lane_is_not_denied_before_its_destination_has_the_newcomer:
         "plain/lane_before_handover.py";
+    // governors-41
+    up_waits_for_every_founder_after_a_join:
+        "governors/up_after_a_join.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";

@@ -140,7 +140,8 @@ impl Up {
     async fn wait_for_ledgers(&mut self, lanes: &watch::Receiver<Lanes>) -> Result<()> {
         // A third party's connector may be started later, on the socket that `up` prints.
         let host = self.runner.host();
-        let absent = host.nodes().into_iter().filter_map(|name| host.socket(name)).count();
+        let absent = host.nodes().into_iter().filter(|name| host.socket(*name).is_some());
+        let absent = Vec::from_iter(absent);
         let (nodes, ledgers) = (self.runner.pids().len(), self.dir.network().ledgers().len());
         let mut exits = BTreeMap::new();
         loop {
@@ -154,9 +155,13 @@ impl Up {
                 self.display.report_exit(&exit);
             }
             // One replica can show a block, but a client needs a quorum that is ready.
-            let is_ready = |it: &&LedgerHealth| it.height.is_some() && it.margin >= 0;
-            let ready = lanes.borrow().ledgers.iter().filter(is_ready).count();
-            if ready + absent >= ledgers {
+            let is_ready = |it: &&LedgerHealth| {
+                it.height.is_some() && it.margin >= 0
+                    || absent.contains(&NodeName::Replica(LedgerId(it.ledger), 0))
+            };
+            // A ledger that has joined runs elsewhere, and stands in for no founder.
+            let ready = lanes.borrow().ledgers.iter().take(ledgers).filter(is_ready).count();
+            if ready == ledgers {
                 return Ok(());
             }
             self.display
