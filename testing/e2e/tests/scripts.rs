@@ -449,6 +449,9 @@ scripts! {
     // clients-43
     up_resumes_although_one_replica_cannot_start:
         "clients/up_with_a_broken_replica.py";
+    // ledger-31
+    a_recovery_goes_on_beside_newer_logs_of_votes:
+        "plain/recovery_beside_kept_logs.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -460,9 +463,6 @@ mod open {
         // Known issue clients-50
         one_stale_replica_of_a_source_makes_no_payment_displaced:
             "clients/stale_source_confirms.py" or "call a payment displaced that was then credited";
-        // Known issue ledger-31
-        a_recovery_goes_on_beside_newer_logs_of_votes:
-            "plain/recovery_beside_kept_logs.py" or "beside a kept log of votes";
         // Known issue promises-4
         one_intact_replica_restores_the_other_three:
             "promises/last-replica.sh" or "70 s later:";

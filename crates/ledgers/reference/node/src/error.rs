@@ -48,6 +48,11 @@ pub enum FatalError {
         .0.display()
     )]
     ForkRecorded(PathBuf),
+    #[error(
+        "this replica holds blocks up to height {0} of a history that its ledger's governors have given \
+         up. Its data folder may be their last copy, so keep it. To rejoin, move the folder away"
+    )]
+    Abandoned(Height),
     #[error("a task of the replica has stopped; see the log above")]
     Stopped,
 }

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_connector::InboundLane;
-use tidewater_ledger_state::{Block, ExecutedBlock, ScheduledRecovery};
+use tidewater_ledger_state::{Block, ExecutedBlock, LedgerState, ScheduledRecovery};
 use tidewater_protocol::{Digest, Era, Header, Height, VerifiedHeader};
 use tokio::sync::{Notify, broadcast, watch};
 
-use crate::view::View;
+use crate::view::{View, voting_era};
 
 /// A replica stops voting while more than this many dispatched blocks are not yet sealed.
 pub const MAX_LAG: u64 = 8;
@@ -84,6 +84,8 @@ pub struct VotingLimits {
     pub abstains_through: View,
     /// The replica votes only for blocks of this era or later, because the earlier era lost blocks.
     pub min_era: Era,
+    /// The voting era of the replica's engine.
+    pub voting_era: Era,
 }
 
 pub struct Progress {
@@ -112,9 +114,21 @@ struct State {
     refusal: Option<RestartRefusal>,
     operators_word: Option<Vec<u16>>,
     is_ledger_stalled: bool,
+    /// Each era after the first, with its first height.
+    era_starts: Vec<(Era, Height)>,
+    /// The newest voting era for a block of which this replica has voted since it joined.
+    voted_era: Era,
+}
+
+fn era_starts(state: &LedgerState) -> Vec<(Era, Height)> {
+    state.relay_state().recoveries().iter().map(|it| it.header.position()).collect()
 }
 
 impl State {
+    fn era(&self) -> Era {
+        self.era_starts.last().map_or(Era(0), |(era, _)| *era)
+    }
+
     fn may_publish(&self, sealed: &SealedBlock) -> bool {
         let (view, height) = self.joined_at;
         self.nonce.is_none()
@@ -125,15 +139,27 @@ impl State {
 }
 
 impl Progress {
-    /// The progress of a replica that starts from `header`, whose block is of `executed_view`.
-    pub fn new(header: &Header, executed_view: View, nonce: u64, wakeups: Arc<Wakeups>) -> Self {
+    /// The progress of a replica that starts from `state`, whose last block is of `executed_view`.
+    pub fn new(
+        state: &LedgerState,
+        executed_view: View,
+        nonce: u64,
+        wakeups: Arc<Wakeups>,
+    ) -> Self {
+        let (header, era_starts) = (state.header(), era_starts(state));
         let (sealed, nonce) = (header.height, Some(nonce));
         Self {
             executed: watch::Sender::new(BlockRef::of_header(header)),
             tip: watch::Sender::new(None),
             sealed: broadcast::Sender::new(32),
             wakeups,
-            state: Mutex::new(State { sealed, executed_view, nonce, ..State::default() }),
+            state: Mutex::new(State {
+                sealed,
+                executed_view,
+                nonce,
+                era_starts,
+                ..State::default()
+            }),
         }
     }
 
@@ -194,6 +220,34 @@ impl Progress {
         era < state.limits.min_era
     }
 
+    /// The era and the height of the newest executed block.
+    pub fn position(&self) -> (Era, Height) {
+        let state = self.state.lock();
+        (state.era(), self.executed().height)
+    }
+
+    /// The newest eras of the executed chain, each with its first height.
+    pub fn era_starts(&self, limit: usize) -> Vec<(Era, Height)> {
+        self.state.lock().era_starts.iter().rev().take(limit).copied().collect()
+    }
+
+    /// The voting era of the engine, while no block of it is executed, and the last executed block.
+    pub fn opening(&self) -> Option<(Era, Digest)> {
+        let state = self.state.lock();
+        let era = state.limits.voting_era;
+        (era > voting_era(state.executed_view)).then(|| (era, self.executed().digest))
+    }
+
+    /// The newest voting era for a block of which this replica has voted since it joined.
+    pub fn voted_era(&self) -> Era {
+        self.state.lock().voted_era
+    }
+
+    pub fn on_voted(&self, view: View) {
+        let era = &mut self.state.lock().voted_era;
+        *era = voting_era(view).max(*era);
+    }
+
     pub fn refusal(&self) -> Option<RestartRefusal> {
         self.state.lock().refusal.clone()
     }
@@ -246,6 +300,9 @@ impl Progress {
             state.nonce_view.get_or_insert(block.view);
         }
         state.executed_view = block.view;
+        if header.era > state.era() {
+            state.era_starts.push(header.position());
+        }
         for (nonce, is_executed) in state.peer_nonces.values_mut() {
             *is_executed |= block.recovery_nonces.contains(nonce);
         }
@@ -265,10 +322,11 @@ impl Progress {
         self.wakeups.progress.notify_one();
     }
 
-    /// Records that the executor has replaced the state with a snapshot, taken at `header`.
-    pub fn on_snapshot_loaded(&self, header: &Header, view: View) {
-        self.state.lock().executed_view = view;
-        self.executed.send_replace(BlockRef::of_header(header));
+    /// Records that the executor has replaced the state with a snapshot, taken in `view`.
+    pub fn on_snapshot_loaded(&self, snapshot: &LedgerState, view: View) {
+        let mut state = self.state.lock();
+        (state.executed_view, state.era_starts) = (view, era_starts(snapshot));
+        self.executed.send_replace(BlockRef::of_header(snapshot.header()));
     }
 
     /// Records that sealing continues from that snapshot. There is no tip until the next block.
@@ -279,6 +337,14 @@ impl Progress {
         state.nonce = state.nonce.map(|own| own.wrapping_add(1));
         self.tip.send_replace(None);
         self.wakeups.work.notify_one();
+    }
+
+    /// Records that this replica has stopped voting, and rejoins as after a restart.
+    pub fn on_left(&self, nonce: u64) {
+        let mut state = self.state.lock();
+        (state.nonce, state.nonce_view) = (Some(nonce), None);
+        (state.limits, state.voted_era) = Default::default();
+        self.tip.send_replace(None);
     }
 
     /// Records that replica `me` begins to vote. Nothing is published until sealing has reached

@@ -147,7 +147,7 @@ impl FinalChain for Replica {
     }
 
     fn is_blocked_by_restore_check(&self) -> bool {
-        self.progress.refusal().is_some()
+        self.progress.refusal().is_some() || self.progress.awaits_recovery()
     }
 }
 

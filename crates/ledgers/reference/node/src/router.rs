@@ -29,6 +29,7 @@ use crate::progress::Progress;
 use crate::runtime::workers::Workers;
 use crate::sync::status::StatusResponder;
 use crate::timing::TIMERS;
+use crate::view::voting_era;
 
 /// The minimum charge for decoding a message on a worker, which bounds the number of such threads.
 const MIN_DECODE_CHARGE: usize = MAX_FRAME / 8;
@@ -101,7 +102,12 @@ impl Router {
                 // A message about a decided view would wake the engine's thread for nothing.
                 let view = claimed_view(channel, &message, self.quotas.len() + 1);
                 let decided = self.decisions.borrow().as_ref().map_or(0, Decision::view);
-                if view.is_none_or(|view| view > decided) {
+                // The engine would take one of another voting era for a violation.
+                let is_heard = |view| {
+                    !self.progress.is_voting()
+                        || voting_era(view) == self.progress.voting_limits().voting_era
+                };
+                if view.is_none_or(|view| view > decided && is_heard(view)) {
                     self.inbound.deliver(channel, peer, message);
                 }
             }

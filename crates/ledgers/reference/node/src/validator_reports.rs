@@ -28,7 +28,7 @@ pub struct ReportListener {
 
 impl PollListener for ReportListener {
     fn is_starting(&self) -> bool {
-        !self.replica.progress.is_voting()
+        !self.replica.progress.is_voting() || self.replica.progress.awaits_recovery()
     }
 
     fn on_clock_offset(&self, offset_ms: i64) {

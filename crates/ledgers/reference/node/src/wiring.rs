@@ -91,7 +91,7 @@ impl Replica {
         let (fatal_errors, mut failed) = mpsc::channel(1);
         let (timing, wakeups) = (Timing::new(config.checkpoint_ms), Arc::<Wakeups>::default());
         let workers = Workers::new(context.child("workers"));
-        let progress = Arc::new(Progress::new(state.header(), view, nonce, wakeups.clone()));
+        let progress = Arc::new(Progress::new(&state, view, nonce, wakeups.clone()));
         let replica = Self {
             mempool: Arc::new(Mutex::new(Mempool::new(&state))),
             progress: progress.clone(),

@@ -18,7 +18,7 @@ use super::block_fetcher::BlockFetcher;
 use super::block_tree::{BlockTree, Branch};
 use super::block_writer::BlockWriter;
 use super::pacemaker::Pacemaker;
-use super::simplex::{Decision, EngineClock, Request};
+use super::simplex::{Decision, EngineClock, Request, parent_of_era};
 use crate::clock::LedgerClock;
 use crate::execution::candidate::{Candidate, era_after};
 use crate::execution::committer::DecidedBranch;
@@ -33,7 +33,7 @@ use crate::progress::{BlockRef, MAX_LAG, Progress, Wakeups};
 use crate::runtime::workers::Workers;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::Timing;
-use crate::view::View;
+use crate::view::{View, voting_era};
 
 /// The most bytes of decided blocks that may wait for the executor.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -306,7 +306,10 @@ impl<R: Runtime> ConsensusDriver<R> {
 
     /// Dispatches a decided block to the executor, if it is the next one and the queue has room.
     fn dispatch(&mut self, candidate: &Arc<Candidate>, basis: FinalityBasis) {
-        if !self.dispatched.is_parent_of(&candidate.block) || !self.has_room() {
+        if !self.dispatched.is_parent_of(&candidate.block)
+            || !self.has_room()
+            || self.is_given_up(candidate, &basis)
+        {
             return;
         }
         self.learned_us = self.learned_us.split_off(&candidate.block.view);
@@ -329,10 +332,22 @@ impl<R: Runtime> ConsensusDriver<R> {
         }
     }
 
+    /// Whether a block is of a history that this replica has voted to end. Its quorum may begin the
+    /// new era higher up all the same, which a decision or f + 1 peers then show.
+    fn is_given_up(&self, candidate: &Candidate, basis: &FinalityBasis) -> bool {
+        let newest = match basis {
+            FinalityBasis::Decision(decided) => decided.blocks.last().map_or(candidate, |it| it),
+            FinalityBasis::Proof(_) | FinalityBasis::Descendant => candidate,
+        };
+        let voted = self.deps.progress.voted_era();
+        voting_era(newest.block.view) < voted && self.deps.peers.voting_era() < voted
+    }
+
     /// Starts the signature checks of a block, and its disk write if `writes`. Both overlap with
     /// voting.
     fn prepare(&mut self, candidate: &Arc<Candidate>, writes: bool) {
         self.tree.insert(candidate.clone());
+        self.deps.progress.on_voted(candidate.block.view);
         if !self.prepared.insert((candidate.block.height, candidate.digest)) {
             return;
         }
@@ -348,6 +363,21 @@ impl<R: Runtime> ConsensusDriver<R> {
 
     fn branch(&mut self, end: Digest) -> Option<Branch> {
         self.tree.branch(end).map_err(|missing| self.fetcher.on_missing(missing)).ok()
+    }
+
+    /// The branch that a proposal in `view` must extend. A voting era begins on the last executed
+    /// block, once a quorum reports the same: a replica with more blocks could not follow.
+    fn parent_branch(&mut self, view: View, parent: Digest) -> Option<Branch> {
+        let (era, peers) = (voting_era(view), &self.deps.peers);
+        if era.0 == 0 || parent != parent_of_era(era) {
+            return self.branch(parent);
+        }
+        let opening = Some((era, self.dispatched.digest));
+        let agreeing = peers.statuses().iter().filter(|(_, it)| it.opening == opening).count();
+        if self.deps.progress.opening() != opening || agreeing + 1 < peers.quorum() {
+            return None;
+        }
+        self.branch(self.dispatched.digest)
     }
 
     /// Answers a request from the engine, or returns it to be retried in a later step.
@@ -405,7 +435,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         if self.slot.view != view {
             self.slot = LeaderSlot { view, since_ms: now_ms };
         }
-        let branch = self.branch(parent)?;
+        let branch = self.parent_branch(view, parent)?;
         let Dependencies { ledger, mempool, pacemaker, clock, timing, .. } = &self.deps;
         let builder = BlockBuilder { ledger: ledger.id(), mempool, pacemaker, clock, timing };
         let nonces = self.deps.progress.pending_nonces(self.deps.peers.others().count());
@@ -451,7 +481,7 @@ impl<R: Runtime> ConsensusDriver<R> {
         if !block.items.is_empty() && self.is_tree_full() {
             return Some(false);
         }
-        let branch = self.branch(parent)?;
+        let branch = self.parent_branch(view, parent)?;
         let parent = branch.end;
         // The block must extend the notarized parent (protocol.md, section 4).
         if !parent.is_parent_of(block) || !self.is_in_a_safe_era(&branch, &candidate) {

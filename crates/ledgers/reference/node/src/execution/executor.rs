@@ -205,9 +205,9 @@ impl Executor {
             let header = state.header().clone();
             tracing::info!(height = %header.height, "restored from the peers' snapshot");
             let mempool = Mempool::new(&state);
-            *self.ledger.state.write() = state;
+            *self.ledger.state.write() = state.clone();
             *self.mempool.lock() = mempool;
-            self.progress.on_snapshot_loaded(&header, view_at(&self.ledger.store, header.height)?);
+            self.progress.on_snapshot_loaded(&state, view_at(&self.ledger.store, header.height)?);
             let _ = self.committer.sealer.send(SealerInput::Restored(header.height)).await;
         }
         Ok(())

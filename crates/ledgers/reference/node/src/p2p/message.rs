@@ -7,10 +7,13 @@ use bytes::Bytes;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
 use tidewater_ledger_store::state_sync;
-use tidewater_protocol::{Digest, Height, Signature, SignedHeader, canonical};
+use tidewater_protocol::{Digest, Era, Height, Signature, SignedHeader, canonical};
 
 pub use crate::p2p::compact_block::CompactBlock;
 use crate::view::View;
+
+/// The most eras that a [`Status`] lists.
+pub const MAX_ERA_STARTS: usize = 8;
 
 /// One message between two replicas.
 #[derive(Debug)]
@@ -97,10 +100,19 @@ pub struct Status {
     /// The newest vote that it has from the requester, or empty. It is sent only to a replica that
     /// is rejoining.
     pub your_vote: Bytes,
+    /// The voting era of its newest executed block.
+    pub voting_era: Era,
+    /// The newest eras of its chain, each with its first height.
+    pub era_starts: Vec<(Era, Height)>,
+    /// The later voting era that it is ready to begin, and the block on which it would.
+    pub opening: Option<(Era, Digest)>,
 }
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
-canonical!(struct Status { sealed, snapshot, clock_ms, is_running, is_new, logged_view, decision, your_vote });
+canonical!(struct Status {
+    sealed, snapshot, clock_ms, is_running, is_new, logged_view, decision, your_vote,
+    voting_era, era_starts <= MAX_ERA_STARTS, opening
+});
 canonical!(enum PeerRequest { 0 => Status(nonce), 1 => StateSync(request) });
 canonical!(enum PeerResponse { 0 => Status(status), 1 => StateSync(response) });
 canonical!(enum Frame {

@@ -4,7 +4,7 @@
 //! Links authenticate the sender, and may lose any message. One peer's claim is only a hint, while
 //! a claim by f + 1 peers holds for at least one honest replica.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use tidewater_ledger_rpc::Class;
 use tidewater_ledger_state::Block;
-use tidewater_protocol::{Encode, faults, quorum};
+use tidewater_protocol::{Encode, Era, Height, faults, quorum};
 use tidewater_server::median_offset_ms;
 use tokio::sync::oneshot;
 
@@ -51,6 +51,8 @@ struct PeerState {
     next_request_id: u64,
     pending: BTreeMap<(u16, u64), oneshot::Sender<PeerResponse>>,
     statuses: BTreeMap<u16, PeerStatus>,
+    /// The peers that have answered a status request, or let one time out.
+    polled: BTreeSet<u16>,
     /// This replica's encoded proposal for the current view.
     proposal: Option<Bytes>,
 }
@@ -149,9 +151,11 @@ impl Peers {
 
     /// Records a peer's status, or with `None` that the peer did not respond.
     pub fn record_status(&self, peer: u16, status: Option<PeerStatus>) {
+        let mut state = self.state.lock();
+        state.polled.insert(peer);
         match status {
-            Some(status) => self.state.lock().statuses.insert(peer, status),
-            None => self.state.lock().statuses.remove(&peer),
+            Some(status) => state.statuses.insert(peer, status),
+            None => state.statuses.remove(&peer),
         };
     }
 
@@ -172,6 +176,29 @@ impl Peers {
             self.state.lock().statuses.values().map(|h| value(&h.status)).collect();
         values.sort_unstable();
         values.into_iter().rev().nth(self.faults())
+    }
+
+    /// Whether enough peers have been heard for [`Self::has_abandoned`]: f + 1 that list the same
+    /// eras, or else all that will answer.
+    pub fn knows_eras(&self) -> bool {
+        let state = self.state.lock();
+        let lists = state.statuses.values().map(|it| &it.status.era_starts);
+        state.polled.len() == self.others().count()
+            || lists
+                .clone()
+                .any(|list| lists.clone().filter(|it| *it == list).count() > self.faults())
+    }
+
+    /// Whether f + 1 peers say that a later era than `era` has begun at or below `height`. A block
+    /// there belongs to a lost history, although its finality proof is valid.
+    pub fn has_abandoned(&self, era: Era, height: Height) -> bool {
+        let ends_it = |&(later, first): &(Era, Height)| later > era && first <= height;
+        self.vouched(|status| status.era_starts.iter().any(ends_it)) == Some(true)
+    }
+
+    /// The newest voting era in which f + 1 peers have executed a block.
+    pub fn voting_era(&self) -> Era {
+        self.vouched(|status| status.voting_era).unwrap_or_default()
     }
 
     /// The round-trip time to the slowest of the peers that are needed for a quorum, among those

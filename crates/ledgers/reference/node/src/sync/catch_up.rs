@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tidewater_ledger_state::{RelayState, events_head};
 use tidewater_ledger_store::Lookup;
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
-use tidewater_protocol::{Era, Height, VerifiedHeader, VerifyError};
+use tidewater_protocol::{Era, Height, SignedHeader, VerifiedHeader, VerifyError};
 use tokio::sync::{mpsc, oneshot};
 
 use super::download::Download;
@@ -78,6 +78,13 @@ impl<R: Runtime> CatchUp<R> {
         loop {
             let before = self.dispatched();
             self.context.sleep(self.poll_interval()).await;
+            if !self.peers.knows_eras() {
+                continue;
+            }
+            let (era, height) = self.progress.position();
+            if self.peers.has_abandoned(era, height) {
+                return self.ledger.fail(FatalError::Abandoned(height));
+            }
             // While consensus keeps delivering blocks, a small lead is normal and needs no
             // download.
             let lead = if self.dispatched() == before { 0 } else { MAX_LAG };
@@ -216,7 +223,10 @@ impl<R: Runtime> CatchUp<R> {
             }
         };
         let Some(Response::Blocks(blocks)) = response else { return Vec::new() };
-        blocks
+        let is_kept = |HistoricBlock { finality: SignedHeader { header, .. }, .. }: &_| {
+            !self.peers.has_abandoned(header.era, header.height)
+        };
+        blocks.into_iter().take_while(is_kept).collect()
     }
 
     /// Requests `heights` from one source, and returns the valid prefix of the response, with

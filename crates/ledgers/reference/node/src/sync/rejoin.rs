@@ -1,16 +1,18 @@
 //! The task that runs the rejoin protocol: it collects what the peers and validators say, applies
-//! [`super::rejoin_rules`], and then starts the consensus engine.
+//! [`super::rejoin_rules`], and then starts the consensus engine. It does so again when the
+//! [voting era](crate::view) changes.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tidewater_ledger_state::LedgerState;
-use tidewater_protocol::Height;
+use tidewater_protocol::{Era, Height};
 use tidewater_server::restore_check::RestoreCheck;
 
 use super::rejoin_rules::{Observations, RejoinDecision};
-use crate::consensus::simplex::{ConsensusWal, Engine, Start, VoteFilter, VoteKind};
+use crate::consensus::simplex::{Application, ConsensusWal, Engine, Start, VoteFilter, VoteKind};
 use crate::ledger::Ledger;
 use crate::p2p::message::{Channel, Status};
 use crate::p2p::peers::Peers;
@@ -18,7 +20,7 @@ use crate::progress::{Progress, RestartRefusal, VotingLimits};
 use crate::runtime::Runtime;
 use crate::timing::TIMERS;
 use crate::validator_reports;
-use crate::view::View;
+use crate::view::{View, voting_era};
 
 pub struct Rejoin {
     pub ledger: Arc<Ledger>,
@@ -28,10 +30,19 @@ pub struct Rejoin {
 }
 
 impl Rejoin {
-    /// Follows the ledger until this replica may vote, and then runs the engine.
+    /// Votes in one voting era after another. It returns only if the engine fails.
     pub async fn run(self, mut context: impl Runtime, engine: Engine) {
+        while self.vote_in_one_era(&mut context, engine.clone()).await {
+            tracing::warn!("the ledger votes in another era than this replica; rejoining");
+            self.progress.on_left(context.next_u64());
+        }
+    }
+
+    /// Follows the ledger until this replica may vote, and then runs the engine. Returns whether
+    /// that was stopped because its voting era is over.
+    async fn vote_in_one_era(&self, context: &mut impl Runtime, engine: Engine) -> bool {
         let lost_view = self.view_of_lost_block(&engine.wal);
-        let (decision, observed) = self.await_decision(&mut context, &engine).await;
+        let (decision, observed) = self.await_decision(context, &engine).await;
         let Engine { wal, reporter, .. } = &engine;
         let (doubtful_through, intact) = match decision {
             RejoinDecision::VoteInDoubtThrough(view) => {
@@ -45,15 +56,20 @@ impl Rejoin {
             }
             _ => (wal.complete_after().unwrap_or(0), None),
         };
-        let start = match reporter.application.decision() {
+        let (era, application) = (observed.voting_era(), reporter.application.clone());
+        let start = match application.decision().filter(|it| voting_era(it.view()) == era) {
             Some(decision) => Start::After(decision),
-            None => Start::Genesis(LedgerState::first_parent(&self.ledger.config)),
+            None if era == Era(0) => Start::Genesis(LedgerState::first_parent(&self.ledger.config)),
+            None => Start::Era(era),
         };
+        wal.forget_eras_before(voting_era(observed.executed));
         tracing::info!(view = observed.decided, height = %self.progress.sealed_height(), "caught up; voting");
         let unrecorded = wal.may_have_voted_through().unwrap_or(0);
         let abstains_through = doubtful_through.max(unrecorded);
-        let limits =
-            VotingLimits { abstains_through, min_era: observed.recovery.unwrap_or_default() };
+        let opened = Some(era).filter(|era| *era > voting_era(observed.executed));
+        let min_era = observed.recovery.max(opened).unwrap_or_default();
+        let limits = VotingLimits { abstains_through, min_era, voting_era: era };
+        reporter.pacemaker.lock().enter(era);
         reporter.pacemaker.lock().on_start(reporter.clock.now());
         self.progress.on_joined(
             self.peers.me(),
@@ -61,11 +77,41 @@ impl Rejoin {
             limits,
         );
         let (wal, filter) = (wal.clone(), VoteFilter::new(wal.clone(), doubtful_through, intact));
-        let engine = engine.start(context.child("engine"), start, filter.clone());
+        let engine = engine.run(context.child("engine"), start, filter.clone());
         tokio::select! {
             biased;
-            _ = engine => {}
-            () = self.watch_doubtful_views(&context, &wal, &filter, observed) => {}
+            () = engine => false,
+            () = self.watch_doubtful_views(context, &wal, &filter, observed.clone()) => false,
+            () = self.await_end_of_era(context, &application, limits, observed) => true,
+        }
+    }
+
+    /// Returns once the ledger has begun a later voting era. While the engine's own has not begun,
+    /// it also returns if the governors order a later one, or if the lost blocks turn up.
+    async fn await_end_of_era(
+        &self,
+        context: &impl Runtime,
+        application: &Application,
+        VotingLimits { voting_era: era, min_era, .. }: VotingLimits,
+        mut observed: Observations,
+    ) {
+        loop {
+            context.sleep(TIMERS.status_poll).await;
+            (observed.decided, observed.executed) =
+                (application.decided_view(), self.progress.executed_view());
+            match voting_era(observed.past()).cmp(&era) {
+                Ordering::Greater => return,
+                Ordering::Equal => continue,
+                Ordering::Less => {}
+            }
+            self.observe_peers(&self.peers.statuses(), &mut observed);
+            self.observe_validators(&mut observed);
+            let is_bound =
+                self.progress.voted_era().max(self.peers.voting_era()).max(observed.finalized_era)
+                    >= era;
+            if observed.recovery > Some(min_era) || (observed.is_recovery_needless() && !is_bound) {
+                return;
+            }
         }
     }
 
@@ -96,6 +142,7 @@ impl Rejoin {
         let mut observed = Observations {
             quorum: self.peers.quorum(),
             logged_view: wal.view(),
+            finalized_era: wal.finalized_era(),
             ..Observations::default()
         };
         let (mut progress, mut caught_up_at) = ((context.current(), 0), None);
@@ -113,7 +160,12 @@ impl Rejoin {
             for (_, proof) in proofs {
                 if let Some(decision) = scheme.read_decision(context, proof) {
                     own_votes.extend(scheme.own_vote_in(&decision));
-                    application.decide(decision);
+                    // A decision of an earlier voting era may be one of a lost history.
+                    if self.peers.knows_eras()
+                        && voting_era(decision.view()) >= self.peers.voting_era()
+                    {
+                        application.decide(decision);
+                    }
                 }
             }
             own_votes.extend(application.decision().and_then(|it| scheme.own_vote_in(&it)));
@@ -133,13 +185,7 @@ impl Rejoin {
             observed.stalled = now.duration_since(progress.0).unwrap_or_default();
             observed.waited = now.duration_since(caught_up_at.unwrap_or(now)).unwrap_or_default();
             self.progress.set_ledger_stalled(observed.stalled >= TIMERS.stalled_ledger_wait);
-            let validator_reports::RestoreFindings { check, recovery, .. } =
-                self.validators.lock().clone();
-            observed.is_current = matches!(check, RestoreCheck::Current);
-            observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(_));
-            observed.recovery = recovery.filter(|_| {
-                observed.lacks_final_header || (!observed.is_current && !observed.are_peers_voting)
-            });
+            let check = self.observe_validators(&mut observed);
             let executed = self.progress.executed().height;
             let is_offered = statuses.iter().any(|(_, status)| status.sealed > executed);
             let is_behind = observed.lacks_final_header || observed.executed < observed.decided;
@@ -148,9 +194,31 @@ impl Rejoin {
             match observed.decide() {
                 RejoinDecision::Wait if is_downloading => self.report(None),
                 RejoinDecision::Wait => self.report(refusal(&observed, check)),
+                _ if self.leave_unused_era(wal, &mut observed) => {}
                 decision => return (decision, observed),
             }
         }
+    }
+
+    /// Drops the log's votes in a later voting era than the one to start in, and returns whether it
+    /// had any. None of them is a finalize vote, so that era has decided nothing with them.
+    fn leave_unused_era(&self, wal: &ConsensusWal, observed: &mut Observations) -> bool {
+        let era = observed.voting_era();
+        let has_later = wal.view().max(wal.complete_after()).is_some_and(|it| voting_era(it) > era);
+        if has_later {
+            // A failed sync stops the replica.
+            drop(wal.forget_eras_after(era));
+            observed.logged_view = wal.view();
+        }
+        has_later
+    }
+
+    fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
+        let validator_reports::RestoreFindings { check, recovery } = self.validators.lock().clone();
+        observed.is_current = matches!(check, RestoreCheck::Current);
+        observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(_));
+        observed.recovery = recovery.filter(|_| !observed.is_recovery_needless());
+        check
     }
 
     /// Asks for the operator while the doubtful views do not end, as when an intact peer has died
@@ -194,7 +262,10 @@ impl Rejoin {
         // This replica signed the headers in a quarantined store, so it must recover them before it
         // votes.
         let vouched = vouched.max(self.ledger.store.salvageable().unwrap_or_default().sealed);
-        observed.is_caught_up = statuses.len() + 1 >= peers.quorum() && executed >= vouched;
+        observed.is_caught_up = statuses.len() + 1 >= peers.quorum()
+            && executed >= vouched
+            && peers.knows_eras()
+            && voting_era(self.progress.executed_view()) >= peers.voting_era();
         observed.has_all_blocks = statuses.iter().all(|(_, status)| status.sealed <= executed);
         observed.are_peers_voting = peers.vouched(|status| status.is_running) == Some(true);
         observed.is_new =

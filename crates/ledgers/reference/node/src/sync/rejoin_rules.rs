@@ -18,6 +18,9 @@
 //!
 //! Both cases also require confirmation that the ledger as a whole has lost no block, either from
 //! f + 1 running peers or from the validators' restore check.
+//!
+//! If it has lost blocks, it goes on only by its governors' recovery, in a new
+//! [voting era](crate::view). No vote, decision or log of the lost history counts there.
 
 use std::time::Duration;
 
@@ -25,7 +28,7 @@ use tidewater_protocol::Era;
 
 use crate::consensus::simplex::{IntactPeers, UNSYNCED_VIEWS};
 use crate::timing::TIMERS;
-use crate::view::View;
+use crate::view::{View, view_in, voting_era};
 
 /// What a restarting replica has observed.
 #[derive(Clone, Debug, Default)]
@@ -64,6 +67,8 @@ pub struct Observations {
     pub lacks_final_header: bool,
     /// The era that a pending governance recovery would begin, if certified headers are missing.
     pub recovery: Option<Era>,
+    /// The voting era of this replica's newest finalize vote.
+    pub finalized_era: Era,
     /// Whether the operator has told this run of the replica to vote without its log.
     pub has_operators_word: bool,
     /// The peers that the operator has called faulty. They count as not responding.
@@ -112,6 +117,24 @@ impl Observations {
         self.decided.max(self.executed)
     }
 
+    /// The newest voting era that may have a decided block.
+    pub fn begun_era(&self) -> Era {
+        voting_era(self.past()).max(self.finalized_era)
+    }
+
+    /// The voting era to start in. A recovery begins a new one, unless the ledger runs.
+    pub fn voting_era(&self) -> Era {
+        let is_running = self.are_peers_voting || self.nonce_view.is_some();
+        let opened = self.recovery.filter(|_| !is_running).unwrap_or_default();
+        voting_era(view_in(opened, 0)).max(self.begun_era())
+    }
+
+    /// Whether the ledger turns out to need no recovery, so that one which this replica has prepared
+    /// will not begin.
+    pub fn is_recovery_needless(&self) -> bool {
+        (self.is_current || self.are_peers_voting) && !self.lacks_final_header
+    }
+
     fn has_waited_for_nonce(&self) -> bool {
         // Replicas whose logs are current start first.
         let is_current = self.logged_view.unwrap_or(0) >= self.past();
@@ -138,10 +161,11 @@ impl Observations {
     }
 
     /// A previous run entered its last view by a certificate with an intact peer's vote, and that
-    /// peer's log is at most [`UNSYNCED_VIEWS`] behind the vote.
+    /// peer's log is at most [`UNSYNCED_VIEWS`] behind the vote. An era's first view needs none.
     fn last_doubtful_view(&self) -> View {
         let logged = self.intact_peers.iter().map(|(_, view)| *view);
         let newest = logged.chain(self.seen_voting).chain(self.logged_view);
-        newest.fold(self.past(), View::max).saturating_add(UNSYNCED_VIEWS + 1)
+        let first = self.past().max(view_in(self.voting_era(), 0));
+        newest.fold(first, View::max).saturating_add(UNSYNCED_VIEWS + 1)
     }
 }

@@ -19,12 +19,12 @@ use tokio::sync::watch;
 use crate::clock::LedgerClock;
 use crate::consensus::simplex::{ConsensusWal, Decision, VoteKind};
 use crate::ledger::Ledger;
-use crate::p2p::message::{PeerRequest, PeerResponse, Status};
+use crate::p2p::message::{MAX_ERA_STARTS, PeerRequest, PeerResponse, Status};
 use crate::p2p::peers::{PeerStatus, Peers};
 use crate::progress::Progress;
 use crate::runtime::{Runtime, unix_us};
 use crate::timing::TIMERS;
-use crate::view::View;
+use crate::view::{View, voting_era};
 
 /// Polls one peer for its status until the replica stops. A lost request does not delay the next.
 pub async fn poll(context: impl Runtime, peers: Peers, progress: Arc<Progress>, peer: u16) {
@@ -109,6 +109,9 @@ impl StatusResponder {
             logged_view: self.wal.complete_after().map(|it| it.max(self.wal.view().unwrap_or(0))),
             decision: decision.unwrap_or_default(),
             your_vote: your_vote.unwrap_or_default(),
+            voting_era: voting_era(progress.executed_view()),
+            era_starts: progress.era_starts(MAX_ERA_STARTS),
+            opening: progress.opening(),
         }
     }
 }

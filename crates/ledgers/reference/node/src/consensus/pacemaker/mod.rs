@@ -25,10 +25,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_ledger_state::Block;
-use tidewater_protocol::faults;
+use tidewater_protocol::{Era, faults};
 
 use crate::timing::Timing;
-use crate::view::{View, ViewEnd, leader_of};
+use crate::view::{View, ViewEnd, leader_of, view_in, voting_era};
 use block_size::BlockSize;
 
 /// The timeout allows a view this multiple of the recent view time.
@@ -183,6 +183,13 @@ impl Pacemaker {
         // A parent with a timestamp in the future must not delay the proposal.
         let parent_ms = self.parent.time_ms.min(entered_ms);
         parent_ms + self.timing.heartbeat_ms(parent_ms, self.parent.is_empty)
+    }
+
+    /// Starts afresh at the first view of `era`, unless the current view is of that voting era.
+    pub fn enter(&mut self, era: Era) {
+        if voting_era(self.view) != era {
+            *self = Self { view: view_in(era, 1), ..Self::new(self.timing, self.view_times.len()) };
+        }
     }
 
     /// Records that this replica begins to vote. The first deadline is longer than usual, because

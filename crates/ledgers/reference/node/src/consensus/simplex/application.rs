@@ -8,11 +8,11 @@ use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Activity, Attributable, Context};
 use commonware_consensus::types::Round;
-use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter, Viewable};
+use commonware_consensus::{Automaton, CertifiableAutomaton, Epochable, Relay, Reporter, Viewable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
-use tidewater_protocol::Digest;
+use tidewater_protocol::{Digest, Era};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::signing_scheme::Decision;
@@ -20,7 +20,7 @@ use crate::clock::LedgerClock;
 use crate::consensus::pacemaker::Pacemaker;
 use crate::p2p::peers::Peers;
 use crate::progress::Wakeups;
-use crate::view::{View, ViewEnd};
+use crate::view::{View, ViewEnd, view_in, view_of};
 
 /// A request from the engine, which closes the reply channel when it no longer needs the answer.
 pub enum Request {
@@ -95,7 +95,7 @@ impl Automaton for Application {
     type Digest = sha256::Digest;
 
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<sha256::Digest> {
-        let (view, parent) = (context.round.view().get(), Digest(context.parent.1.0));
+        let (view, parent) = (view_of(context.round), Digest(context.parent.1.0));
         self.ask(|reply| Request::Propose { view, parent, reply: Proposal(reply) }).await
     }
 
@@ -104,19 +104,15 @@ impl Automaton for Application {
         context: Self::Context,
         block: sha256::Digest,
     ) -> oneshot::Receiver<bool> {
-        let (view, parent) = (context.round.view().get(), Digest(context.parent.1.0));
+        let (view, parent) = (view_of(context.round), Digest(context.parent.1.0));
         self.ask(|reply| Request::Verify { view, parent, block: Digest(block.0), reply }).await
     }
 }
 
 impl CertifiableAutomaton for Application {
     async fn certify(&mut self, round: Round, block: sha256::Digest) -> oneshot::Receiver<bool> {
-        self.ask(|reply| Request::Certify {
-            view: round.view().get(),
-            block: Digest(block.0),
-            reply,
-        })
-        .await
+        self.ask(|reply| Request::Certify { view: view_of(round), block: Digest(block.0), reply })
+            .await
     }
 }
 
@@ -161,7 +157,7 @@ impl Reporter for ActivityReporter {
     type Activity = Activity<Scheme, sha256::Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let view = activity.view().get();
+        let view = view_in(Era(activity.epoch().get()), activity.view().get());
         match activity {
             Activity::Certification(_) => self.on_view_end(view, ViewEnd::Block),
             Activity::Nullification(_) => self.on_view_end(view, ViewEnd::NoBlock),

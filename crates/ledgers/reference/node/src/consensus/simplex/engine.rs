@@ -6,10 +6,9 @@ use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, Skip
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
-use commonware_runtime::Handle;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_utils::{NZDuration, NZUsize};
-use tidewater_protocol::Digest;
+use tidewater_protocol::{Digest, Encode, Era};
 
 use super::application::ActivityReporter;
 use super::channels::{self, InboundQueues};
@@ -18,20 +17,40 @@ use super::leaders::Leaders;
 use super::signing_scheme::{Decision, SigningScheme};
 use super::violations::Violations;
 use super::vote_filter::VoteFilter;
-use super::wal::{ConsensusWal, WalContext};
+use super::wal::{ConsensusWal, WalContext, partition_of};
 use crate::p2p::message::Channel;
 use crate::runtime::Runtime;
 use crate::timing::Timing;
+use crate::view::voting_era;
 
 /// Where the engine starts, unless its write-ahead log is further ahead.
 pub enum Start {
     /// The engine starts at the digest that the ledger's first block names as its parent.
     Genesis(Digest),
+    /// The engine starts a later voting era, at [`parent_of_era`].
+    Era(Era),
     /// The engine starts after a decided block, and votes in no view up to that block's.
     After(Decision),
 }
 
+impl Start {
+    pub fn era(&self) -> Era {
+        match self {
+            Self::Genesis(_) => Era(0),
+            Self::Era(era) => *era,
+            Self::After(decision) => voting_era(decision.view()),
+        }
+    }
+}
+
+/// What the engine takes for the parent of a voting era's first block. It stands for whichever block
+/// a quorum has executed last, so that consensus itself decides where the era begins.
+pub fn parent_of_era(era: Era) -> Digest {
+    Digest::tagged("tidewater/parent-of-era/1", &era.to_bytes())
+}
+
 /// All that the engine needs, held until this replica may vote.
+#[derive(Clone)]
 pub struct Engine {
     pub scheme: SigningScheme,
     pub wal: ConsensusWal,
@@ -42,8 +61,8 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Starts voting, until the handle is aborted or the calling task ends. Syncs block the thread.
-    pub fn start(self, context: impl Runtime, start: Start, filter: VoteFilter) -> Handle<()> {
+    /// Votes until the engine fails or this future is dropped. Syncs block the thread.
+    pub async fn run(self, context: impl Runtime, start: Start, filter: VoteFilter) {
         let Self { scheme, wal, inbound, clock, reporter, timing } = self;
         let peers = reporter.peers.clone();
         let violations = Violations::new(reporter.clock.clone());
@@ -56,11 +75,12 @@ impl Engine {
             reporter,
             track_historical_votes: false,
             strategy: Sequential,
-            partition: "votes".into(),
+            partition: partition_of(start.era()),
             mailbox_size: NZUsize!(1024),
-            epoch: Epoch::zero(),
+            epoch: Epoch::new(start.era().0),
             floor: match start {
                 Start::Genesis(digest) => Floor::Genesis(sha256::Digest(digest.0)),
+                Start::Era(era) => Floor::Genesis(sha256::Digest(parent_of_era(era).0)),
                 Start::After(decision) => Floor::Finalized(decision.into_finalization()),
             },
             replay_buffer: NZUsize!(4096),
@@ -95,7 +115,7 @@ impl Engine {
                     &inbound,
                 )
             });
-        let context = WalContext::new(context, wal, clock);
-        simplex::Engine::new(context, config).start(votes, certificates, repairs)
+        let (context, _guard) = WalContext::new(context, wal, clock);
+        _ = simplex::Engine::new(context, config).start(votes, certificates, repairs).await;
     }
 }

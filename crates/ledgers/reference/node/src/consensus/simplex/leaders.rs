@@ -9,7 +9,7 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
 
 use super::signing_scheme::SigningScheme;
-use crate::view::leader_of;
+use crate::view::{leader_of, view_of};
 
 /// The engine's participant index (by sorted key) for each replica index.
 #[derive(Clone)]
@@ -37,6 +37,6 @@ impl Elector<Scheme> for Leaders {
     }
 
     fn elect(&self, round: Round, (): ()) -> Participant {
-        self.0[usize::from(leader_of(round.view().get(), self.0.len()))]
+        self.0[usize::from(leader_of(view_of(round), self.0.len()))]
     }
 }

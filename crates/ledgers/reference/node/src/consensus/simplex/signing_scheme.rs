@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{Attributable, Certificate, Finalization, Vote};
 use commonware_consensus::types::Participant;
+use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_cryptography::sha256;
@@ -18,10 +18,10 @@ use commonware_parallel::Sequential;
 use commonware_utils::ordered::Set;
 use rand_core::CryptoRng;
 use tidewater_ledger_state::LedgerConfig;
-use tidewater_protocol::{Digest, SigningKey};
+use tidewater_protocol::{Digest, Era, SigningKey};
 
 use crate::p2p::message::Channel;
-use crate::view::View;
+use crate::view::{View, view_in};
 
 /// A notarize vote may be sent without a sync if the log durably holds a view at most this far
 /// before it. The restart rules depend on this, so lowering it needs a new version of the log.
@@ -33,7 +33,7 @@ pub struct Decision(pub(super) Finalization<Scheme, sha256::Digest>);
 
 impl Decision {
     pub fn view(&self) -> View {
-        self.0.view().get()
+        view_named_by(&self.0)
     }
 
     pub fn block(&self) -> Digest {
@@ -50,6 +50,11 @@ impl Decision {
     }
 }
 
+/// The view of one of the engine's votes or certificates.
+pub(super) fn view_named_by(message: &(impl Epochable + Viewable)) -> View {
+    view_in(Era(message.epoch().get()), message.view().get())
+}
+
 /// The view that a vote or certificate names, without verifying it.
 pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Option<View> {
     match channel {
@@ -57,7 +62,7 @@ pub fn claimed_view(channel: Channel, message: &Bytes, replicas: usize) -> Optio
         Channel::Certificates => {
             let read =
                 Certificate::<Scheme, sha256::Digest>::decode_cfg(message.clone(), &replicas);
-            read.ok().map(|certificate| certificate.view().get())
+            read.ok().map(|certificate| view_named_by(&certificate))
         }
         Channel::Repairs => None,
     }
@@ -80,8 +85,8 @@ impl VoteKind {
 
     fn of(vote: &Vote<Scheme, sha256::Digest>) -> Self {
         match vote {
-            Vote::Notarize(_) => Self::Notarize(vote.view().get()),
-            Vote::Finalize(_) | Vote::Nullify(_) => Self::EndView(vote.view().get()),
+            Vote::Notarize(_) => Self::Notarize(view_named_by(vote)),
+            Vote::Finalize(_) | Vote::Nullify(_) => Self::EndView(view_named_by(vote)),
         }
     }
 

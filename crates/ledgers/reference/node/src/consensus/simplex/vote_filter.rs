@@ -14,12 +14,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
 use commonware_cryptography::sha256;
 use parking_lot::Mutex;
 
+use super::signing_scheme::view_named_by;
 use super::wal::ConsensusWal;
 use crate::view::View;
 
@@ -63,11 +63,12 @@ impl VoteFilter {
     /// Whether the engine may see a vote from `peer`.
     pub(super) fn may_receive(&self, peer: u16, vote: &Bytes) -> bool {
         let mut state = self.state.lock();
-        match decode(vote).filter(|vote| vote.view().get() <= state.through) {
+        match decode(vote).filter(|vote| view_named_by(vote) <= state.through) {
             None | Some(Vote::Notarize(_)) => true,
             Some(Vote::Finalize(_)) => false,
             Some(Vote::Nullify(vote)) => {
-                let (view, newest) = (vote.view().get(), state.nullified.entry(peer).or_default());
+                let (view, newest) =
+                    (view_named_by(&vote), state.nullified.entry(peer).or_default());
                 *newest = view.max(*newest);
                 state.may_nullify(view)
             }
@@ -78,7 +79,7 @@ impl VoteFilter {
     /// the log is complete again.
     pub(super) fn may_send(&self, vote: &Bytes) -> bool {
         let (state, Some(vote)) = (self.state.lock(), decode(vote)) else { return false };
-        let view = vote.view().get();
+        let view = view_named_by(&vote);
         if view <= state.through {
             return matches!(vote, Vote::Nullify(_)) && state.may_nullify(view);
         }

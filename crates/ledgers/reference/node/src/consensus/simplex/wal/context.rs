@@ -1,6 +1,10 @@
 //! The runtime that the engine sees: storage is the [`ConsensusWal`], time is the [`EngineClock`],
 //! and everything else is delegated to the inner runtime.
+//!
+//! It also stops the engine's tasks, which a real process's runtime does not supervise.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime};
 
@@ -9,6 +13,9 @@ use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Spawner, Storage, Supervisor,
 };
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use rand_core::{TryCryptoRng, TryRng};
 
 use super::{Blob, ConsensusWal};
@@ -19,11 +26,16 @@ pub struct WalContext<R> {
     inner: R,
     wal: ConsensusWal,
     clock: EngineClock,
+    stopped: Shared<oneshot::Receiver<Infallible>>,
 }
 
+/// The engine's tasks do nothing more once this is dropped.
+pub type StopGuard = oneshot::Sender<Infallible>;
+
 impl<R> WalContext<R> {
-    pub fn new(inner: R, wal: ConsensusWal, clock: EngineClock) -> Self {
-        Self { inner, wal, clock }
+    pub fn new(inner: R, wal: ConsensusWal, clock: EngineClock) -> (Self, StopGuard) {
+        let (guard, stopped) = oneshot::channel();
+        (Self { inner, wal, clock, stopped: stopped.shared() }, guard)
     }
 }
 
@@ -56,7 +68,8 @@ impl<R: Runtime> Supervisor for WalContext<R> {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), wal: self.wal.clone(), clock: self.clock.clone() }
+        let (wal, clock, stopped) = (self.wal.clone(), self.clock.clone(), self.stopped.clone());
+        Self { inner: self.inner.child(label), wal, clock, stopped }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -79,8 +92,15 @@ impl<R: Runtime> Spawner for WalContext<R> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, wal, clock } = self;
-        inner.spawn(move |inner| task(Self { inner, wal, clock }))
+        let Self { inner, wal, clock, stopped } = self;
+        inner.spawn(move |inner| async move {
+            let task = Box::pin(task(Self { inner, wal, clock, stopped: stopped.clone() }));
+            tokio::select! {
+                biased;
+                _ = stopped => pending().await,
+                output = task => output,
+            }
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -11,6 +11,7 @@
 
 mod completeness;
 mod context;
+mod eras;
 mod finalize_vote;
 mod storage;
 mod sync_rule;
@@ -27,6 +28,7 @@ use tidewater_protocol::{Decode, Encode};
 use tokio::sync::watch;
 
 pub use context::WalContext;
+pub use eras::partition_of;
 use storage::LogFile;
 pub use sync_rule::Outgoing;
 use tidewater_wal::Wal;
@@ -58,7 +60,7 @@ impl Blobs {
         let content = |key: &Key| self.contents.get(key).map(|bytes| Bytes::copy_from_slice(bytes));
         let changes: Changes = keys.map(|key| (key.clone(), content(key))).collect();
         let written = changes.iter().filter(|(_, content)| content.is_some());
-        let views = written.filter_map(|((_, name), _)| View::from_bytes(name.clone()).ok());
+        let views = written.filter_map(|(key, _)| eras::view_of_blob(key));
         (changes.to_bytes(), views.max())
     }
 }

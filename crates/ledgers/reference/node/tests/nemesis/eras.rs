@@ -1,0 +1,161 @@
+//! A ledger is restored from a backup, and its governors order a recovery. Nothing that remains of the
+//! lost history may halt it: no decision, no block and no log of votes.
+
+use tidewater_ledger_node::hooks::Channel;
+use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
+use tidewater_ledger_store::MemoryDisk;
+use tidewater_protocol::testing::{Testnet, abandonment};
+use tidewater_protocol::{Era, Submission};
+use tidewater_server::Reputation;
+
+use crate::cluster::{Cluster, HERE, run_test};
+
+/// Puts every replica back by 20 s, except for the logs of votes of those in `kept_logs`. Returns the
+/// disks of replica 3 from before the restore, and a decision of the history that was lost.
+async fn restore(cluster: &mut Cluster, kept_logs: &[u16]) -> ([MemoryDisk; 2], Frame) {
+    let backups = [0, 1, 2, 3].map(|index| cluster.backup(index));
+    cluster.load(20_000, 0).await;
+    let store = cluster.replica(3);
+    let decision = store.store().decision(store.store().committed()).unwrap().found().unwrap();
+    cluster.cut_power(&[0, 1, 2, 3], 1).await;
+    let newer = cluster.backup(3);
+    for (index, [store, old_log]) in (0..).zip(backups) {
+        let [_, log] = cluster.backup(index);
+        cluster.restore(index, [store, if kept_logs.contains(&index) { log } else { old_log }]);
+        cluster.start(index).await;
+    }
+    cluster.sleep(5000).await;
+    (newer, Frame::Engine(Channel::Certificates, decision))
+}
+
+/// Gives some replicas the governors' order to abandon the newest header that the validators have.
+async fn order(cluster: &Cluster, era: Era, replicas: &[u16]) {
+    let (network, lost) = (Testnet::new(4, 2), cluster.world().certified.clone().unwrap());
+    let recovery = network.recovery(HERE, era, Default::default(), &network.genesis.committee);
+    let lost = Some(abandonment(&recovery, lost.proof().clone()));
+    let order = Submission::Recovery { recovery, lost };
+    for &index in replicas {
+        cluster.replica(index).relay(order.clone(), &mut Reputation::Good).await;
+    }
+}
+
+async fn assert_goes_on(cluster: &mut Cluster, index: u16, era: Era) {
+    cluster.pay(index, 10_000).await.unwrap_or_else(|state| panic!("{state}"));
+    assert_eq!(cluster.tip(index).unwrap().era, era);
+}
+
+async fn restore_and_recover(cluster: &mut Cluster) -> ([MemoryDisk; 2], Frame) {
+    cluster.begin().await;
+    let lost = restore(cluster, &[]).await;
+    order(cluster, Era(1), &[0, 1, 2, 3]).await;
+    assert_goes_on(cluster, 0, Era(1)).await;
+    lost
+}
+
+#[test]
+fn a_decision_of_the_lost_history_does_not_halt_a_recovered_ledger() {
+    run_test(async |cluster| {
+        let (_, old_decision) = restore_and_recover(cluster).await;
+        cluster.send(0, &old_decision);
+        cluster.sleep(1000).await;
+        let Err(before) = cluster.pay(0, 120_000).await else { return };
+        cluster.cut_power(&[0, 1, 2, 3], 1).await;
+        for index in 0..3 {
+            cluster.start(index).await;
+        }
+        let after = cluster.pay(0, 120_000).await.err().unwrap_or_default();
+        panic!("{before}After a restart of the honest three: {after}");
+    });
+}
+
+/// No replica is Byzantine: one machine comes back with the disk that was thought to be lost.
+#[test]
+fn a_replica_that_returns_with_the_lost_history_does_not_halt_a_recovered_ledger() {
+    run_test(async |cluster| {
+        let (newer, _) = restore_and_recover(cluster).await;
+        cluster.kill(3).await;
+        cluster.restore(3, newer);
+        cluster.start(3).await;
+        cluster.sleep(10_000).await;
+        cluster.pay(0, 120_000).await.unwrap_or_else(|state| panic!("{state}"));
+        let failure = cluster.world().failures[3].clone();
+        assert!(failure.is_some_and(|it| it.contains("given up")), "{}", cluster.describe());
+    });
+}
+
+#[test]
+fn logs_of_votes_that_are_newer_than_the_restored_stores_do_not_halt_a_recovery() {
+    for kept_logs in [&[0, 1, 2, 3][..], &[0, 1, 2], &[0, 1], &[0]] {
+        run_test(async |cluster| {
+            cluster.begin().await;
+            // The second restore goes back to the middle of an era that a recovery began.
+            for era in [Era(1), Era(2)] {
+                restore(cluster, kept_logs).await;
+                order(cluster, era, &[0, 1, 2, 3]).await;
+                for index in 0..4 {
+                    assert_goes_on(cluster, index, era).await;
+                }
+            }
+            cluster.cut_power(&[0, 1, 2, 3], 1).await;
+            for index in 0..3 {
+                cluster.start(index).await;
+            }
+            assert_goes_on(cluster, 0, Era(2)).await;
+        });
+    }
+}
+
+/// Replica 3 has the lost blocks, whose finality proofs are valid, and answers before the others.
+#[test]
+fn a_wiped_replica_of_a_recovered_ledger_takes_no_block_of_the_lost_history() {
+    run_test(async |cluster| {
+        let (newer, _) = restore_and_recover(cluster).await;
+        cluster.kill(3).await;
+        cluster.restore(3, newer);
+        cluster.world().is_cut[0][3] = true;
+        cluster.start(3).await;
+        cluster.sleep(1000).await;
+        cluster.kill(2).await;
+        cluster.wipe(2);
+        cluster.tamper(|from, to, frame| (to != 2 || from == 3).then_some(frame));
+        cluster.start(2).await;
+        cluster.sleep(500).await;
+        cluster.tamper(|from, to, frame| {
+            let is_data = matches!(frame, Frame::Response(_, PeerResponse::StateSync(_)));
+            (to != 2 || from == 3 || !is_data).then_some(frame)
+        });
+        cluster.sleep(3000).await;
+        cluster.tamper(|_, _, frame| Some(frame));
+        cluster.sleep(10_000).await;
+        cluster.replica(2).vote_without_log(&[3]);
+        assert_goes_on(cluster, 2, Era(1)).await;
+    });
+}
+
+/// The first order reaches too few replicas, which then wait in its era.
+#[test]
+fn a_later_order_replaces_a_recovery_that_has_not_begun() {
+    run_test(async |cluster| {
+        cluster.begin().await;
+        restore(cluster, &[]).await;
+        order(cluster, Era(1), &[0, 1]).await;
+        cluster.sleep(10_000).await;
+        order(cluster, Era(2), &[0, 1, 2, 3]).await;
+        assert_goes_on(cluster, 0, Era(2)).await;
+    });
+}
+
+#[test]
+fn lost_blocks_that_turn_up_before_a_recovery_has_begun_are_kept() {
+    run_test(async |cluster| {
+        cluster.begin().await;
+        let (newer, _) = restore(cluster, &[0, 1, 2]).await;
+        order(cluster, Era(1), &[0, 1]).await;
+        cluster.sleep(10_000).await;
+        cluster.kill(3).await;
+        cluster.restore(3, newer);
+        cluster.start(3).await;
+        assert_goes_on(cluster, 0, Era(0)).await;
+        assert_eq!(cluster.world().forks, []);
+    });
+}
