@@ -452,6 +452,9 @@ scripts! {
     // ledger-31
     a_recovery_goes_on_beside_newer_logs_of_votes:
         "plain/recovery_beside_kept_logs.py";
+    // promises-4
+    one_intact_replica_restores_the_other_three:
+        "promises/last-replica.sh";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -463,9 +466,6 @@ mod open {
         // Known issue clients-50
         one_stale_replica_of_a_source_makes_no_payment_displaced:
             "clients/stale_source_confirms.py" or "call a payment displaced that was then credited";
-        // Known issue promises-4
-        one_intact_replica_restores_the_other_three:
-            "promises/last-replica.sh" or "70 s later:";
         // Known issue governors-7
         a_ledger_that_shows_two_histories_is_frozen:
             "governors/fork_not_frozen.py" or "Nothing froze";

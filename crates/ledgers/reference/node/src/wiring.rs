@@ -42,6 +42,7 @@ use crate::runtime::workers::Workers;
 use crate::sync::backfill;
 use crate::sync::catch_up::CatchUp;
 use crate::sync::rejoin::Rejoin;
+use crate::sync::snapshot_certifier::{self, SignedSnapshots};
 use crate::sync::status::{self, StatusResponder};
 use crate::timing::Timing;
 use crate::validator_reports::{self, ReportListener};
@@ -194,6 +195,15 @@ impl Pipeline {
         let sealer =
             context.child("seal").dedicated().spawn(|context| sealer.run(context, durable));
 
+        let signed_snapshots = SignedSnapshots::default();
+        let certifier = snapshot_certifier::run(
+            context.child("certifier_clock"),
+            replica.clone(),
+            key.clone(),
+            signed_snapshots.clone(),
+        );
+        let certifier = context.child("certifier").spawn(|_| certifier);
+
         let router = Arc::new(Router {
             ledger: ledger.clone(),
             mempool: mempool.clone(),
@@ -207,6 +217,7 @@ impl Pipeline {
                 progress: progress.clone(),
                 clock: clock.clone(),
                 wal: wal.clone(),
+                signed_snapshots,
                 decisions: decisions.subscribe(),
                 votes: Mutex::default(),
             },
@@ -278,7 +289,7 @@ impl Pipeline {
             ledger: ledger.clone(),
             progress: progress.clone(),
             peers: peers.clone(),
-            validators: findings,
+            validators: findings.clone(),
         };
         let jobs = to_executor.clone();
         // The driver and the engine mostly answer each other, so they share a thread.
@@ -309,6 +320,7 @@ impl Pipeline {
                 progress,
                 peers,
                 workers,
+                validators: findings,
                 driver,
                 executor,
                 has_failed,
@@ -336,6 +348,7 @@ impl Pipeline {
             ended = committer => cause_of(ended),
             ended = sealer => cause_of(ended),
             ended = maintenance => cause_of(ended),
+            ended = certifier => cause_of(ended),
             ended = backfill => cause_of(ended),
             cause = wal.failure() => FatalError::Wal(cause),
             _ = consensus => FatalError::Stopped,

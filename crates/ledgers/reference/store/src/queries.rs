@@ -10,6 +10,7 @@ use tidewater_protocol::{LedgerId, Sequence};
 
 use crate::history::{HistoryView, Key, StoredCommit};
 use crate::outbox::Reader;
+use crate::snapshots::Manifest;
 use crate::{Lookup, Notice, Notices, Record, Result, Store};
 
 impl Store {
@@ -43,6 +44,12 @@ impl Store {
     /// The height of the newest snapshot, without reading it.
     pub fn snapshot_height(&self) -> Option<Height> {
         self.current().snapshots.newest().map(|snapshot| snapshot.manifest.height)
+    }
+
+    /// The manifest of each kept snapshot, oldest first, and whether it has a certificate.
+    pub fn manifests(&self) -> Vec<(Manifest, bool)> {
+        let kept = self.current().snapshots.kept().into_iter();
+        kept.map(|it| (it.manifest, it.certificate.is_some())).collect()
     }
 
     /// The height and bytes of the newest state snapshot.

@@ -77,7 +77,7 @@ fn is_complete(name: &str, names: &[String]) -> bool {
         let is_same_lane = matches!(kind, "blocks" | "history") || other.first() == numbers.first();
         (other_kind, other_generation) == (kind, generation) && is_same_lane && other > numbers
     };
-    matches!(kind, "identity" | "index" | "snapshot" | "archive")
+    matches!(kind, "identity" | "index" | "snapshot" | "archive" | "certificate")
         || names.iter().filter_map(|name| volume::parse(name)).any(is_later)
 }
 

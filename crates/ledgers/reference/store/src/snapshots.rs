@@ -2,14 +2,16 @@
 //!
 //! A snapshot file holds a frame for the manifest, one for each chunk, and one for the outbox
 //! positions. The manifest and chunks are identical on every honest replica, while the positions
-//! are local.
+//! are local. A second file holds its certificate, once f + 1 replicas have signed the manifest.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
 use tidewater_ledger_state::{READABLE_SNAPSHOTS, SNAPSHOT_VERSION};
-use tidewater_protocol::{Digest, Height, MAX_LEDGERS, canonical};
+use tidewater_protocol::{
+    Digest, Encode, Height, MAX_LEDGERS, Signature, SigningKey, VerifyingKey, canonical, faults,
+};
 
 use crate::frame::{FrameFile, OVERHEAD};
 use crate::log::Log;
@@ -19,6 +21,9 @@ use crate::{Error, Result};
 
 /// The number of snapshots kept. A peer can download the older one until the next is saved.
 pub const SNAPSHOTS_KEPT: usize = 2;
+
+/// The tag under which a replica signs a manifest. The header in it names the network and the ledger.
+const MANIFEST_TAG: &str = "tidewater/snapshot/1";
 
 const CHUNK_BYTES: usize = 256 << 10;
 
@@ -63,11 +68,36 @@ impl Manifest {
         let chunks = state.chunks(CHUNK_BYTES).map(Digest::of).collect();
         Self { height, header, acknowledged, length: state.len() as u64, chunks }
     }
+
+    /// A replica's signature, which says that it holds this snapshot.
+    pub fn sign(&self, key: &SigningKey) -> Signature {
+        key.sign(MANIFEST_TAG, &self.to_bytes())
+    }
+
+    /// The certificate that `signatures` make, if f + 1 of the ledger's `replicas` have signed. One of
+    /// those is honest, so the certificate stands for as many offers of the snapshot.
+    pub fn certificate(
+        &self,
+        replicas: &[VerifyingKey],
+        signatures: &[(u16, Signature)],
+    ) -> Option<SnapshotCertificate> {
+        let bytes = self.to_bytes();
+        let valid = (0..).zip(replicas).filter_map(|(replica, key)| {
+            let (_, signature) = signatures.iter().find(|(by, _)| *by == replica)?;
+            key.verify(MANIFEST_TAG, &bytes, signature).ok().map(|()| (replica, *signature))
+        });
+        let needed = faults(replicas.len()) + 1;
+        Some(Vec::from_iter(valid.take(needed))).filter(|it| it.len() == needed)
+    }
 }
+
+/// The signatures of f + 1 replicas on a manifest, each with its signer's index.
+pub type SnapshotCertificate = Vec<(u16, Signature)>;
 
 #[derive(Clone)]
 pub struct Snapshot {
     pub manifest: Manifest,
+    pub certificate: Option<SnapshotCertificate>,
     file: FrameFile,
     first_chunk: u64,
 }
@@ -76,7 +106,10 @@ impl Snapshot {
     fn open(volume: &Volume, height: u64) -> Result<Self> {
         let file = volume.open(&volume.name(Kind::Snapshot, &[height]))?;
         let (manifest, first_chunk) = file.payload(0)?;
-        Ok(Self { manifest: file.decode(manifest)?, file, first_chunk })
+        // A certificate that cannot be read is collected again.
+        let certificate = volume.open(&volume.name(Kind::Certificate, &[height]));
+        let certificate = certificate.and_then(|it| it.get(0)).ok();
+        Ok(Self { manifest: file.decode(manifest)?, certificate, file, first_chunk })
     }
 
     pub fn chunk(&self, index: u32) -> Result<Option<Bytes>> {
@@ -173,9 +206,24 @@ impl Snapshots {
         self.remove_surplus()
     }
 
+    /// Durably adds the certificate of the snapshot at `height`, if that is still kept.
+    pub fn certify(&self, height: Height, certificate: SnapshotCertificate) -> Result<()> {
+        let is_it = |snapshot: &Snapshot| snapshot.manifest.height == height;
+        let Some(index) = self.kept.read().iter().position(is_it) else { return Ok(()) };
+        let mut log = Log::create(&self.volume, &self.volume.name(Kind::Certificate, &[height.0]))?;
+        log.push(&certificate);
+        log.sync()?;
+        self.kept.write()[index].certificate = Some(certificate);
+        Ok(())
+    }
+
     fn remove_surplus(&self) -> Result<()> {
         while self.kept.read().len() > SNAPSHOTS_KEPT {
             let old = self.kept.write().remove(0);
+            let certificate = self.volume.name(Kind::Certificate, &[old.manifest.height.0]);
+            if self.volume.names()?.contains(&certificate) {
+                self.volume.remove(&certificate)?;
+            }
             self.volume.remove(&old.file.name)?;
         }
         Ok(())

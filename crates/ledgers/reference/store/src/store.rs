@@ -14,7 +14,7 @@ use crate::block_log::BlockLog;
 use crate::generation::Generation;
 use crate::identity::Identity;
 use crate::outbox::Boundaries;
-
+use crate::snapshots::SnapshotCertificate;
 use crate::volume::{PERMANENT, Volume};
 use crate::{Error, Lookup, Options, Result};
 
@@ -160,6 +160,13 @@ impl Store {
     pub fn save_snapshot(&self, height: Height, state: Bytes) -> Result<()> {
         let _background = self.background.lock();
         self.current().save_snapshot(height, &state)
+    }
+
+    /// Stores the certificate of a kept snapshot, with which this store alone can restore another. It
+    /// waits for other background work.
+    pub fn certify_snapshot(&self, height: Height, certificate: SnapshotCertificate) -> Result<()> {
+        let _background = self.background.lock();
+        self.current().snapshots.certify(height, certificate)
     }
 
     /// Removes data beyond the retention period, unless a snapshot needs it or it is unacknowledged.

@@ -26,10 +26,20 @@ pub enum Kind {
     Offsets,
     Snapshot,
     Archive,
+    Certificate,
 }
 
-const KINDS: [&str; 8] =
-    ["identity", "blocks", "history", "index", "pages", "offsets", "snapshot", "archive"];
+const KINDS: [&str; 9] = [
+    "identity",
+    "blocks",
+    "history",
+    "index",
+    "pages",
+    "offsets",
+    "snapshot",
+    "archive",
+    "certificate",
+];
 
 /// Parses a file name into its kind, its generation and its remaining numbers.
 pub fn parse(name: &str) -> Option<(&str, u64, Vec<u64>)> {

@@ -49,6 +49,7 @@ impl Falsify for Response {
             Self::Chunk(chunk) => chunk.falsify(falsifier),
             Self::Messages(excerpt) => excerpt.falsify(falsifier),
             Self::Blocks(heights) | Self::History(heights) => heights.falsify(falsifier),
+            Self::Certificate(signatures) => signatures.iter_mut().for_each(|(by, _)| *by ^= 1),
             Self::Pruned => *self = Self::NotYet,
             Self::NotYet | Self::Damaged | Self::Archive(_) => *self = Self::Pruned,
         }

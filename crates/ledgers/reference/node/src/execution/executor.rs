@@ -25,6 +25,7 @@ use crate::p2p::state_sync_client::{StateSyncClient, TransferTimeout};
 use crate::progress::{BlockRef, Progress};
 use crate::runtime::Runtime;
 use crate::runtime::workers::parallel_map;
+use crate::timing::TIMERS;
 use crate::view::View;
 
 /// The number of blocks that are loaded and checked in parallel during a replay.
@@ -34,7 +35,8 @@ pub enum ExecutorJob {
     /// Executes the next decided block.
     Block { candidate: Arc<Candidate>, basis: FinalityBasis, final_us: u64 },
     /// Runs a state sync, because the missing blocks are pruned or too many.
-    Restore { done: oneshot::Sender<()> },
+    /// `proven_era` is set for one from a single peer: see [`StateSyncClient::proven_era`].
+    Restore { proven_era: Option<Era>, done: oneshot::Sender<()> },
 }
 
 /// The proof that a block is final.
@@ -127,11 +129,14 @@ impl Executor {
                         self.send(Commit::Block(Box::new(it))).await;
                     }
                 }
-                ExecutorJob::Restore { done } => {
+                ExecutorJob::Restore { proven_era, done } => {
                     let (barrier, passed) = oneshot::channel();
                     self.send(Commit::Barrier(barrier)).await;
                     if passed.await.is_ok() {
-                        self.restore(&context, &timeout).await?;
+                        let (clock, peers, timeout) = (&context, &self.peers, &timeout);
+                        let (own_era, _) = self.progress.position();
+                        let client = StateSyncClient { clock, peers, timeout, own_era, proven_era };
+                        self.restore(&client).await?;
                     }
                     let _ = done.send(());
                 }
@@ -185,21 +190,31 @@ impl Executor {
         Ok((durable, state.rate_limiter()))
     }
 
-    async fn restore(
-        &self,
-        clock: &impl Runtime,
-        timeout: &TransferTimeout,
-    ) -> Result<(), FatalError> {
-        let client = StateSyncClient { clock, peers: &self.peers, timeout };
-        let restored = state_sync::restore(
+    /// Returns once the ledger can go on without a snapshot from a single peer, which may be Byzantine
+    /// and would then hold the executor for as long as it liked.
+    async fn await_other_way(&self, clock: &impl Runtime) {
+        let executed = self.progress.executed().height;
+        while self.progress.dispatched_height() <= executed
+            && self.peers.vouched(|status| status.sealed) <= Some(executed)
+        {
+            clock.sleep(TIMERS.status_poll).await;
+        }
+    }
+
+    async fn restore(&self, client: &StateSyncClient<'_, impl Runtime>) -> Result<(), FatalError> {
+        let restore = state_sync::restore(
             &self.ledger.store,
-            &client,
+            client,
             self.ledger.genesis(),
             &self.ledger.config.names,
             self.peers.me(),
-        )
-        .await?;
-        timeout.on_attempt_ended(restored.is_some());
+        );
+        let restored = tokio::select! {
+            biased;
+            restored = restore => restored?,
+            () = self.await_other_way(client.clock), if client.proven_era.is_some() => None,
+        };
+        client.timeout.on_attempt_ended(restored.is_some());
         if restored.is_some() {
             let state = load_state(&self.ledger.config, &self.ledger.store)?;
             let header = state.header().clone();

@@ -106,12 +106,14 @@ pub struct Status {
     pub era_starts: Vec<(Era, Height)>,
     /// The later voting era that it is ready to begin, and the block on which it would.
     pub opening: Option<(Era, Digest)>,
+    /// Its signature on the manifest of each of its snapshots, by height.
+    pub signed_snapshots: Vec<(Height, Signature)>,
 }
 
 canonical!(enum Channel { 0 => Votes, 1 => Certificates, 2 => Repairs });
 canonical!(struct Status {
     sealed, snapshot, clock_ms, is_running, is_new, logged_view, decision, your_vote,
-    voting_era, era_starts <= MAX_ERA_STARTS, opening
+    voting_era, era_starts <= MAX_ERA_STARTS, opening, signed_snapshots
 });
 canonical!(enum PeerRequest { 0 => Status(nonce), 1 => StateSync(request) });
 canonical!(enum PeerResponse { 0 => Status(status), 1 => StateSync(response) });

@@ -10,6 +10,7 @@ use std::time::Duration;
 use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use tidewater_ledger_store::state_sync::{self, Request, Response};
+use tidewater_protocol::{Era, Header};
 
 use crate::p2p::message::{PeerRequest, PeerResponse};
 use crate::p2p::peers::Peers;
@@ -47,6 +48,10 @@ pub struct StateSyncClient<'a, C> {
     pub clock: &'a C,
     pub peers: &'a Peers,
     pub timeout: &'a TransferTimeout,
+    /// The era of this replica's last executed block.
+    pub own_era: Era,
+    /// For a state sync from a single peer, the newest era that the validators prove to have begun.
+    pub proven_era: Option<Era>,
 }
 
 impl<C: Clock> state_sync::Peers for StateSyncClient<'_, C> {
@@ -69,6 +74,15 @@ impl<C: Clock> state_sync::Peers for StateSyncClient<'_, C> {
             }
         }
         None
+    }
+
+    /// Where f + 1 peers cannot be had, one is believed that says where a proven era began.
+    fn is_abandoned(&self, &Header { era, height, .. }: &Header) -> bool {
+        let starts = self.peers.statuses().into_iter().flat_map(|(_, status)| status.era_starts);
+        let mut proven = starts.filter(|(later, _)| Some(*later) <= self.proven_era);
+        era < self.own_era
+            || self.peers.has_abandoned(era, height)
+            || proven.any(|(later, first)| later > era && first <= height)
     }
 
     fn now(&self) -> Duration {

@@ -26,7 +26,14 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
         while tip.borrow().is_none() {
             context.sleep(TIMERS.status_poll).await;
         }
-        let client = StateSyncClient { clock: &context, peers, timeout: &timeout };
+        let (own_era, _) = progress.position();
+        let client = StateSyncClient {
+            clock: &context,
+            peers,
+            timeout: &timeout,
+            own_era,
+            proven_era: None,
+        };
         let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
         state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
         let needed = |relay: &RelayState| {

@@ -1,8 +1,8 @@
 //! Catch-up: downloads missed blocks, or starts a state sync, when this replica is behind its
 //! peers.
 //!
-//! No peer is trusted. A block is accepted only with its finality proof, and a snapshot only if f +
-//! 1 peers offer it. A peer that claims more than it can prove costs an occasional request. A
+//! No peer is trusted. A block is accepted only with its finality proof, and a snapshot only if f + 1
+//! replicas offer or have signed it. A peer that claims more than it can prove costs an occasional request. A
 //! finality proof that contradicts this replica's own sealed chain stops the replica.
 
 use std::collections::BTreeMap;
@@ -19,6 +19,7 @@ use tidewater_ledger_state::{RelayState, events_head};
 use tidewater_ledger_store::Lookup;
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
 use tidewater_protocol::{Era, Height, SignedHeader, VerifiedHeader, VerifyError};
+use tidewater_server::restore_check::RestoreCheck;
 use tokio::sync::{mpsc, oneshot};
 
 use super::download::Download;
@@ -34,6 +35,7 @@ use crate::progress::{MAX_LAG, Progress};
 use crate::runtime::Runtime;
 use crate::runtime::workers::Workers;
 use crate::timing::TIMERS;
+use crate::validator_reports::RestoreFindings;
 
 /// Beyond either of these distances behind a snapshot, a state sync is faster than executing
 /// blocks.
@@ -66,6 +68,7 @@ pub struct CatchUp<R> {
     pub progress: Arc<Progress>,
     pub peers: Peers,
     pub workers: Workers,
+    pub validators: Arc<Mutex<RestoreFindings>>,
     pub driver: mpsc::Sender<Fetched>,
     pub executor: mpsc::Sender<ExecutorJob>,
     /// Whether this task has told the replica to stop, so that no state sync may begin.
@@ -75,6 +78,7 @@ pub struct CatchUp<R> {
 impl<R: Runtime> CatchUp<R> {
     pub async fn run(self) {
         let timeouts = &Timeouts::default();
+        let mut stuck = (self.dispatched(), self.workers.now());
         loop {
             let before = self.dispatched();
             self.context.sleep(self.poll_interval()).await;
@@ -95,11 +99,20 @@ impl<R: Runtime> CatchUp<R> {
                 if self.has_other_branch(timeouts).await {
                     return;
                 }
-                self.restore().await;
+                self.restore(None).await;
                 self.download(false, timeouts).await;
             }
             if is_behind && self.dispatched() == before {
                 self.cross_gap(timeouts).await;
+            }
+            if stuck.0 != self.dispatched() || self.progress.is_voting() {
+                stuck = (self.dispatched(), self.workers.now());
+            } else if self.workers.now() >= stuck.1 + TIMERS.restart_wait && self.has_lone_offer() {
+                if self.has_other_branch(timeouts).await {
+                    return;
+                }
+                self.restore(Some(self.proven_era())).await;
+                stuck.1 = self.workers.now();
             }
         }
     }
@@ -126,6 +139,21 @@ impl<R: Runtime> CatchUp<R> {
     fn snapshot(&self) -> Height {
         let vouched = self.peers.vouched(|status| status.snapshot).unwrap_or_default();
         vouched.max(self.ledger.store.salvageable().unwrap_or_default().snapshot)
+    }
+
+    /// Whether a peer offers a later snapshot, although no f + 1 peers are ahead of this replica.
+    fn has_lone_offer(&self) -> bool {
+        let (peers, height) = (&self.peers, self.dispatched());
+        peers.vouched(|status| status.sealed) <= Some(height)
+            && peers.statuses().iter().any(|(_, status)| status.snapshot > height)
+    }
+
+    /// The era of this replica, or of a later header that a validator has shown.
+    fn proven_era(&self) -> Era {
+        match &self.validators.lock().check {
+            RestoreCheck::Lacks(proof) => proof.header().era,
+            _ => self.progress.position().0,
+        }
     }
 
     /// Compares this replica's newest sealed header with the peers', before a state sync replaces
@@ -163,9 +191,9 @@ impl<R: Runtime> CatchUp<R> {
         }
     }
 
-    async fn restore(&self) {
+    async fn restore(&self, proven_era: Option<Era>) {
         let (done, finished) = oneshot::channel();
-        if self.executor.send(ExecutorJob::Restore { done }).await.is_ok() {
+        if self.executor.send(ExecutorJob::Restore { proven_era, done }).await.is_ok() {
             let _ = finished.await;
         }
     }

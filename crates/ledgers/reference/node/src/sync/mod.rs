@@ -5,4 +5,5 @@ pub mod catch_up;
 mod download;
 pub mod rejoin;
 mod rejoin_rules;
+pub mod snapshot_certifier;
 pub mod status;

@@ -16,6 +16,7 @@ use tidewater_ledger_store::Salvageable;
 use tidewater_protocol::Height;
 use tokio::sync::watch;
 
+use super::snapshot_certifier::SignedSnapshots;
 use crate::clock::LedgerClock;
 use crate::consensus::simplex::{ConsensusWal, Decision, VoteKind};
 use crate::ledger::Ledger;
@@ -76,6 +77,7 @@ pub struct StatusResponder {
     pub progress: Arc<Progress>,
     pub clock: LedgerClock,
     pub wal: ConsensusWal,
+    pub signed_snapshots: SignedSnapshots,
     pub decisions: watch::Receiver<Option<Decision>>,
     /// Each peer's highest-ranked vote. After a restart, the peer uses it to detect lost votes.
     pub votes: Mutex<BTreeMap<u16, RankedVote>>,
@@ -112,6 +114,7 @@ impl StatusResponder {
             voting_era: voting_era(progress.executed_view()),
             era_starts: progress.era_starts(MAX_ERA_STARTS),
             opening: progress.opening(),
+            signed_snapshots: self.signed_snapshots.lock().clone(),
         }
     }
 }

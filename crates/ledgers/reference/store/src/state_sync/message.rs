@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidewater_protocol::{BatchWithProof, Height, LedgerId, Sequence, canonical};
 
-use super::{ArchiveChunk, HistoricBlock, Manifest};
+use super::{ArchiveChunk, HistoricBlock, Manifest, SnapshotCertificate};
 
 /// A response ends once it reaches this size. Its last block may exceed the limit.
 pub const RESPONSE_BYTES: usize = 4 << 20;
@@ -60,6 +60,11 @@ pub enum Request {
         /// The snapshot's height.
         height: Height,
     },
+    /// Requests the certificate of a snapshot.
+    Certificate {
+        /// The snapshot's height.
+        height: Height,
+    },
 }
 
 canonical!(enum Request {
@@ -71,6 +76,7 @@ canonical!(enum Request {
     5 => Archive { destination, end },
     6 => NextSealed { after },
     7 => HistoryAt { height },
+    8 => Certificate { height },
 });
 
 /// A peer's response, which is not yet verified. An honest peer never sends an empty list of
@@ -96,6 +102,8 @@ pub enum Response {
     Damaged,
     /// Answers [`Request::Archive`].
     Archive(ArchiveChunk),
+    /// Answers [`Request::Certificate`].
+    Certificate(SnapshotCertificate),
 }
 
 canonical!(enum Response {
@@ -108,4 +116,5 @@ canonical!(enum Response {
     6 => NotYet,
     7 => Damaged,
     8 => Archive(chunk),
+    9 => Certificate(signatures),
 });

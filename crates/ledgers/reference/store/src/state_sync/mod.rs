@@ -1,6 +1,6 @@
 //! State sync: brings an empty or outdated store up to date from the ledger's other replicas.
 //!
-//! Data from a peer is accepted only with a proof, or if f + 1 peers agree on it. The replica's own
+//! Data from a peer is accepted only with a proof, or if f + 1 replicas offer or have signed it. The replica's own
 //! quarantined stores are a further source, and their manifests are trusted. A Byzantine or silent
 //! peer costs one wasted request. Each accepted response makes progress towards a trusted target,
 //! so every sync ends.
@@ -27,4 +27,4 @@ pub use serve::{serve, serve_ancestors, serve_quarantined};
 
 pub use crate::backfill_progress::Backfill;
 pub use crate::outbox::ArchiveChunk;
-pub use crate::snapshots::Manifest;
+pub use crate::snapshots::{Manifest, SnapshotCertificate};

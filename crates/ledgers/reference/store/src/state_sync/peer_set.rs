@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewater_protocol::{Genesis, faults};
+use tidewater_protocol::{Genesis, Header, VerifyingKey, faults};
 
 use super::{Backfill, Manifest, Request, Response, serve_quarantined};
 use crate::Store;
@@ -24,11 +24,17 @@ pub trait Peers {
 
     /// The time on a monotonic clock.
     fn now(&self) -> Duration;
+
+    /// Whether a final header belongs to a history that the ledger's governors have given up.
+    fn is_abandoned(&self, _header: &Header) -> bool {
+        false
+    }
 }
 
 pub(super) struct PeerSet<'a, P> {
     store: &'a Store,
-    peers: &'a P,
+    pub peers: &'a P,
+    replicas: Vec<VerifyingKey>,
     others: Vec<u16>,
     rotation: Mutex<VecDeque<u16>>,
     /// The total response time of each peer.
@@ -38,12 +44,15 @@ pub(super) struct PeerSet<'a, P> {
 
 impl<'a, P: Peers> PeerSet<'a, P> {
     pub fn new(store: &'a Store, peers: &'a P, genesis: &Genesis, me: u16) -> Self {
-        let replicas = genesis.ledger(store.options.ledger).map_or(1, |keys| keys.replicas.len());
+        let keys = genesis.ledger(store.options.ledger).map(|it| it.replicas.clone());
+        let keys = keys.unwrap_or_default();
+        let replicas = keys.len().max(1);
         let others = Vec::from_iter((0..replicas as u16).filter(|&peer| peer != me));
         let rotation = Mutex::new(others.iter().copied().collect());
         Self {
             store,
             peers,
+            replicas: keys,
             others,
             rotation,
             time_used: Mutex::default(),
@@ -51,8 +60,9 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         }
     }
 
-    /// The manifests that f + 1 peers offer or that a quarantined store holds, newest first. Peers
-    /// that do not respond are dropped from the set.
+    /// The manifests above the store's height that f + 1 peers offer or that a quarantined store
+    /// holds, or else those with a certificate, newest first. Peers that do not respond are dropped
+    /// from the set.
     pub async fn trusted_manifests(&mut self) -> Vec<Manifest> {
         let asked = std::mem::take(self.rotation.get_mut());
         let answers = join_all(asked.iter().map(|&peer| self.peers.ask(peer, Request::Manifests)));
@@ -62,20 +72,38 @@ impl<'a, P: Peers> PeerSet<'a, P> {
                 && manifests.len() <= SNAPSHOTS_KEPT + 1
             {
                 self.rotation.get_mut().push_back(peer);
-                offers.push(manifests);
+                offers.push((peer, manifests));
             }
         }
         let is_confirmed = |manifest: &&Manifest| {
-            offers.iter().filter(|offer| offer.contains(manifest)).count() > self.faults
+            offers.iter().filter(|(_, offer)| offer.contains(manifest)).count() > self.faults
         };
         let own = match serve_quarantined(self.store, &Request::Manifests) {
             Response::Manifests(own) => own,
             _ => Vec::new(),
         };
-        let mut trusted = Vec::from_iter(offers.iter().flatten().filter(is_confirmed).chain(&own));
+        let is_newer = |manifest: &&Manifest| manifest.height > self.store.committed();
+        let offered = offers.iter().flat_map(|(_, offer)| offer);
+        let mut trusted = Vec::from_iter(offered.filter(is_confirmed).chain(&own).filter(is_newer));
+        if trusted.is_empty() {
+            let mut checks = Vec::new();
+            for (peer, offer) in &offers {
+                checks.extend(offer.iter().filter(is_newer).map(|it| self.certified(*peer, it)));
+            }
+            trusted.extend(join_all(checks).await.into_iter().flatten());
+        }
         trusted.sort_by_key(|manifest| Reverse(manifest.height));
         trusted.dedup();
         trusted.into_iter().cloned().collect()
+    }
+
+    /// Returns `manifest` if `peer` has a valid certificate of it.
+    async fn certified<'m>(&self, peer: u16, manifest: &'m Manifest) -> Option<&'m Manifest> {
+        let request = Request::Certificate { height: manifest.height };
+        let Response::Certificate(signatures) = self.peers.ask(peer, request).await? else {
+            return None;
+        };
+        manifest.certificate(&self.replicas, &signatures).map(|_| manifest)
     }
 
     /// The first response that `verify` accepts, or `None` once every peer has been asked.

@@ -1,4 +1,4 @@
-//! Restores a store from a snapshot that f + 1 peers offer.
+//! Restores a store from a snapshot that f + 1 replicas offer or have signed.
 //!
 //! The new generation is built beside the old one, which is still served, and replaces it
 //! atomically. A crash or failure before that changes nothing. The block log is kept. The old
@@ -25,7 +25,7 @@ use crate::{Result, Store};
 /// peer serves at once.
 const IN_PARALLEL: usize = 5;
 
-/// Installs the newest snapshot that f + 1 peers of replica `me` offer and can supply, with its block, its
+/// Installs the newest trusted snapshot that the peers of replica `me` can supply, with its block, its
 /// finality proof and its unacknowledged messages. Returns the snapshot's height.
 ///
 /// `None` means that the store is unchanged, because no newer snapshot is offered or the peers
@@ -41,7 +41,7 @@ pub async fn restore(
     let mut sources = PeerSet::new(store, peers, genesis, me);
     let manifests = sources.trusted_manifests().await;
     // The newest may be damaged in the same place on every replica.
-    for manifest in manifests.iter().filter(|it| it.height > store.committed()) {
+    for manifest in &manifests {
         if let Some(height) = restore_snapshot(store, &sources, manifest, genesis, names).await? {
             return Ok(Some(height));
         }
@@ -58,6 +58,9 @@ async fn restore_snapshot(
 ) -> Result<Option<Height>> {
     let source = store.options.ledger;
     let Some(tip) = fetch_tip(sources, manifest, genesis, names).await else { return Ok(None) };
+    if sources.peers.is_abandoned(&tip.finality.header) {
+        return Ok(None);
+    }
     let Some(state) = fetch_state(sources, manifest).await else { return Ok(None) };
     check_version(&state)?;
 

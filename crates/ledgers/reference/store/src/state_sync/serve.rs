@@ -82,6 +82,12 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
             let chunk = snapshot.map(|snapshot| snapshot.chunk(index)).transpose()?.flatten();
             Ok(chunk.map_or(Lookup::Pruned, |chunk| Lookup::Found(Response::Chunk(chunk))))
         })?,
+        Request::Certificate { height } => {
+            let mut kept = store.current().snapshots.kept().into_iter();
+            let certificate =
+                kept.find(|it| it.manifest.height == height).and_then(|it| it.certificate);
+            certificate.map_or(Lookup::NotYet, |it| Lookup::Found(Response::Certificate(it)))
+        }
         Request::Messages { destination, ref range } => store
             .read_messages(destination, range.clone(), range.end.0, RESPONSE_BYTES)?
             .map(Response::Messages),

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use futures::executor::block_on;
 use tidewater_ledger_state::SNAPSHOT_VERSION;
-use tidewater_ledger_store::state_sync::{Request, Response, backfill, restore, serve};
+use tidewater_ledger_store::state_sync::{Manifest, Request, Response, backfill, restore, serve};
 use tidewater_ledger_store::{Disk, Fault, Result, Store};
 use tidewater_protocol::Height;
+use tidewater_protocol::testing::replica_key;
 
 use crate::audit::audit;
 use crate::chain::*;
@@ -54,6 +55,24 @@ fn a_snapshot_from_one_peer_is_not_trusted_and_no_store_goes_backwards() {
     assert_eq!(store.committed(), Height(5));
     let (_, store) = played(52);
     assert_eq!(recover(&store, &ThreePeers::new(&pruned_store, [Honest; 3])).unwrap(), None);
+}
+
+#[test]
+fn a_snapshot_from_one_peer_is_trusted_only_if_two_replicas_have_signed_its_manifest() {
+    let pruned_store = pruned_store();
+    let [(older, _), (newest, _)] = &pruned_store.manifests()[..] else { panic!() };
+    let sign = |manifest: &Manifest, by| (by, manifest.sign(&replica_key(options().ledger, by)));
+    for (signatures, restored) in [
+        (vec![sign(newest, 1)], None),
+        (vec![sign(newest, 1); 2], None),
+        (vec![sign(newest, 1), (2, sign(newest, 1).1)], None),
+        (vec![sign(newest, 1), sign(older, 2)], None),
+        (vec![sign(newest, 1), sign(newest, 2)], Some(Height(50))),
+    ] {
+        pruned_store.certify_snapshot(newest.height, signatures).unwrap();
+        let peers = ThreePeers::new(&pruned_store, [Honest, InflatesClaims, Silent]);
+        assert_eq!(recover(&played(0).1, &peers).unwrap(), restored);
+    }
 }
 
 #[test]
