@@ -34,7 +34,10 @@ pub enum FatalError {
     InvalidData(#[from] VerifyError),
     #[error("block {0} is missing from the disk")]
     MissingBlock(Height),
-    #[error("executing block {0} produced a header that differs from the one that a quorum signed")]
+    #[error(
+        "executing block {0} produced a header that differs from the one that a quorum signed. Run the \
+         same release as the other replicas, and move this one's `store` folder away"
+    )]
     Diverged(Height),
     #[error(
         "this ledger has forked: the peers' final header at height {} contradicts a block that this \

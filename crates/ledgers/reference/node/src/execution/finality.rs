@@ -88,7 +88,7 @@ impl Sealer {
                 input = inputs.recv() => {
                     let Some(input) = input else { return Ok(()) };
                     let oldest = self.oldest();
-                    self.on_input(input);
+                    self.on_input(input)?;
                     self.seal()?;
                     if self.oldest() != oldest {
                         resend_at = context.current() + TIMERS.signature_retry;
@@ -109,7 +109,7 @@ impl Sealer {
         }
     }
 
-    fn on_input(&mut self, input: SealerInput) {
+    fn on_input(&mut self, input: SealerInput) -> Result<(), FatalError> {
         match input {
             SealerInput::Durable(durable) => {
                 if let Some(signature) = durable.signature {
@@ -129,14 +129,26 @@ impl Sealer {
                     self.signatures.entry(height).or_default().insert(peer, signature);
                 }
             }
-            SealerInput::Proof(proof) => {
-                let mut waiting = self.waiting.iter_mut().filter(|d| d.proof.is_none());
-                if let Some(durable) = waiting.find(|d| d.executed.header == proof.header) {
-                    let log = |error: &_| tracing::debug!(%error, "a peer sent an invalid finality proof");
-                    durable.proof = proof.verify(self.ledger.genesis()).inspect_err(log).ok();
-                }
-            }
+            SealerInput::Proof(proof) => self.on_proof(*proof)?,
         }
+        Ok(())
+    }
+
+    /// Takes a peer's finality proof. Fails if a quorum has signed another result of the same block.
+    fn on_proof(&mut self, proof: SignedHeader) -> Result<(), FatalError> {
+        let mut waiting = self.waiting.iter_mut().filter(|it| it.proof.is_none());
+        let Some(durable) = waiting.find(|it| it.executed.header.block == proof.header.block)
+        else {
+            return Ok(());
+        };
+        match proof.verify(self.ledger.genesis()) {
+            Ok(proof) if *proof.header() == durable.executed.header => durable.proof = Some(proof),
+            // Any ledger's replicas can sign a header that names this block.
+            Ok(proof) if proof.header().ledger != self.ledger.id() => {}
+            Ok(_) => return Err(FatalError::Diverged(durable.block.height)),
+            Err(error) => tracing::debug!(%error, "a peer sent an invalid finality proof"),
+        }
+        Ok(())
     }
 
     /// Stores and publishes each block at the front of the queue whose finality proof is complete.
