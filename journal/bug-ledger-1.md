@@ -31,8 +31,17 @@ its old claim after the operator's word.
 field, so a ledger's replicas must be upgraded together. Keys that were made earlier and never used have no marker, so their ledger starts only when all replicas answer.
 No vote waits for more than before, except one more sync at a rejoin. Speed was not measured.
 
-**What remains.** An old copy of a log that nobody can prove old, or a restored marker, still passes for intact. A replica cannot see a fork if all its peers have
-pruned the height of its newest sealed block before it returns.
+**A fork whose heights were pruned.** At first a replica could not see a fork if all its peers had pruned the height of its newest block, and a state sync then erased its
+branch. It now also checks that each lane of the snapshot, and the trail, extend its own, by consistency proofs. The peers keep those for a week and for the whole unfinished
+epoch. It stops if a lane is shorter, or if f + 1 peers' proofs do not fit. That costs a state sync one round trip for each lane, and adds a request between replicas. The test
+is `a_replica_keeps_its_own_branch_although_its_peers_have_pruned_the_heights_of_the_fork`.
+
+**What cannot be fixed.** An old copy of a log that nobody can prove old, or a restored marker, passes for intact. Take two runs, in each of which replica A is out of reach, and
+B, C and D have disks from time t. In the first, nothing happened after t. All three are honest and intact, so they must go on unaided. In the second, A, C and D confirmed
+blocks that neither B nor a validator heard of. Then C was put back to t, and D is Byzantine and acts as in the first run. B and C have the same disks and get the same
+messages in both runs, so they go on in the second too, and fork. Only state outside the disk could tell the runs apart: a hardware counter, or a quorum of validators that
+records each block before it is confirmed, which would stop every ledger with the committee. So such a copy counts as the ledger's one fault. **Give a single replica an empty
+disk, and never a backup.** The test `an_old_disk_that_nobody_can_prove_old_and_a_byzantine_replica_do_not_replace_confirmed_blocks` plays the second run, and is expected to fail.
 
 **What failed on the way.** Dropping only the replica's outgoing votes would not do, because the engine counts its own vote at once and would send it inside a
 certificate. The filter therefore withholds the peers' votes from the engine too.

@@ -14,5 +14,7 @@ peers hold them. A lane that may not be pruned, as during a freeze or a dispute,
 **Cost.** A restored replica downloads the retention's messages too, and is ready that much later, which was not measured. Their block boundaries are unknown, so the archive
 later keeps 33 bytes for each of them. The consistency proofs are fetched only after the history and the messages.
 
-**What remains.** A message that was sent before the retention and acknowledged within it is not awaited from a peer that is down. While the backfill runs, the replica
-still answers "pruned" for what it does not hold yet.
+**Two remainders, mended later.** A message that was sent before the retention and acknowledged within it was not awaited from a peer that was down. A silent peer now counts
+as one that may hold it: the replica takes the message from whoever has it, or is not ready. And while the backfill ran, the replica answered "pruned" for what it did not hold
+yet. It now says that it is unavailable, which it also does for the first second after a start. The tests are `messages_that_silent_peers_may_hold_are_awaited` in the store's
+tests, and `a_replica_is_ready_without_its_history_only_once_every_peer_has_said_that_it_lacks_it` in the node's.

@@ -20,7 +20,9 @@ and a peer that answers no status request is not awaited.
 is not ready until that peer answers or the retention has passed. Each replica has one more thread, and each lane keeps one expired chunk of its archive, without which a
 quiet lane could not tell expiry from a gap. A failed state sync still begins again from nothing, and the timeout stops growing at ten minutes a request.
 
-**What remains.** No header commits to the age of an archive chunk, so a Byzantine peer can make a replica take its archive for complete while the honest peers are unreachable.
+**The age of a chunk.** No header commits to the age of an archive chunk. At first a Byzantine peer could call one old, and the replica then took its archive for complete and let
+it expire. The age is now the one that f + 1 peers confirm, or the newest claim once every peer has answered. Otherwise the chunk counts as new. That adds a request between
+replicas, and a round trip for each chunk. The test is `one_peer_cannot_make_the_proofs_expire_by_calling_them_old` in the store's tests.
 
 The slow link is only partly mended. On real processes (`testing/regressions/ledger/slow-link.toml`, debug builds on a busy machine) the snapshot is now restored in about
 5 s, and the audit is clean. But the download of the blocks after it stalls for up to 50 s, so the replica needs 86 to 88 s where 80 are allowed, and gets there only once the

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidewater_connector::{InboundLane, LedgerError};
 use tidewater_host::{Host, RelayState, ScheduledRecovery};
 use tidewater_ledger_state::{Item, LedgerEvent, TransactionEvent};
+use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::{
     BatchWithProof, ConsistencyProof, Genesis, Height, LedgerId, LimitOrder, Sequence,
@@ -102,14 +103,14 @@ impl FinalChain for Replica {
     }
 
     fn header_at(&self, height: Height) -> Result<SignedHeader, LedgerError> {
-        found(match self.read_store(|store| store.finality(height))? {
+        self.found(match self.read_store(|store| store.finality(height))? {
             Lookup::NotYet => self.store().missing_proof(height),
             lookup => lookup,
         })
     }
 
     fn events_at(&self, height: Height) -> Result<Vec<LedgerEvent>, LedgerError> {
-        Ok(found(self.read_store(|store| store.record(height))?)?.events)
+        Ok(self.found(self.read_store(|store| store.record(height))?)?.events)
     }
 
     fn read_messages(
@@ -119,7 +120,7 @@ impl FinalChain for Replica {
         size: u64,
         max_bytes: usize,
     ) -> Result<BatchWithProof, LedgerError> {
-        found(
+        self.found(
             self.read_store(|store| store.read_messages(destination, sequences, size, max_bytes))?,
         )
     }
@@ -130,7 +131,7 @@ impl FinalChain for Replica {
         old: u64,
         new: u64,
     ) -> Result<ConsistencyProof, LedgerError> {
-        found(self.read_store(|store| store.consistency(destination, old, new))?)
+        self.found(self.read_store(|store| store.consistency(destination, old, new))?)
     }
 
     fn is_ready(&self) -> bool {
@@ -189,13 +190,24 @@ impl Replica {
             LedgerError::Unavailable("this replica cannot read its disk; ask another".into())
         })
     }
-}
 
-/// Turns a missing value into the error that says why it is missing.
-pub fn found<T>(lookup: Lookup<T>) -> Result<T, LedgerError> {
-    match lookup {
-        Lookup::Found(value) => Ok(value),
-        Lookup::Pruned => Err(LedgerError::Pruned),
-        Lookup::NotYet => Err(LedgerError::NotYet),
+    /// Turns a missing value into the error that says why it is missing.
+    pub(crate) fn found<T>(&self, lookup: Lookup<T>) -> Result<T, LedgerError> {
+        match lookup {
+            Lookup::Found(value) => Ok(value),
+            Lookup::Pruned => Err(self.pruned()),
+            Lookup::NotYet => Err(LedgerError::NotYet),
+        }
+    }
+
+    /// The error for data from before this replica's oldest. It is pruned only once the replica has
+    /// fetched all that it should retain.
+    pub(crate) fn pruned(&self) -> LedgerError {
+        match self.ledger.store.backfill() {
+            Backfill::Unfinished => LedgerError::Unavailable(
+                "this replica is still fetching its history; ask another".into(),
+            ),
+            Backfill::Gap | Backfill::Complete => LedgerError::Pruned,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tidewater_protocol::{Height, LedgerId, NetworkId};
+use tidewater_protocol::{Height, LedgerId, NetworkId, SignedHeader};
 
 /// The operating system's error for a sector that cannot be read.
 const EIO: i32 = 5;
@@ -50,6 +50,9 @@ pub enum Error {
     /// The caller skipped a required step.
     #[error("height {height} is out of order: {missing}")]
     OutOfOrder { height: Height, missing: &'static str },
+    /// The peers' snapshot, which has this header, is of another branch than the store's history.
+    #[error("the peers' snapshot at height {} does not descend from this store's blocks", .0.header.height)]
+    OtherBranch(Box<SignedHeader>),
     /// The caller's header contradicts what is stored.
     #[error("the header at height {height} is not the one that this store's history leads to")]
     Diverged { height: Height },

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidewater_ledger_state::{
     ExecutedBlock, LedgerConfig, LedgerState, RateLimiter, ScheduledRecovery,
 };
-use tidewater_ledger_store::{Lookup, Store, state_sync};
+use tidewater_ledger_store::{Error, Lookup, Store, state_sync};
 use tidewater_protocol::{Era, Height, VerifiedHeader};
 use tidewater_server::inbound_lanes;
 use tokio::sync::{mpsc, oneshot};
@@ -211,7 +211,10 @@ impl Executor {
         );
         let restored = tokio::select! {
             biased;
-            restored = restore => restored?,
+            restored = restore => restored.map_err(|error| match error {
+                Error::OtherBranch(header) => FatalError::Forked(header),
+                error => error.into(),
+            })?,
             () = self.await_other_way(client.clock), if client.proven_era.is_some() => None,
         };
         client.timeout.on_attempt_ended(restored.is_some());

@@ -15,7 +15,7 @@ use tidewater_server::rpc::subscription::{final_blocks, newest_then_later};
 use tidewater_server::rpc::Connection;
 use tokio_stream::StreamExt;
 
-use super::context::{ReplyStream, RpcResult, RpcState, found_or_status};
+use super::context::{ReplyStream, RpcResult, RpcState};
 use super::reply_queue::reply_queue;
 
 use crate::timing::TIMERS;
@@ -60,7 +60,7 @@ impl RpcState {
         let tip = self.frontend.tip()?.block.height;
         let mut next = if request.from_height == 0 { tip } else { Height(request.from_height) };
         if next < self.replica.store().oldest_without_gap() {
-            return found_or_status(Lookup::Pruned);
+            return self.found(Lookup::Pruned);
         }
         let mut sealed = newest_then_later(Some((tip, None)), later, |(height, _)| height.0);
         let (frames, sent) = reply_queue(1);
@@ -102,11 +102,11 @@ impl RpcState {
         with_items: bool,
     ) -> RpcResult<pb::FinalBlock> {
         let read = self.query(connection, move |rpc| {
-            let (finality, entries) = found_or_status(rpc.outcomes(height)?)?;
+            let (finality, entries) = rpc.found(rpc.outcomes(height)?)?;
             let mut frame = encode(&finality, &entries);
             if with_items {
                 frame.block =
-                    found_or_status(rpc.read_store(|store| store.block_at(height))?)?.to_bytes();
+                    rpc.found(rpc.read_store(|store| store.block_at(height))?)?.to_bytes();
             }
             Ok(frame)
         });

@@ -16,7 +16,6 @@ use tidewater_net::tonic::Status;
 use tokio::sync::broadcast;
 
 use super::receipt_cache::{EventTreeCache, ProverCache};
-use crate::relay_server::found;
 use crate::replica::Replica;
 
 pub type RpcResult<T> = Result<T, Status>;
@@ -31,12 +30,12 @@ pub struct RpcState {
     pub blocks: broadcast::Sender<(Height, Option<Arc<pb::FinalBlock>>)>,
 }
 
-/// Turns a missing value into a status code, for replies that have no `Held` field.
-pub fn found_or_status<T>(lookup: Lookup<T>) -> RpcResult<T> {
-    found(lookup).map_err(to_status)
-}
-
 impl RpcState {
+    /// Turns a missing value into a status code, for replies that have no `Held` field.
+    pub(super) fn found<T>(&self, lookup: Lookup<T>) -> RpcResult<T> {
+        self.replica.found(lookup).map_err(to_status)
+    }
+
     /// Runs `work` on a blocking thread, and charges it to the caller's quota.
     pub(super) async fn query<T: Send + 'static>(
         self: &Arc<Self>,

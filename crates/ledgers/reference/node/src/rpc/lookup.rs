@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use tidewater_connector::LedgerError;
 use tidewater_ledger_rpc::pb::{self, ACKNOWLEDGEMENT_BLOCKS, MAX_FOLLOWING, lookup_request};
 use tidewater_ledger_state::{
     AccountId, Applied, LedgerEvent, Receipt, TransactionEvent, TransactionResult, event_leaves,
@@ -18,7 +19,7 @@ use tidewater_net::tonic::Status;
 use tidewater_protocol::{
     Decode, Digest, Encode, Header, Height, InclusionProver, LedgerId, Sequence, SignedHeader,
 };
-use tidewater_server::rpc::Connection;
+use tidewater_server::rpc::{Connection, to_status};
 
 use super::context::{RpcResult, RpcState};
 use super::receipt_cache::EventTree;
@@ -168,7 +169,10 @@ impl RpcState {
             if has_happened { self.query(connection, find).await?? } else { Lookup::NotYet };
         match found {
             Lookup::Found(reply) => Ok(reply),
-            Lookup::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
+            Lookup::Pruned => match self.replica.pruned() {
+                LedgerError::Pruned => self.absent(pb::Held::Pruned, arrived_ms),
+                error => Err(to_status(error)),
+            },
             Lookup::NotYet => self.absent(pb::Held::NotYet, arrived_ms),
         }
     }

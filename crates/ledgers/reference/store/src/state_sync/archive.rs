@@ -5,10 +5,11 @@
 //! false node. A Byzantine peer can withhold nodes, and validators then get those proofs from
 //! another replica.
 
+use futures::StreamExt;
 use tidewater_protocol::{Frontier, Genesis, LedgerId};
 
 use super::peer_set::PeerSet;
-use super::{ArchiveChunk, Backfill, Peers, Request, Response};
+use super::{ArchiveChunk, Backfill, Peers, Request, Response, serve_quarantined};
 use crate::outbox::CHUNK_PAGES;
 use crate::{Lookup, Result, Store};
 
@@ -57,7 +58,7 @@ async fn backfill_lane(
         // Small responses are merged, so that no peer can fill the directory with small files.
         let (mut pruned_ms, mut end) = (None, None);
         while chunk.pages().count() < CHUNK_PAGES as usize {
-            let fetched = fetch(sources, destination, &chunk).await;
+            let fetched = fetch(store, sources, destination, &chunk, old_ms).await;
             let Ok(older) = fetched.inspect_err(|why| end = Some(*why)) else { break };
             // The first old chunk begins a file of its own, or it would lose its age.
             if older.pruned_ms < old_ms
@@ -87,16 +88,47 @@ async fn backfill_lane(
 
 /// A verified chunk that ends where `newer` begins.
 async fn fetch(
+    store: &Store,
     sources: &PeerSet<'_, impl Peers>,
     destination: LedgerId,
     newer: &ArchiveChunk,
+    old_ms: u64,
 ) -> Result<ArchiveChunk, Backfill> {
     let end = Some(newer.pages().start).filter(|&end| end > 0).ok_or(Backfill::Complete)?;
     let verify = |response| match response {
         Response::Archive(chunk) if leads_to(&chunk, &newer.before) => Some(chunk),
         _ => None,
     };
-    sources.fetch_older(Request::Archive { destination, end }, verify).await
+    let chunk = sources.fetch_older(Request::Archive { destination, end }, verify).await?;
+    let pruned_ms = confirmed_age(store, sources, Request::ArchiveAge { destination, end }, old_ms);
+    Ok(ArchiveChunk { pruned_ms: pruned_ms.await, ..chunk })
+}
+
+/// When a chunk's messages were pruned, or later. No header commits to that, and too early a time
+/// would end the backfill and expire the chunk. So it takes f + 1 peers' word, or an answer from
+/// every peer. Otherwise the chunk counts as new.
+async fn confirmed_age(
+    store: &Store,
+    sources: &PeerSet<'_, impl Peers>,
+    request: Request,
+    old_ms: u64,
+) -> u64 {
+    if let Response::ArchiveAge(own) = serve_quarantined(store, &request) {
+        return own;
+    }
+    let (mut answers, mut ages, mut has_all) = (sources.ask_all(request), Vec::new(), true);
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Some(Response::ArchiveAge(age)) => ages.push(age),
+            other => has_all &= other.is_some(),
+        }
+        ages.sort_unstable();
+        // The slower peers are awaited only if the others disagree on whether the chunk is old.
+        if ages.get(sources.faults).is_some_and(|it| (*it < old_ms) == (ages[0] < old_ms)) {
+            break;
+        }
+    }
+    ages.get(sources.faults).or(ages.last().filter(|_| has_all)).copied().unwrap_or(u64::MAX)
 }
 
 fn leads_to(chunk: &ArchiveChunk, tree: &Frontier) -> bool {

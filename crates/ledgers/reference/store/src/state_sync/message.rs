@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_protocol::{BatchWithProof, Height, LedgerId, Sequence, canonical};
+use tidewater_protocol::{BatchWithProof, ConsistencyProof, Height, LedgerId, Sequence, canonical};
 
 use super::{ArchiveChunk, HistoricBlock, Manifest, SnapshotCertificate};
 
@@ -65,6 +65,20 @@ pub enum Request {
         /// The snapshot's height.
         height: Height,
     },
+    /// Requests the proof that a lane at one size extends itself at a smaller one.
+    Consistency {
+        /// The destination of the lane.
+        destination: LedgerId,
+        /// The two sizes.
+        sizes: Range<u64>,
+    },
+    /// Requests the age of the chunk that [`Self::Archive`] would return.
+    ArchiveAge {
+        /// The destination of the lane.
+        destination: LedgerId,
+        /// The page of the lane before which the chunk ends.
+        end: u64,
+    },
 }
 
 canonical!(enum Request {
@@ -77,6 +91,8 @@ canonical!(enum Request {
     6 => NextSealed { after },
     7 => HistoryAt { height },
     8 => Certificate { height },
+    9 => Consistency { destination, sizes },
+    10 => ArchiveAge { destination, end },
 });
 
 /// A peer's response, which is not yet verified. An honest peer never sends an empty list of
@@ -104,6 +120,10 @@ pub enum Response {
     Archive(ArchiveChunk),
     /// Answers [`Request::Certificate`].
     Certificate(SnapshotCertificate),
+    /// Answers [`Request::Consistency`].
+    Consistency(ConsistencyProof),
+    /// Answers [`Request::ArchiveAge`], with the pruning horizon at which the messages were removed.
+    ArchiveAge(u64),
 }
 
 canonical!(enum Response {
@@ -117,4 +137,6 @@ canonical!(enum Response {
     7 => Damaged,
     8 => Archive(chunk),
     9 => Certificate(signatures),
+    10 => Consistency(proof),
+    11 => ArchiveAge(pruned_ms),
 });

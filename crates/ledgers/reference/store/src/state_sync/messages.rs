@@ -4,7 +4,7 @@
 //! Each range is proved under the tree at which the lane's stored messages begin, so one honest peer
 //! is enough. The messages that were *sent* within the retention are required. Older ones may have
 //! been acknowledged within it, which no header shows, so they are fetched while f + 1 peers hold
-//! them. A lane that may not be pruned takes whatever any peer holds.
+//! them or may: a silent peer has not said that it lacks them. A lane that may not be pruned takes whatever any peer holds.
 
 use std::ops::Range;
 
@@ -42,7 +42,7 @@ pub async fn backfill_messages(
             let holders = if keep.contains(&destination) { 1 } else { sources.faults + 1 };
             let backfill = LaneBackfill { store, sources: &sources, lane, log: &log };
             let end = backfill.run(required, holders).await?;
-            if log.oldest() > required {
+            if log.oldest() > required || end == Backfill::Unfinished {
                 outcome = outcome.min(end);
             }
         }
@@ -89,17 +89,21 @@ struct LaneBackfill<'a, P> {
 
 impl<P: Peers> LaneBackfill<'_, P> {
     /// Fetches segments until not even one more page can be had, and returns why. Messages before
-    /// `required` are fetched only if so many `holders` have them.
+    /// `required` are fetched only if so many `holders` may have them.
     async fn run(&self, required: u64, holders: usize) -> Result<Backfill> {
         let (mut span, mut may_grow) = (FIRST_SPAN, true);
         while let end @ 1.. = self.log.oldest() {
             let floor = if end > required { required } else { 0 };
             let first = end.saturating_sub(span.saturating_mul(PAGE_MESSAGES)).max(floor);
             let probe = self.request(first..first + 1);
-            let is_wanted = first >= required || self.sources.count_holders(probe).await >= holders;
-            let fetched = match is_wanted {
-                true => self.fetch_segment(first..end).await?,
-                false => Err(Backfill::Complete),
+            let (holding, silent) = match first >= required {
+                true => (holders, 0),
+                false => self.sources.count_holders(probe).await,
+            };
+            let fetched = match holding {
+                _ if holding + silent < holders => Err(Backfill::Complete),
+                0 => Err(Backfill::Unfinished),
+                _ => self.fetch_segment(first..end).await?,
             };
             match fetched {
                 Ok(bytes) if may_grow && bytes < self.store.options.segment_bytes / 2 => span *= 2,

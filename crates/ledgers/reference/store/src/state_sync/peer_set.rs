@@ -9,7 +9,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidewater_protocol::{Genesis, Header, VerifyingKey, faults};
 
@@ -129,15 +131,24 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         })
     }
 
-    /// How many peers return messages for `request`, without verifying them. The quarantined stores
-    /// are trusted, and count for all.
-    pub async fn count_holders(&self, request: Request) -> usize {
+    /// Asks every peer at once, and yields the responses as they come, with `None` for a timeout.
+    pub fn ask_all(
+        &self,
+        request: Request,
+    ) -> FuturesUnordered<impl Future<Output = Option<Response>>> {
+        self.others.iter().map(|&peer| self.peers.ask(peer, request.clone())).collect()
+    }
+
+    /// How many peers return messages for `request`, without verifying them, and how many do not
+    /// answer. The quarantined stores are trusted, and count for all.
+    pub async fn count_holders(&self, request: Request) -> (usize, usize) {
         let holds = |response: &Response| matches!(response, Response::Messages(_));
         if holds(&serve_quarantined(self.store, &request)) {
-            return usize::MAX;
+            return (self.others.len() + 1, 0);
         }
-        let answers = self.others.iter().map(|&peer| self.peers.ask(peer, request.clone()));
-        join_all(answers).await.into_iter().flatten().filter(holds).count()
+        let answers: Vec<_> = self.ask_all(request).collect().await;
+        let silent = answers.iter().filter(|it| it.is_none()).count();
+        (answers.into_iter().flatten().filter(holds).count(), silent)
     }
 
     /// Fails with the number of peers that lack the data. An invalid response counts too, since its

@@ -8,7 +8,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_ledger_state::AccountNames;
 use tidewater_protocol::{
-    BatchWithProof, Digest, Frontier, Genesis, Height, Lane, LedgerId, MAX_BODY,
+    BatchWithProof, Digest, Frontier, Genesis, Header, Height, Lane, LedgerId, MAX_BODY,
 };
 use tidewater_protocol::{Sequence, TreeHead};
 
@@ -19,7 +19,7 @@ use crate::history::{History, VerifiedBlock};
 use crate::outbox::{self, Boundaries, LaneLog, LanePosition};
 use crate::snapshots::{Snapshots, WriteSpeed, check_version};
 use crate::volume::Volume;
-use crate::{Result, Store};
+use crate::{Error, Lookup, Result, Store};
 
 /// The number of chunks or lanes fetched in parallel. It is below the number of requests that one
 /// peer serves at once.
@@ -29,7 +29,8 @@ const IN_PARALLEL: usize = 5;
 /// finality proof and its unacknowledged messages. Returns the snapshot's height.
 ///
 /// `None` means that the store is unchanged, because no newer snapshot is offered or the peers
-/// stopped serving it. A later attempt may succeed.
+/// stopped serving it. A later attempt may succeed. A snapshot of another branch is an error, and
+/// changes nothing either.
 pub async fn restore(
     store: &Store,
     peers: &impl Peers,
@@ -61,6 +62,11 @@ async fn restore_snapshot(
     if sources.peers.is_abandoned(&tip.finality.header) {
         return Ok(None);
     }
+    if let Lookup::Found(own) = store.header(store.committed())?
+        && is_other_branch(sources, &own, &tip.finality.header).await
+    {
+        return Err(Error::OtherBranch(tip.finality.into()));
+    }
     let Some(state) = fetch_state(sources, manifest).await else { return Ok(None) };
     check_version(&state)?;
 
@@ -77,6 +83,43 @@ async fn restore_snapshot(
     History::write_segment(&volume, &[tip])?;
     Snapshots::open(volume.clone())?.save(manifest, &state, &positions, WriteSpeed::Full)?;
     store.install(volume)
+}
+
+/// Whether `later` is shown not to descend from `own`, because one of its lanes or its trail does not
+/// extend ours. The peers keep the proofs of that for much longer than the header at our height.
+async fn is_other_branch(sources: &PeerSet<'_, impl Peers>, own: &Header, later: &Header) -> bool {
+    for (destination, (old, new)) in
+        (0..).map(LedgerId).zip(own.outbound.iter().zip(&later.outbound))
+    {
+        let is_contradicted = match old.size {
+            0 => false,
+            size if size >= new.size => old != new,
+            _ => is_disproved(sources, destination, old, new).await,
+        };
+        if is_contradicted {
+            return true;
+        }
+    }
+    false
+}
+
+/// Whether f + 1 peers have a consistency proof between these sizes that does not fit `old`.
+async fn is_disproved(
+    sources: &PeerSet<'_, impl Peers>,
+    destination: LedgerId,
+    old: &TreeHead,
+    new: &TreeHead,
+) -> bool {
+    let request = Request::Consistency { destination, sizes: old.size..new.size };
+    let (mut answers, mut unfit) = (sources.ask_all(request), 0);
+    while unfit <= sources.faults && unfit + answers.len() > sources.faults {
+        match answers.next().await.flatten() {
+            Some(Response::Consistency(proof)) if proof.verify(old, new).is_ok() => return false,
+            Some(Response::Consistency(_)) => unfit += 1,
+            _ => {}
+        }
+    }
+    unfit > sources.faults
 }
 
 async fn fetch_tip(

@@ -129,6 +129,12 @@ fn answer(store: &Store, request: &Request) -> Result<Response> {
         Request::HistoryAt { height } => {
             read_historic_block(store, height)?.map(|block| Response::History(vec![block]))
         }
+        Request::Consistency { destination, ref sizes } => {
+            store.consistency(destination, sizes.start, sizes.end)?.map(Response::Consistency)
+        }
+        Request::ArchiveAge { destination, end } => store
+            .ask_lane(destination, |lane| lane.chunk_before(end))?
+            .map(|chunk| Response::ArchiveAge(chunk.pruned_ms)),
         Request::Archive { destination, end } => {
             store.ask_lane(destination, |lane| lane.chunk_before(end))?.map(Response::Archive)
         }

@@ -74,3 +74,17 @@ fn a_crash_at_any_step_of_the_backfill_leaves_a_sound_store_that_completes_it() 
         assert_eq!(oldest_message(&store), 0);
     }
 }
+
+/// All messages were sent before the retention, so only the peers know which to keep.
+#[test]
+fn messages_that_silent_peers_may_hold_are_awaited() {
+    let ((_, holder), now_ms) = (played(55), RETENTION_MS + 100_000);
+    for reachable in [[Silent; 3], [Honest, Silent, Silent]] {
+        let ((_, store), all) = (played(0), ThreePeers::new(&holder, [Honest; 3]));
+        block_on(restore(&store, &all, &GENESIS, &Default::default(), 0)).unwrap();
+        let end = recover(&store, &ThreePeers::new(&holder, reachable), now_ms).unwrap();
+        assert!(end == Backfill::Unfinished || oldest_message(&store) == 0, "{reachable:?}");
+        assert_eq!(recover(&store, &all, now_ms).unwrap(), Backfill::Complete);
+        assert_eq!(oldest_message(&store), 0, "{reachable:?}");
+    }
+}

@@ -87,3 +87,18 @@ fn the_proofs_of_an_unfinished_epoch_never_expire_and_are_backfilled() {
     store.prune(LATER_MS + much_later_ms, &[]).unwrap();
     assert!(!proves(&store, 1, HEIGHTS) && proves(&store, 55, HEIGHTS));
 }
+
+#[test]
+fn one_peer_cannot_make_the_proofs_expire_by_calling_them_old() {
+    let (holder, week_ms) = (start(&played(HEIGHTS).0).unwrap(), options().proof_retention_ms);
+    let now_ms = LATER_MS + 2 * week_ms;
+    holder.prune(now_ms, &[]).unwrap();
+    for others in [Honest, Silent] {
+        let (store, honest) = (played(0).1, ThreePeers::new(&holder, [Honest; 3]));
+        block_on(restore(&store, &honest, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
+        let peers = ThreePeers::new(&holder, [AgesTheArchive, others, others]);
+        block_on(backfill_archive(&store, &peers, &GENESIS, 0, now_ms)).unwrap();
+        store.prune(now_ms, &[]).unwrap();
+        assert_proves_all_without_the_first_message(&store);
+    }
+}

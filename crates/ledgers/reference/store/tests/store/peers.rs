@@ -21,6 +21,8 @@ pub enum Behaviour {
     AltersBodies,
     /// Omits the events of applied messages.
     OmitsEvents,
+    /// Calls each chunk of the archive ancient.
+    AgesTheArchive,
 }
 
 pub struct ThreePeers<'a> {
@@ -69,6 +71,13 @@ impl Peers for ThreePeers<'_> {
             (Behaviour::OmitsEvents, Response::History(heights), _) => {
                 let is_shown = |event: &LedgerEvent| !matches!(event, LedgerEvent::Applied(_));
                 heights.iter_mut().for_each(|past| past.events.retain(is_shown));
+            }
+            (Behaviour::AgesTheArchive, Response::ArchiveAge(pruned_ms), _) => *pruned_ms = 0,
+            (Behaviour::AgesTheArchive, Response::Archive(chunk), _) => {
+                // The age is the chunk's last field.
+                let mut bytes = chunk.to_bytes().to_vec();
+                bytes.iter_mut().rev().take(8).for_each(|byte| *byte = 0);
+                *chunk = Decode::from_bytes(bytes.into()).unwrap();
             }
             _ => {}
         }
