@@ -11,4 +11,5 @@ An independent review of the replica found all four, with no attacker.
 
 **Cost.** A state sync that fails tries the older snapshot before it begins again. No format changed, and speed was not measured.
 
-**What remains.** An unreadable sector in `votes.wal` still stops the replica. Its operator can remove the file, which then counts as [lost](bug-ledger-1.md).
+**The log of votes.** At first an unreadable sector in `votes.wal` still stopped the replica. A start now replaces the file with a copy that has zeros for each unreadable page,
+and the log counts as [damaged](bug-ledger-1.md). The test is `an_unreadable_sector_in_the_log_of_votes_is_damage_and_does_not_stop_its_replica`.

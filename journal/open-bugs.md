@@ -15,8 +15,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 
 Smaller things that were noticed and not mended:
 
-- While a replica waits for its operator, `health` gives the right advice, but also says that the ledger cannot keep up with its load.
-- `--vote-without-log`, typed as root, follows a symbolic link that the replica's user has put in its data folder. It truncates the target and makes it readable.
 - An unused rotation record that was put back beside a later copy which cannot be read passes for the true one.
 - A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
 - Only the lanes' state has a type that proves a quorum's fresh word, and no one test asks every route under every fault.

@@ -2,7 +2,7 @@
 //! that its operator lets it vote without its log, and that it has seen its ledger fork.
 
 use std::fs::{self, Permissions, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -18,11 +18,9 @@ use crate::timing::TIMERS;
 
 /// How long the operator's command waits for the replica to take its word.
 const WORD_TIMEOUT: Duration = Duration::from_secs(10);
-/// The extension of the file that the operator's command keeps locked while it runs.
-const LOCK: &str = "lock";
 /// The extension that the replica gives to the word's file when it takes the word.
 const ACCEPTED: &str = "accepted";
-/// The mode of the word's file and of its lock.
+/// The mode of the word's file.
 const READABLE: u32 = 0o644;
 
 /// Removes a file, and returns whether it was there.
@@ -51,20 +49,21 @@ impl Config {
     }
 
     /// Tells the running replica, which has lost its log of votes and waits, to vote all the same.
-    /// Returns whether it took the word. The word counts only while this call holds its lock.
+    /// Returns whether it took the word. The word counts only while this call holds the lock on
+    /// the data folder.
     pub fn tell_to_vote_without_log(&self, faulty: &[u16]) -> Result<bool, FatalError> {
         let file = self.word_file();
         let tell = || {
-            let lock = fs::File::create(file.with_extension(LOCK))?;
+            let lock = fs::File::open(&self.data)?;
             lock.lock()?;
-            // The replica may be another user's, and must read both files whatever our umask is. If
-            // this fails, it has taken the word already, or the command reports that it has not.
-            let _ = lock.set_permissions(Permissions::from_mode(READABLE));
             let (accepted, end) = (file.with_extension(ACCEPTED), Instant::now() + WORD_TIMEOUT);
             take(&file)?;
             take(&accepted)?;
-            durable_file::create(&file, &faulty.to_vec().to_bytes())?;
-            let _ = fs::set_permissions(&file, Permissions::from_mode(READABLE));
+            // The folder may be another user's, who can put a link at any name in it. A new file
+            // follows none. The replica must be able to read it whatever our umask is.
+            let mut word = fs::File::create_new(&file)?;
+            let _ = word.set_permissions(Permissions::from_mode(READABLE));
+            word.write_all(&faulty.to_vec().to_bytes())?;
             while file.exists() && Instant::now() < end {
                 std::thread::sleep(TIMERS.status_poll);
             }
@@ -80,7 +79,7 @@ impl Config {
         let file = self.word_file();
         let is_held =
             |lock: fs::File| matches!(lock.try_lock_shared(), Err(TryLockError::WouldBlock));
-        if !fs::File::open(file.with_extension(LOCK)).is_ok_and(is_held) {
+        if !fs::File::open(&self.data).is_ok_and(is_held) {
             return Ok(None);
         }
         let word = fs::read(&file).ok().and_then(|it| Decode::from_bytes(it.into()).ok());

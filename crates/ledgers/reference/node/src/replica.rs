@@ -8,7 +8,7 @@ use tidewater_ledger_state::{InvalidTransaction, LedgerConfig, LedgerState, Tran
 use tidewater_ledger_store::Store;
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_protocol::{Delivery, Submission};
-use tidewater_server::{Intake, Reputation, SubmitResult};
+use tidewater_server::{FinalChain, Intake, Reputation, SubmitResult};
 use tokio::sync::{broadcast, watch};
 
 use crate::clock::LedgerClock;
@@ -16,6 +16,7 @@ use crate::consensus::pacemaker::Pacemaker;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::mempool::admission::{self, AdmissionError};
+use crate::p2p::message::Status;
 use crate::p2p::peers::Peers;
 use crate::progress::{Progress, RestartRefusal, SealedBlock, Wakeups};
 use crate::reason_counter::ReasonCounter;
@@ -124,9 +125,15 @@ impl Replica {
         self.pacemaker.lock().skipped().iter().copied().collect()
     }
 
-    /// Whether its ledger has stopped making blocks, or has more work than it can carry.
+    /// Whether its ledger has stopped making blocks, or has more work than it can carry. A ledger
+    /// that waits for a replica to rejoin is not overloaded.
     pub fn is_overloaded(&self) -> bool {
-        self.progress.is_voting() && self.pacemaker.lock().is_overloaded(self.workers.now())
+        let statuses = self.peers.statuses();
+        let votes = |status: &Status| status.is_running && status.logged_view.is_some();
+        let voters = statuses.iter().filter(|(_, status)| votes(status)).count();
+        let awaits_voter = voters < statuses.len() && voters + 1 < self.peers.quorum();
+        let is_running = self.progress.is_voting() && !self.is_blocked_by_restore_check();
+        is_running && !awaits_voter && self.pacemaker.lock().is_overloaded(self.workers.now())
     }
 
     /// Subscribes to each new tip. Heights jump after a state sync.

@@ -10,4 +10,5 @@ mod deliveries;
 mod faults;
 mod leaders;
 mod lost_votes;
+mod operators_word;
 mod validators;

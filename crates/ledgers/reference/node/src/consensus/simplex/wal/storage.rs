@@ -14,6 +14,9 @@ const VERSION: u32 = 4;
 /// Each record begins on a page of its own, so that a torn write damages no earlier record.
 const PAGE: usize = 4096;
 
+/// The operating system's error for a sector that cannot be read.
+const EIO: i32 = 5;
+
 pub struct LogFile(Arc<dyn File>);
 
 pub fn format(segment_len: usize) -> Format {
@@ -22,7 +25,7 @@ pub fn format(segment_len: usize) -> Format {
 }
 
 /// Opens the log on `disk`. If there is none, creates one whose only record is `empty_snapshot`.
-/// An intact log of version 3 is converted.
+/// An intact log of version 3 is converted, and one with an unreadable sector is copied.
 pub fn open(
     disk: &dyn Disk,
     format: Format,
@@ -36,7 +39,10 @@ pub fn open(
         return Err(other_release("its format is older than version 3".to_owned()));
     }
     let new_file = match names.iter().any(|name| name == FILE) {
-        true => format.convert_version_3(&LogFile(disk.open(FILE)?).read()?),
+        true => match LogFile(disk.open(FILE)?).read() {
+            Err(error) if is_unreadable(&error) => Some(salvage(&*disk.open(FILE)?)?),
+            image => format.convert_version_3(&image?),
+        },
         false => Some(format.new_file(empty_snapshot)),
     };
     if let Some(new_file) = new_file {
@@ -54,6 +60,23 @@ pub fn open(
     })?;
     // This run or a killed one may have renamed the file, so the name is always synced.
     disk.sync().map(|()| opened)
+}
+
+fn is_unreadable(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(EIO)
+}
+
+/// A file's contents, with zeros in place of each page that cannot be read. The log takes those for
+/// damage, also if a crash comes before it has recorded that.
+fn salvage(file: &dyn File) -> io::Result<Vec<u8>> {
+    let mut image = vec![0; file.size()? as usize];
+    for (offset, page) in (0..).step_by(PAGE).zip(image.chunks_mut(PAGE)) {
+        match file.read(offset, page) {
+            Err(error) if is_unreadable(&error) => page.fill(0),
+            read => read?,
+        }
+    }
+    Ok(image)
 }
 
 impl WalStorage for LogFile {
