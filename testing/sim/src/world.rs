@@ -19,6 +19,7 @@ use tidewater_protocol::{
 };
 
 use crate::Counters;
+use crate::attack::Stall;
 use crate::invariants::Invariants;
 use crate::net::{Name, Net, Packet};
 use crate::rng::SimRng;
@@ -120,6 +121,8 @@ pub struct World {
     pub rotation_files: Mutex<BTreeMap<Name, bytes::Bytes>>,
     /// Whether the corrupt validators keep their votes on handovers to themselves.
     pub withholds_handovers: AtomicBool,
+    /// What each Byzantine replica does in place of forging, if anything.
+    pub stall: Mutex<Option<Stall>>,
     pub invariants: Mutex<Invariants>,
     pub counters: Mutex<Counters>,
     broken: Mutex<Option<anyhow::Error>>,
@@ -139,6 +142,7 @@ impl World {
             invalid_submissions: Mutex::default(),
             rotation_files: Mutex::default(),
             withholds_handovers: AtomicBool::default(),
+            stall: Mutex::default(),
             counters: Mutex::default(),
             broken: Mutex::default(),
         }

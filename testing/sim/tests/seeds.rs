@@ -90,3 +90,17 @@ fn several_lost_disks_or_one_beside_a_byzantine_replica_fork_no_ledger() {
         assert!(counters.of(event) > 0, "there were no {event}");
     }
 }
+
+#[test]
+fn no_byzantine_replica_halts_its_ledger_during_an_absence_of_any_length() {
+    let counters = pass(Scenario::ABSENCE_SEEDS.take(24));
+    for event in [
+        "absences beside a replica that approves only its own blocks",
+        "absences beside a replica that delays all decisions",
+        "absences beside a replica that withholds its signatures",
+        "absences longer than the retention",
+        "absences after which blocks were pruned",
+    ] {
+        assert!(counters.of(event) > 0, "there were no {event}");
+    }
+}

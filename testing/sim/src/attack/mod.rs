@@ -4,6 +4,8 @@
 mod byzantine_relayer;
 mod byzantine_replica;
 pub mod private_handover;
+mod stalling_replica;
 
 pub use byzantine_relayer::ByzantineRelayer;
 pub use byzantine_replica::ByzantineReplica;
+pub use stalling_replica::Stall;

@@ -15,6 +15,7 @@ use tidewater_ledger_node::Replica;
 use tidewater_ledger_node::hooks::message::{Frame, PeerResponse};
 use tidewater_ledger_node::hooks::{Channel, ConsensusWal, Links, Setup};
 use tidewater_ledger_rpc::Class;
+use tidewater_ledger_state::Block;
 use tidewater_ledger_store::Store;
 use tidewater_protocol::testing::replica_key;
 use tidewater_protocol::{Decode, LedgerId, Submission};
@@ -22,10 +23,11 @@ use tidewater_server::Reputation;
 use tokio::sync::mpsc;
 
 use super::{Caller, replica_streams};
-use crate::attack::ByzantineReplica;
+use crate::attack::{ByzantineReplica, Stall};
 use crate::invariants::Voter;
 use crate::net::{Mailbox, Name, Packet};
 use crate::storage::{Drive, DriveId};
+use crate::world::World;
 
 pub async fn live(
     context: Context,
@@ -73,9 +75,13 @@ pub async fn live(
     let receiving = async {
         while let Some((from, packet)) = mailbox.recv().await {
             if let (Packet::Frame(frame), Name::Replica { index, .. }) = (&*packet, from) {
-                if let Ok(Frame::Response(_, PeerResponse::Status(it))) =
-                    Frame::from_bytes(frame.clone())
+                let decoded = Frame::from_bytes(frame.clone());
+                if let (Some(stall), Ok(decoded)) = (stall_of(&world, seat), &decoded)
+                    && !stall.hears(seat.1, decoded)
                 {
+                    continue;
+                }
+                if let Ok(Frame::Response(_, PeerResponse::Status(it))) = decoded {
                     world
                         .invariants
                         .lock()
@@ -111,6 +117,10 @@ async fn knock(replica: Replica, packet: Arc<Packet>) {
     }
 }
 
+fn stall_of(world: &World, seat: (LedgerId, u16)) -> Option<Stall> {
+    world.stall.lock().filter(|_| world.setup.byzantine_replicas.contains(&seat))
+}
+
 struct PeerLinks {
     caller: Caller,
     seat: (LedgerId, u16),
@@ -123,11 +133,19 @@ struct PeerLinks {
 }
 
 impl Links for PeerLinks {
+    fn before_proposing(&self, block: &mut Block, _parent_time_ms: u64) {
+        stall_of(&self.caller.world, self.seat).inspect(|stall| stall.before_proposing(block));
+    }
+
     fn send(&self, peer: u16, class: Class, mut bytes: Bytes) {
         let Self { caller: Caller { world, me }, seat, drive, .. } = self;
         match (Frame::from_bytes(bytes.clone()), &self.byzantine) {
             (Err(malformed), _) => world.check_invariants(|_| Err(malformed.into())),
-            (Ok(frame), Some(byzantine)) => bytes = byzantine.alter(world, frame).unwrap_or(bytes),
+            (Ok(frame), Some(byzantine)) => match stall_of(world, *seat) {
+                None => bytes = byzantine.alter(world, frame).unwrap_or(bytes),
+                Some(stall) if stall.says(&frame) => {}
+                Some(_) => return,
+            },
             (Ok(Frame::Engine(Channel::Votes, vote)), None) => {
                 let waited = *self.first_vote.get_or_init(|| world.now()) - self.started;
                 let voter = Voter { seat: *seat, drive: *drive, waited };

@@ -22,7 +22,7 @@ use crate::nodes::client;
 use crate::rng::SimRng;
 use crate::world::{Setup, World};
 
-const LEDGER: LedgerId = LedgerId(0);
+pub(super) const LEDGER: LedgerId = LedgerId(0);
 const CLIENT: Name = Name::Client(0);
 /// The time for a step that needs no rejoin, which is that of promise 4.
 const PROMISED: Duration = Duration::from_secs(10);
@@ -123,16 +123,16 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn holds(condition: bool, otherwise: &'static str) -> Result<()> {
+pub(super) fn holds(condition: bool, otherwise: &'static str) -> Result<()> {
     ensure!(condition, otherwise);
     Ok(())
 }
 
-fn tip(world: &World, name: Name) -> Option<Height> {
+pub(super) fn tip(world: &World, name: Name) -> Option<Height> {
     world.replicas.lock().get(&name)?.tip().borrow().as_ref().map(|tip| tip.block.height)
 }
 
-fn send(cluster: &Cluster) {
+pub(super) fn send(cluster: &Cluster) {
     let transfers = cluster.world.rng.within(1..6);
     cluster.spawn(|world| client::pay(world, CLIENT, LEDGER, transfers));
 }

@@ -1,5 +1,6 @@
 //! The scenarios that a seed chooses from.
 
+mod absence;
 mod captured_ledger;
 mod far_handover;
 mod fork;
@@ -38,6 +39,9 @@ pub enum Scenario {
     Capture,
     /// Two or three replicas of a ledger lose their disks, or one does beside a Byzantine replica.
     LostDisks,
+    /// Nodes are away, often for longer than the retention, while a Byzantine replica tries to halt
+    /// its ledger for good.
+    Absence,
 }
 
 impl Scenario {
@@ -57,6 +61,9 @@ impl Scenario {
     /// The seeds of [`Scenario::LostDisks`].
     pub const LOST_DISK_SEEDS: std::ops::Range<u64> = 4_000_000..5_000_000;
 
+    /// The seeds of [`Scenario::Absence`].
+    pub const ABSENCE_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
+
     /// Other seeds that end in 8 or 9 fork a source.
     /// Those of [`Self::RECOVERY_SEEDS`] recover one.
     pub fn of(seed: u64) -> Self {
@@ -66,6 +73,7 @@ impl Scenario {
             _ if Self::CAPTURE_SEEDS.contains(&seed) => Self::Capture,
             _ if Self::JOIN_SEEDS.contains(&seed) => Self::Join,
             _ if Self::LOST_DISK_SEEDS.contains(&seed) => Self::LostDisks,
+            _ if Self::ABSENCE_SEEDS.contains(&seed) => Self::Absence,
             8 => Self::Fork { twins: 13 },
             9 => Self::Fork { twins: 14 },
             _ => Self::RandomFaults,
@@ -81,6 +89,7 @@ impl Scenario {
             Self::Fork { twins } => fork::play(context, rng, twins).await?,
             Self::Capture => captured_ledger::play(context, rng).await?,
             Self::LostDisks => lost_disks::play(context, rng).await?,
+            Self::Absence => absence::play(context, rng).await?,
             Self::FarHandover => far_handover::play(context, rng).await?,
         };
         let (mut counters, invariants) =
