@@ -455,6 +455,9 @@ scripts! {
     // promises-4
     one_intact_replica_restores_the_other_three:
         "promises/last-replica.sh";
+    // governors-7
+    a_ledger_that_shows_two_histories_is_frozen:
+        "governors/fork_not_frozen.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -466,9 +469,6 @@ mod open {
         // Known issue clients-50
         one_stale_replica_of_a_source_makes_no_payment_displaced:
             "clients/stale_source_confirms.py" or "call a payment displaced that was then credited";
-        // Known issue governors-7
-        a_ledger_that_shows_two_histories_is_frozen:
-            "governors/fork_not_frozen.py" or "Nothing froze";
         // Known issue governors-4
         #[should_panic(expected = "they wait to be admitted")]
         a_joined_ledger_restarts_after_a_recovery_of_the_committee:

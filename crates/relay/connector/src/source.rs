@@ -77,6 +77,12 @@ pub trait Source: Send + Sync {
     /// within each era. Checkpoints are skipped only if the reader is slow or was disconnected.
     fn checkpoints(&self, with_messages: bool) -> BoxStream<'static, CheckpointUpdate>;
 
+    /// Returns two conflicting final headers, if a stream has been sent any since the last call, or
+    /// if the replicas show them now. Call it at a fixed rate: each call compares another replica.
+    async fn find_fork(&self) -> Option<[VerifiedHeader; 2]> {
+        None
+    }
+
     /// Returns the newest final header, which need not be a checkpoint. Its time refutes a
     /// certificate for a height that does not exist, even while the ledger is idle.
     async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {

@@ -4,6 +4,8 @@
 //! Byzantine replica that is first with a true header can withhold attachments, but cannot forge
 //! them.
 //!
+//! A second header for a height is compared with the first, and a fork is [reported](ForkWatch).
+//!
 //! Each replica's stream is rate-limited, so a captured ledger takes a bounded share of the
 //! reader's time and of a validator's votes. A stream over its limit is reopened at the newest
 //! checkpoint.
@@ -14,6 +16,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use super::fork_watch::ForkWatch;
 use crate::{
     CheckpointUpdate, pb,
     replicas::{Feed, Opening, Position, ReplicaError, Replicas, Stub, follow},
@@ -40,6 +43,7 @@ const CONGESTION_PAUSE: Duration = Duration::from_secs(30);
 
 pub fn checkpoints(
     replicas: Arc<Replicas>,
+    forks: Arc<ForkWatch>,
     with_messages: bool,
 ) -> BoxStream<'static, CheckpointUpdate> {
     follow(
@@ -47,6 +51,7 @@ pub fn checkpoints(
         Checkpoints {
             replicas,
             with_messages,
+            forks,
             last: None,
             queueing: with_messages.then(QueueingDelay::new),
         },
@@ -56,6 +61,7 @@ pub fn checkpoints(
 struct Checkpoints {
     replicas: Arc<Replicas>,
     with_messages: bool,
+    forks: Arc<ForkWatch>,
     last: Option<VerifiedHeader>,
     /// The congestion detector, unless the reader never wants messages.
     queueing: Option<QueueingDelay>,
@@ -134,8 +140,13 @@ impl Feed for Checkpoints {
         };
         let batches = raw.batches.into_iter().map(batch).collect::<Result<_, _>>()?;
         self.queueing.iter_mut().for_each(|it| it.on_checkpoint(header.time_ms));
+        self.forks.on_checkpoint(&finality);
         self.last = Some(finality.clone());
         Ok(CheckpointUpdate { finality, consistency_proofs, batches })
+    }
+
+    fn compare(&mut self, raw: pb::CheckpointUpdate) -> Result<(), ReplicaError> {
+        self.forks.on_copy(&self.replicas, Self::position(&raw)?, raw.finality)
     }
 
     fn has_changed(&mut self) -> bool {

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod destination;
+mod fork_watch;
 mod handovers;
 mod inbound;
 mod report_filter;
@@ -11,7 +12,7 @@ mod uploads;
 
 use std::sync::{Arc, OnceLock};
 
-use self::uploads::Uploads;
+use self::{fork_watch::ForkWatch, uploads::Uploads};
 use crate::{
     Destination, Source,
     replicas::{RateLimit, Replicas},
@@ -36,6 +37,7 @@ pub fn connect_all(network: &Network, dialer: &Dialer, salt: u64) -> Ledgers {
 /// A ledger that is reached through the `Relay` service of its replicas.
 pub struct GrpcLedger {
     replicas: Arc<Replicas>,
+    forks: Arc<ForkWatch>,
     uploads: OnceLock<Uploads>,
     /// The streams for bundles. They use other connections than `uploads`, so that no bundle waits
     /// behind a backlog.
@@ -52,6 +54,7 @@ impl GrpcLedger {
         let handover_limit = Arc::new(Mutex::new(RateLimit::new(tokio::time::Instant::now())));
         Self {
             replicas,
+            forks: Arc::default(),
             uploads: OnceLock::new(),
             bundle_uploads: OnceLock::new(),
             handover_limit,

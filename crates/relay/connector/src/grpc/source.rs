@@ -23,7 +23,11 @@ impl Source for GrpcLedger {
     }
 
     fn checkpoints(&self, with_messages: bool) -> BoxStream<'static, CheckpointUpdate> {
-        checkpoints(self.replicas.clone(), with_messages)
+        checkpoints(self.replicas.clone(), self.forks.clone(), with_messages)
+    }
+
+    async fn find_fork(&self) -> Option<[VerifiedHeader; 2]> {
+        self.forks.poll(&self.replicas).await
     }
 
     async fn newest(&self) -> Result<VerifiedHeader, LedgerError> {

@@ -1,5 +1,5 @@
 //! A verified stream from one ledger, read from f + 1 replicas at a time. Each height is taken from
-//! the first replica to send it, and duplicates are dropped before any cryptography.
+//! the first replica to send it, and a feed may compare the later copies with it.
 //!
 //! One of the f + 1 is honest, so Byzantine replicas cannot slow the stream. A replica that fails,
 //! sends something invalid, lags or exceeds its rate limit is replaced by the one that has been on
@@ -59,6 +59,11 @@ pub trait Feed: Send + 'static {
 
     /// Checks an item whose claimed height is above all that were verified.
     fn verify(&mut self, replica: usize, raw: Self::Raw) -> Result<Self::Item, ReplicaError>;
+
+    /// Is shown each item that is dropped because its claimed height is not above all that were verified.
+    fn compare(&mut self, _raw: Self::Raw) -> Result<(), ReplicaError> {
+        Ok(())
+    }
 
     /// Returns whether the feed's request has changed, so that every stream must be reopened.
     fn has_changed(&mut self) -> bool {
@@ -195,6 +200,7 @@ impl<F: Feed> Follower<F> {
                 }
                 return Poll::Ready(Ok(item));
             }
+            self.feed.compare(raw)?;
         }
         // Lag is checked only when the stream has nothing buffered, since otherwise the delay may
         // be ours.

@@ -5,6 +5,9 @@
 //! provided that a replica of the second branch answers within some seconds. Checkpoints that come
 //! with consistency proofs cost nothing. Only the last checkpoint is remembered, and nothing
 //! survives a restart.
+//!
+//! A ledger may also show two branches side by side, so that the stream never switches. [`poll`]
+//! finds those.
 
 use std::sync::Arc;
 
@@ -49,6 +52,18 @@ impl ForkDetector {
                 }
             });
         }
+    }
+}
+
+/// Compares the replicas of `source` with each other, for ever, and sends its evidence to `found`.
+pub(super) async fn poll(genesis: &Genesis, source: &dyn Source, found: &mpsc::Sender<Evidence>) {
+    loop {
+        if let Some([a, b]) = source.find_fork().await
+            && let Some((evidence, _)) = Evidence::find(genesis, &a, &b, None, &[])
+        {
+            found.send(evidence).await.ok();
+        }
+        sleep(TIMERS.source_poll).await;
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::{
 };
 
 use super::context::{Context, Event, SourceView};
-use super::{evidence_submit, lane_poll};
+use super::{evidence_submit, fork_detector, lane_poll};
 use crate::monitor::{Detection, EvidenceInputs, EvidenceRequest, Monitor};
 use crate::timing::TIMERS;
 
@@ -27,7 +27,13 @@ pub(super) async fn run(context: Arc<Context>, source: LedgerId, events: mpsc::R
     let lanes =
         destinations.map(|destination| lane_poll::run(&context, Lane { source, destination }));
     let poll_source = poll_source(&context, source);
-    tokio::join!(run_rounds(&context, source, monitor, events), join_all(lanes), poll_source);
+    let forks = fork_detector::poll(&context.genesis, &**context.source(source), &context.evidence);
+    tokio::join!(
+        run_rounds(&context, source, monitor, events),
+        join_all(lanes),
+        poll_source,
+        forks
+    );
 }
 
 /// Passes the source's newest header and newest recovery to the monitor, and announces that

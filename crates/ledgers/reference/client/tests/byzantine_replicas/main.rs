@@ -3,6 +3,7 @@
 
 mod answers;
 mod chain;
+mod forks;
 mod lane_diff;
 mod network;
 mod replica;

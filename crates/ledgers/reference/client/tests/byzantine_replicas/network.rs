@@ -24,7 +24,7 @@ pub const ACCOUNTS: u64 = 8;
 pub struct TestNetwork {
     pub file: Network,
     pub chains: [Arc<Chain>; 2],
-    /// What each ledger's [`Behaviour::Stale`] replicas serve.
+    /// What each ledger's [`Behaviour::Stale`] or [`Behaviour::Forked`] replicas serve.
     pub stale_chains: [Arc<Chain>; 2],
     _servers: JoinSet<()>,
 }
@@ -83,6 +83,9 @@ impl TestNetwork {
                     match behaviour {
                         Behaviour::CutOff(_) => Chain::new(network.genesis(), ledger, keys.clone()),
                         Behaviour::Stale if index < 2 => stale_chains[ledger.index()].clone(),
+                        Behaviour::Forked(one) if index == one => {
+                            stale_chains[ledger.index()].clone()
+                        }
                         _ => chain.clone(),
                     },
                     match (index, behaviour) {

@@ -44,6 +44,8 @@ pub enum Behaviour {
     /// Serves the first block as the newest, as does one honest replica that is cut off. The other
     /// two are [`Slow`](Self::Slow).
     Stale,
+    /// This replica shows another history than the rest.
+    Forked(u16),
     /// Answers each read with one message, and grants no claim. The other three are [`Slow`](Self::Slow).
     Throttler,
     /// Serves receipts from the blocks that its ledger has lost.
