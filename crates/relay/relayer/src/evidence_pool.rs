@@ -4,11 +4,14 @@
 //! height fills neither the relayer's disk nor the ledgers' blocks. Each source has its own quotas.
 //! The caller must have verified each piece, and must know that the source has had the accused
 //! committee.
+//!
+//! A source's replicas can sign forks of any number of invented eras. So the first piece of the era
+//! that its governors are known to have begun has a place of its own beyond the quota.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_protocol::{
-    Digest, Encode, Evidence, LedgerId, MAX_SUBMISSION_BYTES, Offence, VerifiedEvidence,
+    Digest, Encode, Era, Evidence, LedgerId, MAX_SUBMISSION_BYTES, Offence, VerifiedEvidence,
 };
 
 /// The most pieces in one quota.
@@ -26,6 +29,8 @@ pub struct EvidencePool {
     /// era. Only the first piece is needed to freeze a lane, so further pieces must not take its
     /// space.
     quotas: BTreeMap<(LedgerId, Offence, bool), (usize, usize)>,
+    /// By source and offence, the first piece of a current era that its quota had no room for.
+    reserved: BTreeMap<(LedgerId, Offence), VerifiedEvidence>,
 }
 
 impl EvidencePool {
@@ -49,7 +54,22 @@ impl EvidencePool {
         true
     }
 
-    /// Every piece in the pool, oldest first.
+    /// Gives the reserved place to a piece that [`insert`](Self::insert) declined, if it freezes and
+    /// is the first of its source's current `era`. Returns whether it did. The caller must then keep
+    /// the piece in place of the last one of its source and offence.
+    pub fn reserve(&mut self, verified: &VerifiedEvidence, era: Era) -> bool {
+        let kind = |it: &VerifiedEvidence| (it.source(), it.offence(), it.era());
+        let mut known = self.pieces.iter().map(|(_, it)| it).chain(self.reserved.values());
+        let is_needed = verified.freezes()
+            && verified.era() == era
+            && known.all(|it| kind(it) != kind(verified));
+        if is_needed {
+            self.reserved.insert((verified.source(), verified.offence()), verified.clone());
+        }
+        is_needed
+    }
+
+    /// Every piece within a quota, oldest first.
     pub fn pieces(&self) -> &[(Evidence, VerifiedEvidence)] {
         &self.pieces
     }

@@ -144,6 +144,11 @@ impl Monitor {
         self.era = self.era.max(era);
     }
 
+    /// The newest era that the source's governors are known to have begun.
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
     /// Handles a checkpoint that the source has finalized.
     pub fn on_finalized(&mut self, finalized: &CheckpointUpdate) {
         let CheckpointUpdate { finality, batches, .. } = finalized;

@@ -2,7 +2,10 @@
 //!
 //! Each piece goes to each ledger in its own task, so a ledger that is down delays no other.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_connector::SubmitResult;
@@ -32,6 +35,8 @@ pub(super) async fn run(
     let (mut evidence_pool, mut checked) = (EvidencePool::default(), BTreeSet::new());
     // A piece that freezes a lane must not wait for earlier pieces to be synced.
     let (mut submissions, mut writes) = (JoinSet::new(), FuturesUnordered::new());
+    // The tasks that submit each reserved piece. It is not stored, so that the disk stays bounded.
+    let mut reserved = BTreeMap::new();
     let mut on_disk = context.storage.evidence()?;
     loop {
         let next = async { if on_disk.is_empty() { arrivals.recv().await } else { on_disk.pop() } };
@@ -45,14 +50,19 @@ pub(super) async fn run(
         if checked.len() >= MAX_CHECKED_IDS {
             checked.clear();
         }
-        if checked.insert(evidence.id())
+        let view = context.views.get(evidence.source().index());
+        let era = view.map(|it| it.monitor.lock().era()).unwrap_or_default();
+        if checked.insert((evidence.id(), era))
             && let Some(verified) = verify(&context, evidence.clone()).await?
-            && evidence_pool.insert(&evidence, &verified)
         {
-            for ledger in context.genesis.ledger_ids() {
-                submissions.spawn(submit_until_recorded(&context, ledger, &evidence, &verified));
+            let submit = |ledger| submit_until_recorded(&context, ledger, &evidence, &verified);
+            let tasks = context.genesis.ledger_ids().map(submit);
+            if evidence_pool.insert(&evidence, &verified) {
+                tasks.for_each(|task| _ = submissions.spawn(task));
+                writes.push(store(&context, evidence, verified));
+            } else if evidence_pool.reserve(&verified, era) {
+                reserved.insert((verified.source(), verified.offence()), JoinSet::from_iter(tasks));
             }
-            writes.push(store(&context, evidence, verified));
         }
     }
 }

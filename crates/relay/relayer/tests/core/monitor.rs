@@ -468,3 +468,17 @@ fn a_captured_source_and_its_governors_get_a_bounded_number_of_bytes_in_the_pool
     let bytes: usize = evidence_pool.pieces().iter().map(|(it, _)| it.to_bytes().len()).sum();
     assert!((1..=16 << 20).contains(&bytes), "{bytes}");
 }
+
+#[test]
+fn forks_of_invented_eras_leave_room_for_a_fork_of_the_true_one() {
+    let (net, mut evidence_pool) = (Testnet::new(4, 2), EvidencePool::default());
+    let header = net.source(LedgerId(0)).cut();
+    let mut takes = |era, current| {
+        let [a, b] =
+            [1, 2].map(|time_ms| finalize(&Header { era: Era(era), time_ms, ..header.clone() }));
+        let (evidence, verified) = Evidence::find(&net.genesis, a, b, None, &[]).unwrap();
+        evidence_pool.insert(&evidence, &verified) || evidence_pool.reserve(&verified, Era(current))
+    };
+    assert_eq!((100..400).filter(|era| takes(*era, 0)).count(), 256);
+    assert_eq!([takes(0, 0), takes(0, 0), takes(1, 0), takes(1, 1)], [true, false, false, true]);
+}
