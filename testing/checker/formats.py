@@ -27,7 +27,7 @@ RecoveryProof = namedtuple("RecoveryProof", "order finality")
 Chain = namedtuple("Chain", "recovery handovers")
 Adoption = namedtuple("Adoption", "destination proof resumption approvals")
 Evidence = namedtuple("Evidence", "first second clash details committee")
-Report = namedtuple("Report", "epoch committee proposals wanted_attempt prepare commit")
+Report = namedtuple("Report", "epoch committee proposals wanted_attempt prepare precommit commit")
 Order = namedtuple("Order", "destination to expires_ms kind asset amount data")
 Transaction = namedtuple("Transaction", "ledger account nonce key deadline_ms orders signature")
 Body = namedtuple("Body", "sender to expires_ms kind of asset amount data")
@@ -208,7 +208,7 @@ class Reader:
         """An undecided member's report. Any other reply gives None."""
         status = lambda: (self.hash(), self.u64(), self.maybe(lambda: (self.take(4), self.blob(), self.take(96))))
         ballot = lambda: self.maybe(lambda: (self.number(4), self.hash(), self.take(96)))
-        report = lambda: Report(self.u64(), self.hash(), self.many(status), self.number(4), ballot(), ballot())
+        report = lambda: Report(self.u64(), self.hash(), self.many(status), self.number(4), ballot(), ballot(), ballot())
         reply = self.choice(self.u64, report, self.committee_change)
         return reply if isinstance(reply, Report) else None
 

@@ -21,10 +21,12 @@ from tidewater import (
     VerifyError,
     decode,
     encode,
+    read_evidence_file,
 )
 from tidewater.checkpoint import Certificate
 from tidewater.committee_change import ApprovedProposal, CommitteeChange
 from tidewater.delivery import Delivery
+from tidewater.genesis import Committee
 from tidewater.governance import LimitOrder
 from tidewater.handover import Handover, RecoveryProof
 from tidewater.light_client import Adoption
@@ -164,6 +166,19 @@ def test_evidence_names_whom_the_reference_names(case: Any) -> None:
         return {"offence": found.offence, "freezes": found.freezes, **offenders}
 
     agree(case, verify)
+
+
+@each_case_of("rival_changes")
+def test_rival_changes_name_whom_the_reference_names(case: Any) -> None:
+    agree(case, lambda data: {"names": list(read_evidence_file(data).verify(GENESIS).names)})
+
+
+@pytest.mark.parametrize("case", vectors("anchors")["cases"], ids=lambda case: case["about"])
+def test_changes_may_begin_at_a_trust_anchor(case: Any) -> None:
+    anchor = vectors("anchors")
+    committee = decode(Committee, bytes.fromhex(anchor["committee"]))
+    genesis = GENESIS.trusting((anchor["epoch"], committee))
+    agree(case, lambda data: {"names": list(read_evidence_file(data).verify(genesis).names)})
 
 
 def submit(client: LightClient, sent: int, now_ms: int, submission: bytes) -> object:

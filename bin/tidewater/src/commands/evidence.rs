@@ -1,18 +1,24 @@
-//! `tidewater evidence`: lists, exports and verifies evidence against validators and replicas
+//! `tidewater evidence`: lists, exports, makes and verifies evidence against validators and replicas
 //! (protocol.md, section 8).
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join, join_all};
 use serde_json::json;
+use tidewater_aggregator::anchored_genesis;
 use tidewater_cli::Output;
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::{EvidenceSummary, Observer};
+use tidewater_ledger_state::OutcomeProof;
 use tidewater_net::Network;
-use tidewater_protocol::{Decode, Offence, OfflineEvidence};
+use tidewater_protocol::{
+    Admission, BatchWithProof, Bytes, Certificate, Chain, Decode, EvidenceFile, Genesis, Offence,
+    WithAdmission,
+};
 
+use crate::commands::verify::{RESTS_ON_ANCHOR, certificate_in, proves_nothing, roots_of_trust};
 use crate::connection::{with_client, with_observer};
 use crate::governance::GovernanceClient;
 use crate::names;
@@ -43,9 +49,23 @@ enum Subcommand {
         #[arg(long, short, value_name = "FILE")]
         out: Option<PathBuf>,
     },
+    /// Make evidence from two conflicting certificates. The ledgers are asked only for handovers
+    /// that the files lack
+    Make {
+        /// A file that `tidewater proof` wrote, or the bytes of a certificate
+        first: PathBuf,
+        /// Another such file
+        second: PathBuf,
+        /// The file to write [default: ID.evidence]
+        #[arg(long, short, value_name = "FILE")]
+        out: Option<PathBuf>,
+        /// The network file to trust, in which case no ledger is asked [default: network.toml in --dir]
+        #[arg(long, value_name = "FILE")]
+        network: Option<PathBuf>,
+    },
     /// Verify evidence offline, and name the offenders
     Verify {
-        /// Files that `tidewater evidence export` wrote
+        /// Files that `tidewater evidence export` or `make` wrote
         #[arg(required = true)]
         files: Vec<PathBuf>,
         /// The network file to trust [default: network.toml in --dir]
@@ -57,9 +77,16 @@ enum Subcommand {
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     match subcommand {
         Subcommand::List => with_client(&dir_arg, async |dir, _| list(dir, &dir_arg, out).await),
-        Subcommand::Export { id, out: file } => with_observer(&dir_arg, async |_, observer| {
-            export(observer, &id, file, &dir_arg, out).await
-        }),
+        Subcommand::Export { id, out: file } => {
+            with_observer(&dir_arg, async |network, observer| {
+                write(&find(observer, &id).await?, file, network, &dir_arg, out)
+            })
+        }
+        Subcommand::Make { first, second, out: file, network: trusted } => {
+            let network = dir_arg.network(trusted.as_deref())?;
+            let summary = make([&first, &second], &network, trusted.is_none().then_some(&dir_arg))?;
+            write(&summary, file, &network, &dir_arg, out)
+        }
         Subcommand::Verify { files, network } => {
             verify(&files, &dir_arg.network(network.as_deref())?, out)
         }
@@ -77,19 +104,17 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     let heading = ["id", "ledger", "epoch", "height", "offence", "offenders", "effect", "held by"];
     let (mut table, mut rows) = (Table::new(heading).left_aligned(), Vec::new());
     for summary in &record.summaries {
-        let is_overtaken = histories
-            .get(summary.source.index())
-            .into_iter()
-            .flatten()
-            .any(|it| summary.is_overtaken(it));
+        let history = summary.source.and_then(|it| histories.get(it.index())?.as_ref());
+        let is_overtaken = history.is_some_and(|it| summary.is_overtaken(it));
         let effect = match summary {
             EvidenceSummary { freezes: true, .. } if is_overtaken => "recovered",
             EvidenceSummary { freezes: true, .. } => "freezes",
             _ => "recorded",
         };
         let EvidenceSummary { id, source, epoch, height, offence, held_by, .. } = summary;
-        let cells =
-            [format!("{id:.16}"), names::ledger(*source), epoch.to_string(), height.to_string()];
+        let source = source.map_or("-".into(), names::ledger);
+        let height = height.map_or("-".into(), |it| it.to_string());
+        let cells = [format!("{id:.16}"), source, epoch.to_string(), height];
         table.row(cells.into_iter().chain([
             offence.to_string(),
             offender_names(summary),
@@ -102,7 +127,7 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     }
     let mut text = match record.summaries.first() {
         None if !record.unchecked.is_empty() => {
-            "None of the evidence on record could be verified in time.".into()
+            "None of the evidence on record could be verified.".into()
         }
         None if !record.silent.is_empty() => "The ledgers that answered have no evidence.".into(),
         None => "There is no evidence on record.".to_owned(),
@@ -121,7 +146,7 @@ async fn list(dir: &NetworkDir, dir_arg: &NetworkDirArg, out: Output) -> Result<
     if !unchecked.is_empty() {
         let ids = comma_separated(unchecked.iter().map(|id| format!("{id:.16}")));
         text += &format!(
-            "\nNot verified in time: {ids}. `evidence export` verifies evidence with no time limit."
+            "\nNot verified, for lack of time or of a valid chain to the committee: {ids}. `evidence export` verifies evidence with no time limit."
         );
     }
     out.result(&json!({ "evidence": rows, "unchecked": unchecked, "silent": record.silent }), text)
@@ -137,13 +162,8 @@ fn offender_names(summary: &EvidenceSummary) -> String {
     }
 }
 
-async fn export(
-    observer: &Observer,
-    id: &str,
-    file: Option<PathBuf>,
-    dir_arg: &NetworkDirArg,
-    out: Output,
-) -> Result<()> {
+/// The evidence on record whose id begins with `id`.
+async fn find(observer: &Observer, id: &str) -> Result<EvidenceSummary> {
     let record = observer.evidence().await?;
     let ids = record.summaries.iter().map(|summary| &summary.id).chain(record.unchecked.keys());
     let id = match Vec::from_iter(ids.filter(|it| it.to_string().starts_with(id)))[..] {
@@ -159,26 +179,91 @@ async fn export(
         Some(&holder) => observer.check_evidence(holder, id).await?,
         None => record.summaries.iter().find(|summary| summary.id == id).cloned(),
     };
-    let bytes = &summary.with_context(|| format!("{id:.16} proves nothing"))?.evidence;
+    summary.with_context(|| format!("{id:.16} proves nothing"))
+}
+
+/// The certificate in a file, with the chain and the message that came with it.
+fn read_certificate(
+    path: &Path,
+    genesis: &Genesis,
+) -> Result<(Certificate, Option<(Chain, BatchWithProof)>)> {
+    let file = path.display();
+    let bytes = Bytes::from(std::fs::read(path).with_context(|| format!("cannot read {file}"))?);
+    let Ok(proof) = WithAdmission::<OutcomeProof>::from_bytes(bytes.clone()) else {
+        let invalid = || format!("{file} is neither a message's proof nor a certificate");
+        return Ok((Certificate::from_bytes(bytes).with_context(invalid)?, None));
+    };
+    let (certificate, chain, batch) =
+        certificate_in(&proof.proof).with_context(|| format!("{file} holds no certificate"))?;
+    // A source's receipt may begin with a later ledger's admission, which continues this one's.
+    let admission = Admission::of(genesis, certificate.checkpoint.source, &chain.admission.0);
+    let chain = Chain { admission: admission.unwrap_or_default(), ..chain.clone() };
+    Ok((certificate.clone(), Some((chain, batch.clone()))))
+}
+
+/// Makes evidence from the certificates in `files`. If they do not suffice, it asks the ledgers of
+/// `dir_arg` for their handovers.
+fn make(
+    files: [&Path; 2],
+    network: &Network,
+    dir_arg: Option<&NetworkDirArg>,
+) -> Result<EvidenceSummary> {
+    let genesis = anchored_genesis(network);
+    let [first, second] = files.map(|file| read_certificate(file, &genesis));
+    let ((a, with_a), (b, with_b)) = (first?, second?);
+    let (mut chains, batches): (Vec<_>, Vec<_>) = with_a.into_iter().chain(with_b).unzip();
+    let (of_a, of_b) = (&a.checkpoint, &b.checkpoint);
+    ensure!(of_a.source == of_b.source, "the certificates are of different ledgers");
+    ensure!(
+        of_a.era == of_b.era,
+        "the certificates are of eras {} and {}, so they do not conflict: the ledger's governors abandoned the earlier history",
+        of_a.era,
+        of_b.era
+    );
+    let find = |chains: &[_]| EvidenceFile::from_certificates(&genesis, [&a, &b], chains, &batches);
+    let mut found = find(&chains);
+    if let Some(dir_arg) = dir_arg.filter(|_| found.is_none()) {
+        let (to_a, to_b) = with_observer(dir_arg, async |_, observer| {
+            Ok(join(observer.chains_to(of_a), observer.chains_to(of_b)).await)
+        })?;
+        chains.extend(to_a.into_iter().chain(to_b));
+        found = find(&chains);
+    }
+    let found = found.context(
+        "found no evidence: the certificates show no conflict, one is invalid, or no chain to its committee could be read",
+    )?;
+    Ok(EvidenceSummary::new(&found, &genesis)?)
+}
+
+fn write(
+    summary: &EvidenceSummary,
+    file: Option<PathBuf>,
+    network: &Network,
+    dir_arg: &NetworkDirArg,
+    out: Output,
+) -> Result<()> {
+    let EvidenceSummary { id, evidence: bytes, .. } = summary;
+    let roots = roots_of_trust(network, summary.rests_on_anchor);
     let path = file.unwrap_or_else(|| format!("{id:.16}.evidence").into());
     let file = path.display();
     tidewater_net::durable_file::create(&path, bytes)
         .with_context(|| format!("cannot write {file}"))?;
     let (verify, bytes) = (dir_arg.suggest(&format!("evidence verify {file}")), bytes.len());
     let text = format!(
-        "Wrote {file}, {bytes} bytes. Anyone who has network.toml can verify it offline:\n  {verify}"
+        "Wrote {file}, {bytes} bytes. Anyone who has {roots} can verify it offline:\n  {verify}"
     );
     out.result(&json!({ "id": id, "file": path, "bytes": bytes }), text)
 }
 
 fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
+    let genesis = anchored_genesis(network);
     let verify_file = |path: &Path| {
         let file = path.display();
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {file}"))?;
-        let evidence = OfflineEvidence::from_bytes(bytes.into())
+        let evidence = EvidenceFile::from_bytes(bytes.into())
             .with_context(|| format!("{file} is not evidence"))?;
-        EvidenceSummary::new(&evidence, network.genesis())
-            .with_context(|| format!("{file} proves nothing"))
+        EvidenceSummary::new(&evidence, &genesis)
+            .with_context(|| proves_nothing(path, network, evidence.is_anchored(&genesis)))
     };
     let summaries = files.iter().map(|file| verify_file(file)).collect::<Result<Vec<_>>>()?;
     let text = Vec::from_iter(summaries.iter().map(describe)).join("\n");
@@ -187,10 +272,17 @@ fn verify(files: &[PathBuf], network: &Network, out: Output) -> Result<()> {
 
 fn describe(summary: &EvidenceSummary) -> String {
     let EvidenceSummary { id, source, epoch, height, kind, clash, .. } = summary;
-    let source = names::ledger(*source);
+    let source = source.map(names::ledger);
+    let place = match source.as_ref().zip(*height) {
+        Some((source, height)) => {
+            format!("for ledger {source} at height {height} of epoch {epoch}")
+        }
+        None => format!("in epoch {epoch}"),
+    };
+    let anchor = if summary.rests_on_anchor { RESTS_ON_ANCHOR } else { "" };
     let mut text = format!(
         "Evidence {id:.16} is valid: {kind} contradict each other.\n\
-         They show {clash}, for ledger {source} at height {height} of epoch {epoch}.\n"
+         They show {clash}, {place}.{anchor}\n"
     );
     if summary.offence != Offence::Dispute {
         let mut table = Table::new(["offender", "key"]).left_aligned();
@@ -206,5 +298,10 @@ fn describe(summary: &EvidenceSummary) -> String {
         Offence::Fork => "The ledger has forked",
         Offence::GuiltyCommittee => "That is more faulty validators than the committee tolerates",
     };
-    format!("{text}{reason}. This freezes ledger {source}'s lanes until a governance recovery.\n")
+    match source {
+        Some(source) => format!(
+            "{text}{reason}. This freezes ledger {source}'s lanes until a governance recovery.\n"
+        ),
+        None => format!("{text}{reason}. A governance recovery must replace them.\n"),
+    }
 }

@@ -8,6 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::{Value, json};
+use tidewater_aggregator::anchored_genesis;
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
@@ -17,6 +18,7 @@ use tidewater_ledger_state::{OutcomeProof, ProvenOutcome};
 use tidewater_protocol::{Decode, Encode, MessageId, WithAdmission};
 
 use super::verify::transaction_outcome;
+use crate::commands::verify::{is_anchored, roots_of_trust};
 use crate::connection::with_client;
 use crate::names;
 use crate::network_dir::NetworkDirArg;
@@ -72,8 +74,9 @@ async fn for_transaction(
     let (_, outcome, _) =
         transaction_outcome(&receipt).context("the receipt is for something else")?;
     let proof = dir.network().with_admission(&receipt, id.ledger);
+    let roots = roots_of_trust(dir.network(), proof.admission.is_anchored(dir.network().genesis()));
     let (proof, result) = (proof.to_bytes(), json!({ "transaction": id.to_string() }));
-    write(&path, &proof, outcome, result, &args.dir_arg, out)
+    write(&path, (&proof, &roots), outcome, result, &args.dir_arg, out)
 }
 
 async fn for_message(
@@ -105,7 +108,7 @@ async fn for_message(
         }
         error => error.into(),
     })?;
-    let outcome = proof.verify(dir.network().genesis())?.outcome;
+    let outcome = proof.verify(&anchored_genesis(dir.network()))?.outcome;
     // A proof that shows more may be the last one: its ledgers may be down, or have pruned.
     let is_weaker_on_purpose = args.out.is_some() && (args.aggregate || args.from_source);
     if let Some(saved) = saved_outcome(&path, message, dir).filter(|_| !is_weaker_on_purpose) {
@@ -116,15 +119,23 @@ async fn for_message(
         );
     }
     let newest = message.lane.source.max(message.lane.destination);
-    let proof = dir.network().with_admission(proof, newest).to_bytes();
-    write(&path, &proof, &outcome.to_string(), json!({ "message": message }), &args.dir_arg, out)
+    let proof = dir.network().with_admission(proof, newest);
+    let roots = roots_of_trust(dir.network(), is_anchored(&proof, dir.network().genesis()));
+    write(
+        &path,
+        (&proof.to_bytes(), &roots),
+        &outcome.to_string(),
+        json!({ "message": message }),
+        &args.dir_arg,
+        out,
+    )
 }
 
 /// What the file at `path` proves of `message`, if anything.
 fn saved_outcome(path: &Path, message: MessageId, dir: &NetworkDir) -> Option<ProvenOutcome> {
     let bytes = path.is_file().then(|| std::fs::read(path).ok())??;
     let saved = WithAdmission::<OutcomeProof>::from_bytes(bytes.into()).ok()?;
-    let proven = saved.proof.verify(dir.network().genesis()).ok()?;
+    let proven = saved.proof.verify(&anchored_genesis(dir.network())).ok()?;
     (proven.message.id == message).then_some(proven.outcome)
 }
 
@@ -139,10 +150,10 @@ fn strength(outcome: ProvenOutcome) -> u8 {
     }
 }
 
-/// Writes the proof to `path`, and prints `result` with the outcome, file name and size added.
+/// Writes the proof to `path`, names the files that verify it, and prints `result` with the outcome, file name and size added.
 fn write(
     path: &Path,
-    proof: &[u8],
+    (proof, roots): (&[u8], &str),
     outcome: &str,
     mut result: Value,
     dir_arg: &NetworkDirArg,
@@ -155,7 +166,7 @@ fn write(
         result["transaction"].as_str().map(|id| format!(" --accept {outcome} --transaction {id}"));
     let verify = dir_arg.suggest(&format!("verify {file}{}", about.unwrap_or_default()));
     let text = format!(
-        "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has network.toml can verify it offline:\n  {verify}"
+        "Wrote {file}, {bytes} bytes: {outcome}. Anyone who has {roots} can verify it offline:\n  {verify}"
     );
     (result["outcome"], result["file"], result["bytes"]) =
         (json!(outcome), json!(path), json!(bytes));

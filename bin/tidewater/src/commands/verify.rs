@@ -5,11 +5,12 @@
 //! receipt for any hash, so a receipt is accepted only for the transaction id, and thus the ledger,
 //! that `--transaction` names.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use tidewater_aggregator::anchored_genesis;
 use tidewater_cli::Output;
 use tidewater_gateway::Contents;
 use tidewater_ledger_client::TransactionId;
@@ -17,7 +18,11 @@ use tidewater_ledger_state::{
     Attester, ExecutionError, LedgerEvent, OutcomeProof, ProvenOutcome, Receipt, TransactionEvent,
     TransactionResult, VerifiedOutcome,
 };
-use tidewater_protocol::{Bytes, Committee, Decode, Era, Genesis, Register, WithAdmission};
+use tidewater_net::Network;
+use tidewater_protocol::{
+    BatchWithProof, Bytes, Certificate, Chain, Committee, Decode, Era, Genesis, Register,
+    WithAdmission,
+};
 
 use crate::message_text::describe_message;
 use crate::names;
@@ -82,22 +87,29 @@ impl Accept {
 /// The exit code for a valid proof of an outcome that was not asked for.
 const OTHER_OUTCOME: u8 = 3;
 
+/// What is said of a proof or of evidence that genesis alone does not verify.
+pub const RESTS_ON_ANCHOR: &str = "\nThis rests on the trust anchor beside the network file, which an operator adopted after a recovery.";
+
 pub fn run(args: Args, out: Output) -> Result<ExitCode> {
     let network = args.dir_arg.network(args.network.as_deref())?;
     let file = args.file.display();
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {file}"))?;
     let bytes = Bytes::from(bytes);
-    let invalid = || format!("{file} proves nothing");
+    let roots = anchored_genesis(&network);
     if let Ok(receipt) = WithAdmission::<Receipt>::from_bytes(bytes.clone()) {
-        let genesis = receipt.genesis(network.genesis()).with_context(invalid)?;
+        let is_anchored = receipt.admission.is_anchored(&roots);
+        let invalid = || proves_nothing(&args.file, &network, is_anchored);
+        let genesis = receipt.genesis(&roots).with_context(invalid)?;
         receipt.proof.verify(&genesis).with_context(invalid)?;
         names::set_register(&genesis.register);
-        return report_transaction(&receipt.proof, &args, out);
+        return report_transaction(&receipt.proof, is_anchored, &args, out);
     }
     ensure!(args.transaction.is_none(), "{file} is not a transaction's receipt");
     let proof = WithAdmission::<OutcomeProof>::from_bytes(bytes)
         .with_context(|| format!("{file} is not a proof"))?;
-    let (genesis, proof) = (proof.genesis(network.genesis()).with_context(invalid)?, proof.proof);
+    let is_anchored = is_anchored(&proof, &roots);
+    let invalid = || proves_nothing(&args.file, &network, is_anchored);
+    let (genesis, proof) = (proof.genesis(&roots).with_context(invalid)?, proof.proof);
     let VerifiedOutcome { message, outcome, attester } =
         proof.verify(&genesis).with_context(invalid)?;
 
@@ -149,6 +161,9 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
             checkpoint.era
         );
     }
+    if is_anchored {
+        text += RESTS_ON_ANCHOR;
+    }
     let result = json!({
         "outcome": outcome.to_string(),
         "reason": reason.map(|reason| reason.to_string()),
@@ -156,6 +171,7 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
         "height": checkpoint.height,
         "era": checkpoint.era,
         "rests_on_governors": rests_on_governors,
+        "rests_on_anchor": is_anchored,
         "epoch": checkpoint.epoch,
         "signers": signers,
         "from_source": from_source,
@@ -168,14 +184,40 @@ pub fn run(args: Args, out: Output) -> Result<ExitCode> {
 
 /// The committee that a verified proof's chain of handovers leads to.
 fn certifying_committee<'a>(proof: &'a OutcomeProof, genesis: &'a Genesis) -> &'a Committee {
-    let successor = match proof {
-        OutcomeProof::Certified(certified) | OutcomeProof::Settled { certified, .. } => {
-            certified.chain.committees().last()
-        }
-        OutcomeProof::FromSource(receipt) => receipt.chain.committees().last(),
-        OutcomeProof::Sent { .. } => None,
-    };
+    let successor = certificate_in(proof).and_then(|(_, chain, _)| chain.committees().last());
     successor.unwrap_or(&genesis.committee)
+}
+
+/// A proof's certificate, if it has one, with the chain that leads to it and the message under it.
+pub fn certificate_in(proof: &OutcomeProof) -> Option<(&Certificate, &Chain, &BatchWithProof)> {
+    match proof {
+        OutcomeProof::Certified(it) | OutcomeProof::Settled { certified: it, .. } => {
+            Some((&it.delivery.certificate, &it.chain, &it.delivery.batch))
+        }
+        OutcomeProof::FromSource(it) => Some((&it.certificate, &it.chain, &it.batch)),
+        OutcomeProof::Sent { .. } => None,
+    }
+}
+
+/// Whether a proof names a ledger that joined after a trust anchor.
+pub fn is_anchored(file: &WithAdmission<OutcomeProof>, genesis: &Genesis) -> bool {
+    let chain = certificate_in(&file.proof).map(|(_, chain, _)| &chain.admission);
+    chain.into_iter().chain([&file.admission]).any(|it| it.is_anchored(genesis))
+}
+
+/// The files that a verifier needs.
+pub fn roots_of_trust(network: &Network, is_anchored: bool) -> String {
+    let anchor = network.anchor_path().filter(|_| is_anchored);
+    match anchor.as_ref().and_then(|it| it.file_name()) {
+        Some(name) => format!("network.toml and, beside it, the trust anchor {}", name.display()),
+        None => "network.toml".into(),
+    }
+}
+
+/// The error for a `file` that does not verify.
+pub fn proves_nothing(file: &Path, network: &Network, is_anchored: bool) -> String {
+    let needs = || format!(" as it is. It needs {}", roots_of_trust(network, true));
+    format!("{} proves nothing{}", file.display(), is_anchored.then(needs).unwrap_or_default())
 }
 
 /// The transaction's id, "accepted" or "failed", and the reason for a failure. `None` if
@@ -193,7 +235,12 @@ pub fn transaction_outcome(
     })
 }
 
-fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<ExitCode> {
+fn report_transaction(
+    verified: &Receipt,
+    is_anchored: bool,
+    args: &Args,
+    out: Output,
+) -> Result<ExitCode> {
     let (id, outcome, reason) =
         transaction_outcome(verified).context("this receipt is not a transaction's")?;
     let (register, header) = (names::register(), &verified.signed_header.header);
@@ -208,8 +255,9 @@ fn report_transaction(verified: &Receipt, args: &Args, out: Output) -> Result<Ex
         names::ledger(header.ledger),
         header.height,
         header.network,
-    );
+    ) + if is_anchored { RESTS_ON_ANCHOR } else { "" };
     let result = json!({
+        "rests_on_anchor": is_anchored,
         "transaction": id.to_string(),
         "outcome": outcome,
         "reason": reason,

@@ -4,8 +4,8 @@ use serde::Serialize;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::NodeName;
 use tidewater_protocol::{
-    Attestation, Bytes, Digest, Encode, Evidence, Genesis, LedgerId, Offence, Offender,
-    OfflineEvidence, VerifiedEvidence, VerifyError,
+    Attestation, Bytes, Digest, Encode, Evidence, EvidenceFile, Genesis, LedgerId, Offence,
+    Offender, OfflineEvidence, RivalChanges, VerifyError,
 };
 use utoipa::ToSchema;
 
@@ -15,15 +15,16 @@ pub struct EvidenceSummary {
     /// The evidence's id.
     #[schema(value_type = String)]
     pub id: Digest,
-    /// The ledger whose checkpoints or headers conflict.
-    #[schema(value_type = u16)]
-    pub source: LedgerId,
+    /// The ledger whose checkpoints or headers conflict. Two committee changes have no source, era
+    /// or height.
+    #[schema(value_type = Option<u16>)]
+    pub source: Option<LedgerId>,
     /// The source's era. The evidence freezes only lanes that are still in that era.
-    pub era: u64,
+    pub era: Option<u64>,
     /// The epoch of the accused committee.
     pub epoch: u64,
     /// The height of the conflict.
-    pub height: u64,
+    pub height: Option<u64>,
     /// What happened: `equivocation`, `dispute`, `fork` or `guilty-committee`.
     #[schema(value_type = String)]
     pub offence: Offence,
@@ -40,12 +41,12 @@ pub struct EvidenceSummary {
     /// The ledgers that have recorded the evidence.
     #[schema(value_type = Vec<u16>)]
     pub held_by: Vec<LedgerId>,
-    /// The `OfflineEvidence`, in hex.
+    /// The evidence file, in hex.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub evidence: Bytes,
-    #[serde(skip)]
-    verified: VerifiedEvidence,
+    /// Whether it verifies only with a trust anchor beside genesis.
+    pub rests_on_anchor: bool,
 }
 
 /// A node that evidence convicts.
@@ -59,21 +60,51 @@ pub struct Guilty {
 
 impl EvidenceSummary {
     /// Verifies the evidence and its chain.
-    pub fn new(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
+    pub fn new(file: &EvidenceFile, genesis: &Genesis) -> Result<Self, VerifyError> {
+        let summary = match file {
+            EvidenceFile::Attestations(it) => Self::of_attestations(it, genesis),
+            EvidenceFile::Changes(it) => Self::of_changes(it, genesis),
+        }?;
+        Ok(Self {
+            evidence: file.to_bytes(),
+            rests_on_anchor: file.is_anchored(genesis),
+            ..summary
+        })
+    }
+
+    fn of_changes(rivals: &RivalChanges, genesis: &Genesis) -> Result<Self, VerifyError> {
+        Ok(Self {
+            id: rivals.id(),
+            source: None,
+            era: None,
+            epoch: rivals.epoch().0,
+            height: None,
+            offence: Offence::GuiltyCommittee,
+            kind: "two committee changes",
+            clash: "two successors of one committee".into(),
+            validators: rivals.verify(genesis)?.iter().map(validator).collect(),
+            replicas: Vec::new(),
+            freezes: false,
+            held_by: Vec::new(),
+            evidence: Bytes::new(),
+            rests_on_anchor: false,
+        })
+    }
+
+    fn of_attestations(offline: &OfflineEvidence, genesis: &Genesis) -> Result<Self, VerifyError> {
         let evidence = &offline.resolve_committee(genesis)?;
         let verified = evidence.verify(&genesis.at(offline.chain.admission.start(genesis).1))?;
         let source = verified.source();
-        let validator = |it: &Offender| Guilty { name: it.name.clone(), key: it.key.to_string() };
         let replicas = verified.replicas().iter().map(|(index, key)| Guilty {
             name: NodeName::Replica(source, *index).to_string(),
             key: key.to_string(),
         });
         Ok(Self {
             id: evidence.id(),
-            source,
-            era: verified.era().0,
+            source: Some(source),
+            era: Some(verified.era().0),
             epoch: verified.epoch().0,
-            height: verified.height().0,
+            height: Some(verified.height().0),
             offence: verified.offence(),
             kind: kind(evidence),
             clash: verified.conflict().to_string(),
@@ -81,15 +112,19 @@ impl EvidenceSummary {
             replicas: replicas.collect(),
             freezes: verified.freezes(),
             held_by: Vec::new(),
-            evidence: offline.to_bytes(),
-            verified,
+            evidence: Bytes::new(),
+            rests_on_anchor: false,
         })
     }
 
     /// Whether the source's governors have begun a new era since.
     pub fn is_overtaken(&self, committee_history: &CommitteeHistory) -> bool {
-        self.verified.era() < committee_history.era()
+        self.era.is_some_and(|era| era < committee_history.era().0)
     }
+}
+
+fn validator(offender: &Offender) -> Guilty {
+    Guilty { name: offender.name.clone(), key: offender.key.to_string() }
 }
 
 fn kind(evidence: &Evidence) -> &'static str {

@@ -86,7 +86,7 @@ export async function evidence(_, after) {
     card(
       id.slice(0, 16),
       freezes && badge("bad", "enough to freeze"),
-      facts({ About: `ledger ${ledgerName(source)}, at height ${count(height)}`, Offence: offence.replace("-", " "), Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) || "nobody is named" }),
+      facts({ About: source === null ? "a change of committee" : `ledger ${ledgerName(source)}, at height ${count(height)}`, Offence: offence.replace("-", " "), Shows: clash, [`Guilty (${validators.length + replicas.length})`]: names(validators, replicas) || "nobody is named" }),
       html("p", {}, "Check it offline, with ", html("code", {}, `tidewater evidence verify ${id.slice(0, 16)}.evidence`)),
       download("Download the evidence", `${id.slice(0, 16)}.evidence`, evidence),
     );

@@ -15,6 +15,7 @@
 //! - [`SharedChain`] keeps a chain up to date from the sources and the validators.
 //! - [`discover`] and [`follow_register`] find the ledgers and assets that were added since genesis.
 
+mod anchored_genesis;
 mod bls_certificate;
 mod committee_chain;
 mod committee_history;
@@ -30,6 +31,7 @@ mod timing;
 mod vote_aggregator;
 mod vote_buffer;
 
+pub use anchored_genesis::anchored_genesis;
 pub use bls_certificate::request_aggregate;
 pub use committee_chain::{CommitteeChain, TrustAnchor};
 pub use committee_history::CommitteeHistory;

@@ -9,10 +9,10 @@ use tidewater_protocol::{
 /// The most proposals in a report. Each proposal needs the approval of a quorum of operators.
 pub const MAX_PROPOSALS: usize = 256;
 
-/// One member's prepare vote or commit vote.
+/// One member's prepare, precommit or commit vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PhaseVote {
-    /// The attempt in which the vote was cast.
+    /// The attempt in which the vote was cast, or 0 in a commit vote.
     pub attempt: u32,
     /// The digest of the proposal.
     pub proposal: Digest,
@@ -47,11 +47,13 @@ pub struct Report {
     pub wanted_attempt: u32,
     /// The member's latest prepare vote. A leader's vote is also its choice for that attempt.
     pub prepare: Option<PhaseVote>,
-    /// The member's latest commit vote, which is also its lock.
+    /// The member's latest precommit vote, which is also its lock.
+    pub precommit: Option<PhaseVote>,
+    /// The member's only commit vote, for the proposal that it has seen decided.
     pub commit: Option<PhaseVote>,
 }
 
-canonical!(struct Report { proposals <= MAX_PROPOSALS, wanted_attempt, prepare, commit });
+canonical!(struct Report { proposals <= MAX_PROPOSALS, wanted_attempt, prepare, precommit, commit });
 
 /// A request for a validator's state in the agreement of one epoch.
 #[derive(Clone, Debug)]

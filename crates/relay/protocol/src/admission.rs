@@ -11,8 +11,8 @@ use crate::{
     Reader, VerifyError, canonical,
 };
 
-/// The committee changes from genesis to the one that added a ledger, in order. It is empty for a
-/// ledger of genesis, and unverified.
+/// The committee changes from genesis, or from a trust anchor, to the one that added a ledger, in
+/// order. It is empty for a ledger of genesis, and unverified.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Admission(pub Vec<CommitteeChange>);
 
@@ -51,10 +51,26 @@ impl Admission {
         self.0.last().map_or(&genesis.addresses, |change| &change.proposal.addresses)
     }
 
+    /// The epochs that the admission passes through, with their committees. A trust anchor is left
+    /// out, because the admission holds only its digest.
+    pub fn committees<'a>(
+        &'a self,
+        genesis: &'a Genesis,
+    ) -> impl Iterator<Item = (Epoch, &'a Committee)> {
+        let first = (!self.is_anchored(genesis)).then_some((Epoch(0), &genesis.committee));
+        let later = self.0.iter().map(|it| (it.proposal.epoch.next(), &it.proposal.next));
+        first.into_iter().chain(later)
+    }
+
+    /// Whether it begins at a trust anchor, so that genesis alone cannot verify it.
+    pub fn is_anchored(&self, genesis: &Genesis) -> bool {
+        self.0.first().is_some_and(|it| !it.ends(Epoch(0), &genesis.committee))
+    }
+
     /// Verifies the changes, and returns genesis with the register of the first epoch of `ledger`.
     pub fn verify(&self, genesis: &Genesis, ledger: LedgerId) -> Result<Genesis, VerifyError> {
-        let mut committee = &genesis.committee;
-        for (epoch, change) in (0..).map(Epoch).zip(&self.0) {
+        let (first, mut committee) = genesis.root_of(self.0.first());
+        for (epoch, change) in (first.0..=u64::MAX).map(Epoch).zip(&self.0) {
             // Section 6, "Joining": each change ends the next epoch, and only the last adds the ledger.
             if change.proposal.epoch != epoch || ledger.index() < genesis.lane_count(committee) {
                 return Err(VerifyError::NotAnAdmission { ledger });
@@ -65,6 +81,16 @@ impl Admission {
         let admitted = genesis.at(committee);
         admitted.ledger(ledger)?;
         Ok(admitted)
+    }
+}
+
+impl Genesis {
+    /// The trusted epoch and committee from which a chain that begins with `first` is verified: the
+    /// trust anchor that it names, or else genesis.
+    pub(crate) fn root_of(&self, first: Option<&CommitteeChange>) -> (Epoch, &Committee) {
+        let mut anchors = self.anchors.iter().map(|(epoch, committee)| (*epoch, committee));
+        let named = anchors.find(|&(epoch, of)| first.is_some_and(|it| it.ends(epoch, of)));
+        named.unwrap_or((Epoch(0), &self.committee))
     }
 }
 

@@ -7,8 +7,9 @@
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, CompactSignature, Digest, Encode, Epoch, Genesis, MAX_ADDED_BYTES,
-    MAX_MEMBERS, NetworkId, SignerBitmap, ValidatorIndex, VerifyError, VoteSignature, canonical,
+    Addresses, Committee, CompactSignature, DecodeError, Digest, Encode, Epoch, Genesis,
+    MAX_ADDED_BYTES, MAX_MEMBERS, NetworkId, SignerBitmap, ValidatorIndex, VerifyError,
+    VoteSignature, canonical,
 };
 
 /// An unverified BLS aggregate of a quorum's signatures over one digest.
@@ -154,18 +155,23 @@ impl ApprovedProposal {
 pub struct CommitteeChange {
     /// The decided proposal.
     pub proposal: Proposal,
-    /// The attempt in which they decided.
+    /// Always 0. A member signs that number once in an epoch, whichever attempt decides.
     pub attempt: u32,
-    /// Their commit votes in that attempt.
+    /// Their commit votes.
     pub commits: QuorumSignature,
 }
 
 canonical!(struct CommitteeChange { proposal, attempt, commits });
 
 impl CommitteeChange {
-    /// What a validator signs to commit, in `attempt`, to the proposal with this digest.
+    /// What a validator signs to commit to the proposal with this digest. Only `attempt` 0 is valid.
     pub fn commit_digest(proposal: Digest, attempt: u32) -> Digest {
         Digest::tagged("tidewater/commit/1", &(proposal, attempt).to_bytes())
+    }
+
+    /// Whether it claims to end `epoch` of `committee`.
+    pub fn ends(&self, epoch: Epoch, committee: &Committee) -> bool {
+        (self.proposal.epoch, self.proposal.current) == (epoch, committee.digest())
     }
 
     /// Checks that a quorum of `current` committed to a sound proposal.
@@ -176,6 +182,10 @@ impl CommitteeChange {
         self.proposal.check_current(current)?;
         let digest = Self::commit_digest(self.proposal.digest(genesis.network), self.attempt);
         self.commits.verify(current, &digest)?;
+        // Section 6: the votes are of attempt 0, so that two changes convict their common signers.
+        if self.attempt != 0 {
+            return Err(DecodeError::Invalid("attempt of a committee change").into());
+        }
         self.proposal.check(genesis, current)
     }
 }

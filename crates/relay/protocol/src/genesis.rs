@@ -9,8 +9,8 @@ use alloc::string::String;
 use alloc::vec::Vec;
 
 use crate::{
-    Addresses, Committee, Digest, Encode, LedgerId, LedgerInfo, NetworkId, PublicKey, Register,
-    RegisterEntries, Signature, VerifyError, VerifyingKey, canonical,
+    Addresses, Committee, Decode, DecodeError, Digest, Encode, Epoch, LedgerId, LedgerInfo,
+    NetworkId, PublicKey, Reader, Register, RegisterEntries, Signature, VerifyError, VerifyingKey,
 };
 
 /// The committee and the register that a network starts with.
@@ -33,12 +33,33 @@ pub struct Genesis {
     /// How long a recovery waits before it takes effect on a source that is not frozen, in
     /// milliseconds.
     pub recovery_delay_ms: u64,
+    /// The trust anchors that the verifier has adopted, each a committee with its epoch. A chain of
+    /// committee changes may begin at one. They are the verifier's own choice, and are not encoded.
+    #[cfg_attr(feature = "serde", serde(skip))]
+    pub anchors: Vec<(Epoch, Committee)>,
 }
 
-canonical!(struct Genesis {
-    network, committee, addresses, register, min_committee, handover_deadline_ms,
-    recovery_delay_ms
-});
+impl Encode for Genesis {
+    fn encode(&self, out: &mut Vec<u8>) {
+        (self.network, &self.committee, &self.addresses, &self.register).encode(out);
+        (self.min_committee, self.handover_deadline_ms, self.recovery_delay_ms).encode(out);
+    }
+}
+
+impl Decode for Genesis {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            network: reader.read()?,
+            committee: reader.read()?,
+            addresses: reader.read()?,
+            register: reader.read()?,
+            min_committee: reader.read()?,
+            handover_deadline_ms: reader.read()?,
+            recovery_delay_ms: reader.read()?,
+            anchors: Vec::new(),
+        })
+    }
+}
 
 impl Genesis {
     /// This genesis with the register of the epoch of `committee`, for verifying what the ledgers

@@ -70,8 +70,8 @@ pub use ed25519::{Signature, SigningKey, VerifyingKey, verify_batch};
 pub use epoch_state::EpochState;
 pub use error::VerifyError;
 pub use evidence::{
-    Attestation, ConflictKind, Evidence, Offence, Offender, OfflineEvidence, Prefix,
-    VerifiedEvidence,
+    Attestation, ConflictKind, Evidence, EvidenceFile, Offence, Offender, OfflineEvidence, Prefix,
+    RivalChanges, VerifiedEvidence,
 };
 pub use genesis::Genesis;
 pub use handover::{Chain, Handover};

@@ -340,6 +340,7 @@ impl Network {
             recovery_delay_ms: network_file.parameters.recovery_delay_ms,
             min_committee: network_file.min_committee(),
             handover_deadline_ms: network_file.parameters.handover_deadline_ms,
+            anchors: Vec::new(),
         };
         genesis.network = genesis.derive_id();
         genesis.check().map_err(invalid)?;

@@ -4,7 +4,7 @@ from .client import Client, Outcome, reported_genesis
 from .delivery import Message, MessageId, MessageProof
 from .encoding import decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
-from .evidence import Evidence, OfflineEvidence, VerifiedEvidence
+from .evidence import Evidence, OfflineEvidence, VerifiedEvidence, read_evidence_file
 from .gateway import NotYet, Problem, TooOld
 from .genesis import Genesis
 from .header import SignedHeader
@@ -37,6 +37,7 @@ __all__ = [
     "NotYet",
     "Notice",
     "OfflineEvidence",
+    "read_evidence_file",
     "Order",
     "Outcome",
     "OutcomeProof",

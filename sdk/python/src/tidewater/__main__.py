@@ -7,6 +7,7 @@ import argparse
 import sys
 from pathlib import Path
 
+from .committee_change import read_anchors
 from .encoding import decode
 from .genesis import Genesis
 from .outcome import FromSource, read_proof_file
@@ -29,6 +30,7 @@ def main() -> int:
     verify = parser.add_subparsers(required=True).add_parser("verify", description=__doc__)
     verify.add_argument("file", type=Path)
     verify.add_argument("--genesis", type=Path, required=True, help="a file of encode(genesis)")
+    verify.add_argument("--anchor", type=Path, help="a network-ID.anchor file to trust as well")
     verify.add_argument("--accept", default="delivered", help=f"any of {','.join(ACCEPTS)}")
     args = parser.parse_args()
     accepted = args.accept.split(",")
@@ -36,6 +38,8 @@ def main() -> int:
         verify.error(f"--accept takes any of {','.join(ACCEPTS)}")
     try:
         genesis = decode(Genesis, args.genesis.read_bytes())
+        if args.anchor:
+            genesis = genesis.trusting(*read_anchors(args.anchor.read_bytes(), genesis))
         proof, genesis = read_proof_file(args.file.read_bytes(), genesis)
         proven = proof.verify(genesis)
     except (OSError, VerifyError) as error:

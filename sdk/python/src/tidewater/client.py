@@ -21,7 +21,7 @@ from .committee_change import Admission, follow_changes
 from .delivery import Message, MessageId
 from .encoding import Reader, decode, encode
 from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Undecided, Unreplaced
-from .evidence import OfflineEvidence, VerifiedEvidence
+from .evidence import VerifiedEvidence, read_evidence_file
 from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
 from .header import SignedHeader
@@ -302,7 +302,7 @@ class Client:
     def convictions(self) -> Iterator[VerifiedEvidence]:
         """The recorded evidence. Ends in `TimeoutError` if a ledger's cannot be read in full."""
         for item in self._gateway.pages("/v1/evidence"):
-            yield decode(OfflineEvidence, hexadecimal(item, "evidence")).verify(self.genesis)
+            yield read_evidence_file(hexadecimal(item, "evidence")).verify(self.genesis)
 
     def faucet(self, ledger: int | str, key: Key) -> Account:
         """A funded account on a local network. Its number is the gateway's word."""

@@ -4,10 +4,11 @@ Checks who signed them. Cannot tell whether a ledger has carried them out.
 """
 
 from dataclasses import dataclass
+from hashlib import sha256
 from typing import Annotated
 
 from .bls import BlsCompact
-from .encoding import U8, U32, U64, AtMost, Digest, encode, tagged
+from .encoding import U8, U32, U64, AtMost, Digest, Reader, encode, tagged
 from .genesis import Addresses, Committee, Genesis
 from .verify_error import require
 
@@ -66,17 +67,38 @@ class CommitteeChange:
         require(proposal.current == current.digest(), "WrongCommittee", proposal.current.hex())
         digest = tagged("tidewater/commit/1", proposal.digest(genesis), encode(self.attempt, U32))
         current.verify_signed(current.quorum_in(self.signers), digest, self.signature)
+        require(self.attempt == 0, "Malformed", "commit votes of a later attempt")
         proposal.verify_sound(genesis, current)
 
 
 Admission = Annotated[tuple[CommitteeChange, ...], AtMost()]
-"""The changes from genesis to the one that added a ledger. A ledger of genesis has none."""
+"""The changes from genesis or a trust anchor to the one that added a ledger, if any."""
+
+
+def root_of(changes: Admission, genesis: Genesis) -> tuple[int, Committee]:
+    """Where `changes` must begin: at the trust anchor that the first names, or else at genesis."""
+    named = [(it.proposal.epoch, it.proposal.current) for it in changes[:1]]
+    anchors = (it for it in genesis.anchors if (it[0], it[1].digest()) in named)
+    return next(anchors, (0, genesis.committee))
+
+
+def read_anchors(data: bytes, genesis: Genesis) -> list[tuple[int, Committee]]:
+    """The trust anchors in a `network-ID.anchor` file, which must be authentic."""
+    require(sha256(data[32:]).digest() == data[:32], "Malformed", "a damaged file of anchors")
+    reader, anchors = Reader(data[32:]), []
+    require(reader.read(U32) == 2, "Malformed", "a file of anchors of another version")
+    genesis.verify_network(reader.read(Digest))
+    require(reader.read(U32) == reader.remaining, "Malformed", "the length of the anchors")
+    while reader.remaining:
+        anchors.append((reader.read(U64), reader.read(Committee)))
+        reader.read(Addresses)
+    return anchors
 
 
 def verify_admission(admission: Admission, genesis: Genesis, ledger: int) -> Committee:
-    """The committee of the ledger's first epoch, whose number is the admission's length."""
-    committee = genesis.committee
-    for epoch, change in enumerate(admission):
+    """The committee of the ledger's first epoch."""
+    first, committee = root_of(admission, genesis)
+    for epoch, change in enumerate(admission, first):
         is_next = change.proposal.epoch == epoch and ledger >= len(genesis.at(committee).ledgers)
         require(is_next, "NotAnAdmission", f"the change of epoch {change.proposal.epoch}")
         change.verify(genesis, committee)

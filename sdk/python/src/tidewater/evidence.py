@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from typing import Literal
 
 from .checkpoint import Certificate, Checkpoint, Vote
-from .committee_change import verify_admission
-from .encoding import U16, U64, Digest
+from .committee_change import Admission, CommitteeChange, root_of, verify_admission
+from .encoding import U16, U64, Digest, decode
 from .genesis import Committee, Genesis, faulty
 from .handover import Chain, EpochState
 from .header import SignedHeader
@@ -96,7 +96,8 @@ class AppliedFell:
 class VerifiedEvidence:
     """What valid evidence proves. A dispute names nobody, and a fork only the source's replicas."""
 
-    source: int
+    source: int | None
+    """Two committee changes have no source, and freeze nothing."""
     offence: Literal["equivocation", "dispute", "fork", "guilty-committee"]
     signers: tuple[int, ...] = ()
     names: tuple[str, ...] = ()
@@ -105,7 +106,7 @@ class VerifiedEvidence:
 
     @property
     def freezes(self) -> bool:
-        return self.offence != "equivocation"
+        return self.offence != "equivocation" and self.source is not None
 
 
 @dataclass(frozen=True)
@@ -199,3 +200,33 @@ class OfflineEvidence(_Accusation):
         require(epoch_state.era == subject.era, "Malformed", f"a chain of era {epoch_state.era}")
         require(epoch_state.epoch == subject.epoch, "Malformed", f"a chain to {epoch_state.epoch}")
         return self._find_offenders(genesis, epoch_state.committee)
+
+
+@dataclass(frozen=True)
+class RivalChanges:
+    """Two changes of one epoch and committee, and the changes that lead to that committee."""
+
+    path: Admission
+    first: CommitteeChange
+    second: CommitteeChange
+
+    def verify(self, genesis: Genesis) -> VerifiedEvidence:
+        a, b = self.first.proposal, self.second.proposal
+        require(a != b and a.epoch == b.epoch, "NoClash", "one proposal, or two epochs")
+        start, committee = root_of((*self.path, self.first), genesis)
+        for epoch, change in enumerate((*self.path, self.first), start):
+            require(change.proposal.epoch == epoch, "EpochAhead", change.proposal.epoch)
+            change.verify(genesis, committee)
+            accused, committee = committee, change.proposal.next
+        self.second.verify(genesis, accused)
+        both = accused.quorum_in(self.first.signers) & accused.quorum_in(self.second.signers)
+        signers = tuple(sorted(both))
+        names = tuple(genesis.name_of(accused.members[signer]) for signer in signers)
+        return VerifiedEvidence(None, "guilty-committee", signers, names)
+
+
+def read_evidence_file(data: bytes) -> OfflineEvidence | RivalChanges:
+    """The unverified evidence in a file. Rival changes follow the byte 3."""
+    if data[:1] == b"\x03":
+        return decode(RivalChanges, data[1:])
+    return decode(OfflineEvidence, data)

@@ -114,6 +114,13 @@ class Genesis:
     recovery_delay_ms: U64
 
     _added: ClassVar[Entries] = Entries()
+    anchors: ClassVar[tuple[tuple[int, Committee], ...]] = ()
+
+    def trusting(self, *anchors: tuple[int, Committee]) -> "Genesis":
+        """A copy for which committee changes may also begin at these epochs and committees."""
+        anchored = copy(self)
+        object.__setattr__(anchored, "anchors", self.anchors + anchors)
+        return anchored
 
     def at(self, committee: Committee) -> "Genesis":
         """A copy that also knows the ledgers and assets of `committee`, which you must trust."""

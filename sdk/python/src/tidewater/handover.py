@@ -112,7 +112,8 @@ class EpochState:
     ) -> "EpochState":
         """The chain begins with the admission of `source`, or of `peer` if that joined later."""
         first = verify_admission(chain.admission, genesis, max(source, peer))
-        epoch_state = EpochState(genesis.at(first), source, len(chain.admission), first)
+        epoch = chain.admission[-1].proposal.epoch + 1 if chain.admission else 0
+        epoch_state = EpochState(genesis.at(first), source, epoch, first)
         if chain.recovery:
             epoch_state = epoch_state.recover(chain.recovery)
         for handover in chain.handovers:

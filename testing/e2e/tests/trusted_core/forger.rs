@@ -70,6 +70,18 @@ impl Forger {
         Certificate::aggregate(checkpoint.clone(), &self.committee, votes).unwrap()
     }
 
+    /// The quorum's change from its committee, in `epoch`, to `next`.
+    pub fn change(&self, epoch: Epoch, next: &Committee) -> CommitteeChange {
+        let addresses = self.network.changes().pop().unwrap().proposal.addresses;
+        let proposal =
+            Proposal { epoch, current: self.committee.digest(), next: next.clone(), addresses };
+        let digest = CommitteeChange::commit_digest(proposal.digest(self.network.id()), 0);
+        let signatures = self.keys.each_ref().map(|key| key.sign(&digest));
+        let votes = (0..).map(ValidatorIndex).zip(&signatures);
+        let commits = QuorumSignature::aggregate(&self.committee, votes).unwrap();
+        CommitteeChange { proposal, attempt: 0, commits }
+    }
+
     /// A transfer of 10,000 EUR to account 0, as the message after the last that `source` has sent.
     pub fn forged_delivery(&self, source: usize, destination: u16) -> Submission {
         let truth = self.header(source).checkpoint();

@@ -1,7 +1,7 @@
 //! Message proofs under one BLS aggregate, for verifiers that cannot afford a list of signatures.
 //! The gateway and `tidewater proof --aggregate` both use this module.
 
-use tidewater_aggregator::request_aggregate;
+use tidewater_aggregator::{anchored_genesis, request_aggregate};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::OutcomeProof;
@@ -32,7 +32,7 @@ impl Observer {
         let delivery = Delivery { certificate: certified.certificate().clone(), batch };
         let admission = self.network.admission(id.lane.source).unwrap_or_default();
         let proof = MessageProof::new(delivery, &Chain { admission, ..committee_history.chain() });
-        let proof = proof.filter(|it| it.verify(genesis).is_ok());
+        let proof = proof.filter(|it| it.verify(&anchored_genesis(&self.network)).is_ok());
         proof
             .map(OutcomeProof::Certified)
             .ok_or_else(|| unusable("a handover is not certified yet"))

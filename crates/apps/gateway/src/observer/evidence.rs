@@ -1,8 +1,8 @@
 //! Reads the evidence that the ledgers have recorded, and verifies each piece from genesis.
 //!
 //! A ledger stores evidence without a chain of handovers, and a captured ledger can invent
-//! committees. So a piece is left out unless its source, or a ledger that holds it, shows a valid
-//! chain to the accused committee.
+//! committees. So a piece counts as unchecked unless its source and the ledger that holds it show a
+//! valid chain to the accused committee.
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
@@ -10,17 +10,18 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
-use tidewater_connector::LedgerError;
+use tidewater_aggregator::anchored_genesis;
+use tidewater_connector::{EPOCHS_PER_READ, LedgerError};
 use tidewater_ledger_client::Error;
 use tidewater_protocol::{
-    Chain, Checkpoint, Digest, Epoch, EpochState, Era, Evidence, LedgerId, OfflineEvidence,
-    VerifyError,
+    Chain, Checkpoint, Digest, Epoch, EpochState, Era, Evidence, EvidenceFile, LedgerId,
+    OfflineEvidence, RivalChanges, VerifyError,
 };
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::{EvidenceSummary, Observer};
@@ -36,9 +37,19 @@ pub struct RecordedEvidence {
     pub summaries: Vec<EvidenceSummary>,
     /// The ledgers that did not answer, or whose evidence could not all be checked.
     pub silent: Vec<LedgerId>,
-    /// The ids of the pieces that could not be checked in time, each with a ledger that holds it.
+    /// The ids of the pieces that were not verified in time, or have no valid chain, each with a ledger that holds it.
     /// See [`Observer::check_evidence`].
     pub unchecked: BTreeMap<Digest, LedgerId>,
+}
+
+/// The evidence that one ledger holds.
+#[derive(Default)]
+pub(crate) struct HeldEvidence {
+    pub summaries: Vec<EvidenceSummary>,
+    /// The ids of the pieces that were not verified.
+    unchecked: BTreeSet<Digest>,
+    /// Whether nothing is unchecked, except pieces whose chain went with a past era.
+    is_whole: bool,
 }
 
 /// For each ledger, the pieces in its last reply that were found valid.
@@ -49,17 +60,14 @@ impl Observer {
     pub async fn evidence(&self) -> Result<Arc<RecordedEvidence>, Error> {
         let fetch = async {
             let ledgers = self.network.genesis().ledger_ids();
-            let held =
-                join_all(ledgers.map(async |it| (it, self.summaries_of(it, CHECK_TIMEOUT).await)))
-                    .await;
+            let held = join_all(ledgers.map(async |it| (it, self.held_by(it).await))).await;
             if held.iter().all(|(_, held)| held.is_none()) {
                 return Err(LedgerError::Unavailable("no ledger answers".into()).into());
             }
             let (mut record, mut places) = (RecordedEvidence::default(), BTreeMap::new());
             for (ledger, held) in held {
-                let is_whole = held.as_ref().is_some_and(|(_, unchecked)| unchecked.is_empty());
+                let HeldEvidence { summaries, unchecked, is_whole } = held.unwrap_or_default();
                 record.silent.extend((!is_whole).then_some(ledger));
-                let (summaries, unchecked) = held.unwrap_or_default();
                 record.unchecked.extend(unchecked.into_iter().map(|id| (id, ledger)));
                 for summary in summaries {
                     let place = *places.entry(summary.id).or_insert(record.summaries.len());
@@ -71,6 +79,49 @@ impl Observer {
             Ok(Arc::new(record))
         };
         self.evidence.or(fetch).await
+    }
+
+    /// What `ledger` has recorded, and any change that it has carried out against the chain.
+    async fn held_by(&self, ledger: LedgerId) -> Option<HeldEvidence> {
+        let rivals = timeout(CHECK_TIMEOUT, self.rival_changes(ledger));
+        let (held, rivals) = join(self.summaries_of(ledger, CHECK_TIMEOUT), rivals).await;
+        let mut held = held?;
+        match rivals {
+            Ok(Ok(rivals)) => held.summaries.extend(rivals),
+            _ => held.is_whole = false,
+        }
+        Some(held)
+    }
+
+    /// Evidence from the change by which `ledger` has left this reader's chain of committees, if any.
+    async fn rival_changes(&self, ledger: LedgerId) -> Result<Option<EvidenceSummary>, Error> {
+        let tip = self.tip(ledger).await?;
+        let mut chain = self.committees.get();
+        if !chain.contains(tip.epoch, tip.committee) {
+            join_all(self.network.ledgers().map(async |it| {
+                self.committee_history(it, self.tip(it).await.ok().as_deref()).await
+            }))
+            .await;
+            chain = self.committees.get();
+        }
+        if chain.contains(tip.epoch, tip.committee) {
+            return Ok(None);
+        }
+        for from in
+            (chain.anchor().epoch.0..chain.epoch().min(tip.epoch).0).step_by(EPOCHS_PER_READ)
+        {
+            let page = self.ledger(ledger)?.chain.source.handovers(Epoch(from)).await?;
+            if let Some(rivals) = RivalChanges::find(chain.changes(), &page.changes) {
+                return Ok(self.verified_summary(EvidenceFile::Changes(rivals)).await);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The valid chains by which the ledgers have reached the committee that `checkpoint` names.
+    pub async fn chains_to(&self, checkpoint: &Checkpoint) -> Vec<Chain> {
+        let shown = join_all(self.network.ledgers().map(|it| self.chain_to(checkpoint, it))).await;
+        shown.into_iter().flatten().flatten().collect()
     }
 
     /// Verifies one piece that `holder` has, with no timeout, since a guilty quorum chooses the
@@ -91,7 +142,7 @@ impl Observer {
         &self,
         holder: LedgerId,
         limit: Duration,
-    ) -> Option<(Vec<EvidenceSummary>, BTreeSet<Digest>)> {
+    ) -> Option<HeldEvidence> {
         let (deadline, ledger) = (Instant::now() + limit, &self.ledgers[holder.index()]);
         let mut pieces = timeout_at(deadline, ledger.destination.evidence()).await.ok()?.ok()?;
         let ids = Vec::from_iter(pieces.iter().map(Evidence::id));
@@ -100,6 +151,7 @@ impl Observer {
         // A long chain must not hide the evidence against the committee that began it.
         pieces.sort_by_cached_key(|piece| piece.subject().epoch);
         let mut unchecked = BTreeSet::from_iter(pieces.iter().map(Evidence::id));
+        let mut open = unchecked.clone();
         let check_all = async {
             let mut chains = BTreeMap::new();
             for piece in pieces {
@@ -109,10 +161,18 @@ impl Observer {
                     Entry::Vacant(new) => new.insert(self.chain_for(&piece, holder).await).clone(),
                 };
                 let (id, Ok(chain)) = (piece.id(), chain) else { continue };
-                if let Some(chain) = chain {
-                    known.extend(self.summary(piece, chain).await.map(|summary| (id, summary)));
+                if let Some(chain) = chain
+                    && let Some(summary) = self.summary(piece, chain).await
+                {
+                    known.insert(id, summary);
+                    unchecked.remove(&id);
+                    open.remove(&id);
+                } else if let Ok(tip) = self.tip(holder).await
+                    && tip.adopted.get(source.index()).is_some_and(|adopted| *adopted > era)
+                {
+                    // An adoption drops the handovers of the era before, so no chain will come.
+                    open.remove(&id);
                 }
-                unchecked.remove(&id);
             }
         };
         timeout_at(deadline, check_all).await.ok();
@@ -120,12 +180,16 @@ impl Observer {
         self.verified
             .lock()
             .insert(holder, summaries.iter().map(|it| (it.id, it.clone())).collect());
-        Some((summaries, unchecked))
+        Some(HeldEvidence { summaries, unchecked, is_whole: open.is_empty() })
     }
 
     async fn summary(&self, piece: Evidence, chain: Chain) -> Option<EvidenceSummary> {
-        let genesis = self.network.genesis().clone();
-        verify(move || EvidenceSummary::new(&OfflineEvidence::new(piece, chain), &genesis)).await
+        self.verified_summary(EvidenceFile::Attestations(OfflineEvidence::new(piece, chain))).await
+    }
+
+    async fn verified_summary(&self, file: EvidenceFile) -> Option<EvidenceSummary> {
+        let network = self.network.clone();
+        verify(move || EvidenceSummary::new(&file, &anchored_genesis(&network))).await
     }
 
     /// Fetches the chain of handovers that `evidence` needs from its `holder`, or else from its
@@ -138,31 +202,38 @@ impl Observer {
         if evidence.is_fork() {
             return Ok(self.network.admission(evidence.source()).map(Chain::from));
         }
-        match self.chain_to(evidence, holder).await? {
-            None => self.chain_to(evidence, evidence.source()).await,
+        match self.chain_to(&evidence.subject(), holder).await? {
+            None => self.chain_to(&evidence.subject(), evidence.source()).await,
             shown => Ok(shown),
         }
     }
 
-    /// Fetches the chain by which `ledger` reached the accused committee, if it has a valid one.
-    /// Each handover is verified before the next is requested.
+    /// Fetches the chain by which `ledger` reached the committee that `checkpoint` names, if it has
+    /// a valid one. The source supplies the handovers from before their lane began. Each handover is
+    /// verified before the next is requested.
     async fn chain_to(
         &self,
-        evidence: &Evidence,
+        checkpoint: &Checkpoint,
         ledger: LedgerId,
     ) -> Result<Option<Chain>, LedgerError> {
-        let Checkpoint { source, era, epoch, committee, .. } = evidence.subject();
-        let Some(ledger) = self.ledgers.get(ledger.index()) else { return Ok(None) };
+        let Checkpoint { source, era, epoch, committee, .. } = *checkpoint;
+        let ends = self.ledgers.get(ledger.index()).zip(self.ledgers.get(source.index()));
+        let Some((ledger, origin)) = ends else { return Ok(None) };
         let Some(admission) = self.network.admission(source) else { return Ok(None) };
         let (ledger, mut chain) = (&ledger.destination, Chain::from(admission));
         if era > Era(0) {
             let link = ledger.chain_link(source, era, Epoch(0)).await?;
             chain.recovery = link.and_then(|it| it.recovery);
         }
-        let (genesis, start) = (self.network.genesis().clone(), chain.clone());
-        let mut reached = verify(move || EpochState::from_chain(&genesis, source, &start)).await;
+        let (network, start) = (self.network.clone(), chain.clone());
+        let mut reached =
+            verify(move || EpochState::from_chain(&anchored_genesis(&network), source, &start))
+                .await;
         while let Some(term) = reached.take_if(|it| it.era() == era && it.epoch() < epoch) {
-            let link = ledger.chain_link(source, era, term.epoch().next()).await?;
+            let mut link = ledger.chain_link(source, era, term.epoch().next()).await?;
+            if link.as_ref().is_some_and(|it| it.handovers.is_empty()) {
+                link = origin.destination.chain_link(source, era, term.epoch().next()).await?;
+            }
             let Some(handover) = link.and_then(|mut it| it.handovers.pop()) else { break };
             chain.handovers.push(handover.clone());
             reached = verify(move || term.apply_handover(&handover)).await;

@@ -44,11 +44,12 @@ impl Observer {
     /// Why `lane` is frozen in `era`, if its destination's evidence can be read. No third ledger is asked.
     pub(crate) async fn freeze(&self, lane: Lane, era: Era, limit: Duration) -> Option<Freeze> {
         let Lane { source, destination } = lane;
-        let read =
-            async { self.summaries_of(destination, limit).await.unwrap_or_default().0.into() };
+        let read = async {
+            self.summaries_of(destination, limit).await.unwrap_or_default().summaries.into()
+        };
         let summaries = self.ledger(destination).ok()?.summaries.or(read).await;
         let grave = summaries.iter().filter(|it| it.freezes);
-        let current = grave.filter(|it| (it.source, it.era) == (source, era.0));
+        let current = grave.filter(|it| (it.source, it.era) == (Some(source), Some(era.0)));
         current
             .min_by_key(|it| std::cmp::Reverse(it.offence))
             .map(|it| Freeze::of(it, &self.ledger_name(source)))

@@ -2,6 +2,7 @@
 //! forged or restored source can give one sequence number to two messages.
 
 use futures::StreamExt;
+use tidewater_aggregator::anchored_genesis;
 use tidewater_connector::{
     GrpcLedger, LedgerError, Source, pb,
     replicas::{ReplicaError, Route, Stub},
@@ -106,7 +107,7 @@ impl Client {
             let receipt = SourceReceipt::from_bytes(reply.receipt)?;
             let is_current = eras(&receipt.signed_header.header) >= current;
             ReplicaError::unless(is_current, "a receipt from before a recovery")?;
-            let verified = receipt.verify(&source.genesis);
+            let verified = receipt.verify(&anchored_genesis(&self.network.latest()));
             let verified = verified.map_err(|error| ReplicaError::Failed(error.to_string()))?;
             ReplicaError::unless(verified.message.id == id, "another message's receipt")?;
             Ok((receipt, verified))
@@ -164,7 +165,7 @@ impl Client {
                 let mut proof = OutcomeProof::Settled { certified, receipt, refund };
                 // Other bytes may have been applied under the refund's sequence number, or the
                 // refund may have failed.
-                if proof.verify(self.network.latest().genesis()).is_err()
+                if proof.verify(&anchored_genesis(&self.network.latest())).is_err()
                     && let OutcomeProof::Settled { refund, .. } = &mut proof
                 {
                     *refund = None;
@@ -196,7 +197,7 @@ impl Client {
             let proof =
                 MessageProof::new(Delivery { certificate, batch: bound.batch.clone() }, handovers);
             let proof = proof.ok_or_else(no_proof)?;
-            proof.verify(&source.genesis)?;
+            proof.verify(&anchored_genesis(&self.network.latest()))?;
             Ok((proof, bound))
         };
         Ok(destination

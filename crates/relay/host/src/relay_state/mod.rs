@@ -13,9 +13,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, Attestation, Certificate, Chain, Committee, CommitteeChange, Delivery,
-    Epoch, EpochState, Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission,
-    VerifyError, canonical,
+    Addresses, Admission, Attestation, Certificate, Chain, Committee, Delivery, Epoch, EpochState,
+    Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission, VerifyError, canonical,
 };
 
 use crate::{Applied, Event, HostConfig, Verifier};
@@ -84,12 +83,18 @@ impl RelayState {
         Some(self.config.clone())
     }
 
-    /// Starts a light client, in this ledger's current epoch, for each source that has none.
+    /// Starts a light client for each source that has none.
     fn add_light_clients(&mut self) {
-        let HostConfig { genesis, ledger, .. } = &*self.config;
-        let (epoch, committee) = (self.epoch(), self.committee().clone());
+        let HostConfig { genesis, ledger, admission, .. } = &*self.config;
+        let current = (self.epoch(), &self.committee().clone());
         for source in genesis.ledger_ids().skip(self.clients.len()) {
-            let first = EpochState::starting(genesis, source, epoch, &committee);
+            // Section 6, "Joining": a newcomer follows an older source from that source's first
+            // epoch. Only those handovers bound the heights that each committee may certify.
+            let has_source =
+                |(_, it): &(Epoch, &Committee)| source.index() < genesis.lane_count(it);
+            let (epoch, committee) =
+                admission.committees(genesis).find(has_source).unwrap_or(current);
+            let first = EpochState::starting(genesis, source, epoch, committee);
             self.clients.push(LightClient::starting(first, *ledger));
         }
         self.sent.resize(self.clients.len(), 0);
@@ -235,18 +240,47 @@ impl RelayState {
     /// The last link of the chain that installed the committee of `epoch` in an `era` of `source`.
     /// That is the preceding handover, or the recovery or the admitting change for the era's first
     /// epoch and earlier ones. For another ledger, only the era that this one has adopted is known.
+    ///
+    /// A lane that began with one of this ledger's own recoveries has that recovery as its first link.
     pub fn chain_link(&self, source: LedgerId, era: Era, epoch: Epoch) -> Option<Chain> {
         let before = Epoch(epoch.0.wrapping_sub(1));
-        let (recovery, handover) = match self.light_client(source).map(LightClient::chain) {
+        let client = self.light_client(source);
+        let (recovery, handover) = match client.map(LightClient::chain) {
             Some(chain) => (chain.recovery.clone(), chain.ending(era, before).cloned()),
             None if source != self.config.ledger => return None,
             None => (self.epochs.recovery(era), self.epochs.handover(era, before)),
         };
-        let admission =
-            Admission(self.admitting_change(source, era).cloned().into_iter().collect());
-        let start = Chain { admission, recovery, handovers: Vec::new() };
-        let is_first = start.start().0 == era && epoch <= start.start().1;
-        handover.map(|it| vec![it].into()).or(is_first.then_some(start))
+        let start = match (recovery, client) {
+            (Some(proof), _) => Some(Chain::from(proof)).filter(|it| it.start().0 == era),
+            _ if era > Era(0) => None,
+            (None, Some(client)) => self.first_link(client),
+            (None, None) => {
+                Some(Admission(Vec::from_iter(self.config.admission.0.last().cloned())).into())
+            }
+        };
+        handover.map(|it| vec![it].into()).or(start.filter(|it| epoch <= it.start().1))
+    }
+
+    /// What installed the committee with which `client` began era 0: genesis, a committee change, or
+    /// a recovery of this ledger.
+    fn first_link(&self, client: &LightClient) -> Option<Chain> {
+        let HostConfig { genesis, admission, .. } = &*self.config;
+        let first = match client.chain().handovers.first() {
+            Some(handover) => (handover.epoch(), handover.certificate.checkpoint.committee),
+            None => (client.epoch(), client.committee().digest()),
+        };
+        if first == (Epoch(0), genesis.committee.digest()) {
+            return Some(Chain::EMPTY);
+        }
+        let mut changes =
+            admission.0.iter().chain(self.epoch_changes().iter().map(|it| &it.change));
+        let change =
+            changes.find(|it| (it.proposal.epoch.next(), it.proposal.next.digest()) == first);
+        change.map(|it| Admission(vec![it.clone()]).into()).or_else(|| {
+            let installs = |it: &&EraStart| (it.header.epoch, it.header.committee) == first;
+            let mut starts = self.recoveries().iter().filter(installs);
+            starts.find_map(|it| self.epochs.recovery(it.recovery.era)).map(Chain::from)
+        })
     }
 
     /// The chain that this ledger has followed for `source`, from the start of their lanes.
@@ -254,18 +288,11 @@ impl RelayState {
         let HostConfig { genesis, ledger, admission, .. } = &*self.config;
         let changes = admission.0.iter().chain(self.epoch_changes().iter().map(|it| &it.change));
         let admission = Admission::of(genesis, source.max(*ledger), changes)?;
-        Some(Chain { admission, ..self.light_client(source)?.chain().clone() })
-    }
-
-    /// The committee change with which the lanes between this ledger and `source` began in era 0, if
-    /// either of them joined.
-    fn admitting_change(&self, source: LedgerId, era: Era) -> Option<&CommitteeChange> {
-        let HostConfig { genesis, ledger, admission, .. } = &*self.config;
-        let newest = source.max(*ledger).index();
-        let later = self.epoch_changes().iter().map(|it| &it.change);
-        let mut changes = admission.0.last().into_iter().chain(later);
-        let admitting = changes.find(|it| newest < genesis.lane_count(&it.proposal.next));
-        admitting.filter(|_| era == Era(0) && newest >= genesis.founding_ledgers())
+        let mut chain = Chain { admission, ..self.light_client(source)?.chain().clone() };
+        // A newcomer has also followed the handovers from before the lanes began.
+        let start = chain.start();
+        chain.handovers.retain(|it| (it.era(), it.epoch()) >= start);
+        Some(chain)
     }
 
     /// Makes `header` the first of an era, or a handover, if one is due.

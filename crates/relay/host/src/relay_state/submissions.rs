@@ -145,11 +145,19 @@ impl RelayState {
         handover: &Handover,
         events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
-        let source = handover.source();
+        let (config, source) = (self.config.clone(), handover.source());
         let client = self.client(source)?;
         // Section 6: a handover that was already followed is stale. Any other must be the next.
         if (handover.era(), handover.epoch()) < (client.era(), client.epoch()) {
             return Ok(false);
+        }
+        // Section 6, "Joining": up to this ledger's first epoch, only its admission's committees
+        // follow each other. So a committee that retired before the join can install no other.
+        let mut admitted = config.admission.committees(&config.genesis);
+        let next = admitted.find(|it| (client.era(), it.0) == (Era(0), client.epoch().next()));
+        let found = handover.next.digest();
+        if let Some(expected) = next.map(|it| it.1.digest()).filter(|it| *it != found) {
+            return Err(VerifyError::WrongCommittee { found, expected });
         }
         client.apply_handover(handover)?;
         events.push(Event::HandoverFollowed { source, epoch: client.epoch() });

@@ -44,10 +44,12 @@ impl Network {
         Submission::Handover(Handover::certified(self.certificate(ledger), next.clone()))
     }
 
-    /// Starts ledger D, and has these `ledgers` hand over to the committee that admits it.
+    /// Starts ledger D, and has these `ledgers` hand over to the committee that admits it. D follows them.
     fn admit(&mut self, ledgers: &[LedgerId]) -> Vec<Submission> {
         self.add_ledger(Admission(vec![self.change_to(A, &admitting())]));
-        ledgers.iter().map(|ledger| self.hand_over(*ledger, &admitting())).collect()
+        let handovers = Vec::from_iter(ledgers.iter().map(|it| self.hand_over(*it, &admitting())));
+        handovers.iter().for_each(|handover| drop(self.execute(D, handover.clone())));
+        handovers
     }
 
     fn order(&mut self, lane: Lane, change: LimitChange) {
@@ -154,6 +156,7 @@ fn no_ledger_can_block_a_join_and_one_that_was_down_catches_up() {
     let later = committee(1..5).with_added(admitting().added().clone()).unwrap();
     handovers.push(net.hand_over(A, &later));
     let newcomers = net.hand_over(D, &later);
+    net.execute(D, handovers[1].clone());
     net.open(A, D);
     net.execute(A, newcomers.clone());
     net.send(D, [notice(A), notice(B)]);
@@ -294,6 +297,10 @@ fn a_ledger_that_missed_a_join_gains_it_by_a_recovery_which_the_newcomer_can_ado
     let mut net = Network::new();
     net.admit(&[]);
     let proof = net.recover_to(B, &admitting());
+    // A monitor learns from B whose certificates it takes for D's.
+    net.execute(B, Submission::Header(proof.signed_header.clone()));
+    let link = net.of(B).relay_state().chain_link(D, Era(0), Epoch(1)).unwrap();
+    assert_eq!((link.start().1, link.committees().next()), (Epoch(1), Some(&admitting())));
     assert_eq!(proof.signed_header.header.check_lane_count(4), Ok(()));
     net.open(B, D);
     net.execute(D, adopt(D, &proof));
@@ -345,4 +352,35 @@ fn no_change_ends_an_epoch_to_which_a_pending_recovery_would_return() {
         let both = vec![net.order_recovery(ledger, &named).into(), change.into()];
         assert_eq!(net.execute_block(ledger, true, both).header.next.is_none(), is_held);
     }
+}
+
+#[test]
+fn a_newcomer_follows_an_older_source_from_its_first_epoch_and_only_through_the_true_committees() {
+    let mut net = Network::new();
+    let rotated = committee(1..5);
+    let next = rotated.with_added(admitting().added().clone()).unwrap();
+    let (first, rotation) = (net.change_to(A, &rotated), net.hand_over(A, &rotated));
+    net.add_ledger(Admission(vec![first, net.change_to(A, &next)]));
+    let admitting = net.hand_over(A, &next);
+    net.open(A, D);
+    net.send(A, [notice(D)]);
+
+    let puppets = committee(4..8).with_added(next.added().clone()).unwrap();
+    let by_retired_keys = Submission::Handover(net.keys.source(A).hand_over(&puppets));
+    let refusal = net.would_apply(D, &by_retired_keys);
+    assert!(matches!(refusal, Err(VerifyError::WrongCommittee { .. })), "{refusal:?}");
+    for handover in [rotation, admitting] {
+        let waiting = net.would_apply(D, &net.delivery(A, D, 0..1));
+        assert!(matches!(waiting, Err(VerifyError::EpochAhead { .. })), "{waiting:?}");
+        net.execute(D, handover);
+    }
+    net.deliver_all(A, D);
+    assert_eq!(net.cursor(A, D), 1);
+    // Its receipts still begin with the lane.
+    let chain = net.of(D).relay_state().lane_chain(A).unwrap();
+    let lane = Lane { source: A, destination: D };
+    assert_eq!(
+        EpochState::from_lane_chain(&net.keys.genesis, lane, &chain).unwrap().epoch(),
+        Epoch(2)
+    );
 }

@@ -8,17 +8,22 @@
 //!
 //! [`Evidence`] includes the committee that signed, so its size is bounded. Anybody can invent a
 //! committee, so a ledger acts only on those that its light client has trusted. [`OfflineEvidence`]
-//! includes the handovers from genesis instead.
+//! includes the handovers from genesis instead. [`RivalChanges`] convicts a committee that chose two
+//! successors.
 
 mod attestation;
 mod conflict;
+mod file;
 mod offline;
+mod rival_changes;
 mod search;
 mod verified;
 
 pub use attestation::Attestation;
 pub use conflict::{ConflictKind, Prefix};
+pub use file::EvidenceFile;
 pub use offline::OfflineEvidence;
+pub use rival_changes::RivalChanges;
 pub use verified::{Offence, Offender, VerifiedEvidence};
 
 use crate::{

@@ -23,6 +23,24 @@ pub struct Offender {
     pub key: PublicKey,
 }
 
+impl Offender {
+    /// The members of `committee` that `signed_both` statements.
+    pub(super) fn among(
+        committee: &Committee,
+        genesis: &Genesis,
+        signed_both: impl Fn(ValidatorIndex) -> bool,
+    ) -> Vec<Self> {
+        (committee.indices().zip(committee.members()))
+            .filter(|&(signer, _)| signed_both(signer))
+            .map(|(signer, &ValidatorInfo { key, .. })| Self {
+                signer,
+                name: genesis.name_of(&key),
+                key,
+            })
+            .collect()
+    }
+}
+
 /// The kinds of misbehaviour that evidence can prove, from the least severe to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize), serde(rename_all = "kebab-case"))]
@@ -68,14 +86,8 @@ impl VerifiedEvidence {
     ) -> Result<Self, VerifyError> {
         let Evidence { first, second, .. } = evidence;
         // Section 8: only a key's own two signatures name it.
-        let offenders: Vec<_> = (committee.indices().zip(committee.members()))
-            .filter(|&(signer, _)| first.is_signed_by(signer) && second.is_signed_by(signer))
-            .map(|(signer, &ValidatorInfo { key, .. })| Offender {
-                signer,
-                name: genesis.name_of(&key),
-                key,
-            })
-            .collect();
+        let signed_both = |it| first.is_signed_by(it) && second.is_signed_by(it);
+        let offenders = Offender::among(committee, genesis, signed_both);
         // Section 8: the table of offences.
         let offence = match offenders.len() {
             _ if first.is_header() || second.is_header() => Offence::Dispute,

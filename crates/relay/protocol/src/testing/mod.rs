@@ -247,6 +247,7 @@ impl Testnet {
         let ledgers = (0..ledgers).map(LedgerId).map(ledger_info).collect();
         let committee = committee(0..validators);
         let genesis = Genesis {
+            anchors: Vec::new(),
             network: NetworkId(Digest(seed("network"))),
             addresses: addresses(&committee),
             committee,

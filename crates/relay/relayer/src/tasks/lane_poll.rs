@@ -140,7 +140,8 @@ async fn followed_committee(
 ) -> Result<Committee, CheckError> {
     let Checkpoint { era, epoch, .. } = *checkpoint;
     let link = context.destination(lane.destination).chain_link(lane.source, era, epoch).await?;
-    let link = link.filter(|it| !it.handovers.is_empty() || it.start() == (era, epoch));
+    // The first link of a lane may be a recovery of the destination, which has an era of its own.
+    let link = link.filter(|it| !it.handovers.is_empty() || it.start().1 == epoch);
     let link = link.ok_or(CheckError::UnknownCommittee)?;
     Ok(link.committees().next().unwrap_or(&context.genesis.committee).clone())
 }

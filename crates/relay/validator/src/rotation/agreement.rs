@@ -7,6 +7,10 @@
 //! With at most f faulty members, at most one proposal is decided, whatever the timing. One is decided
 //! once reports arrive within a bounded time. Both assume that [`State`] is on disk before a report leaves.
 //!
+//! An honest member may precommit to two proposals in two attempts, so precommit votes convict nobody.
+//! A member that sees the decision therefore confirms it with one commit vote, as in "As easy as ABC"
+//! (Civit et al., 2022). A quorum of those is the change, and two changes name more than f members.
+//!
 //! A member casts no prepare vote for a proposal whose approvals have expired, unless it has a prepare
 //! certificate. Expiry only withholds votes, so no clock affects safety. An expired proposal is still kept
 //! and passed on, until a full list needs its place: votes for it may have spoilt an attempt, and every member must know to time out.
@@ -24,12 +28,14 @@ use tidewater_protocol::{
     QuorumSignature, ValidatorIndex, VerifyError, VoteKey, canonical,
 };
 
-/// The two votes of an attempt.
+/// The two votes of an attempt, and the vote that confirms the decision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
     /// The first vote. A quorum of these is a prepare certificate.
     Prepare,
     /// The second vote. A quorum of these is the decision.
+    Precommit,
+    /// The last vote, cast once in an epoch and always as of attempt 0. A quorum of these is the change.
     Commit,
 }
 
@@ -46,6 +52,9 @@ impl Phase {
     fn digest(self, attempt: u32, proposal: Digest) -> Digest {
         match self {
             Self::Prepare => Digest::tagged("tidewater/prepare/1", &(proposal, attempt).to_bytes()),
+            Self::Precommit => {
+                Digest::tagged("tidewater/precommit/1", &(proposal, attempt).to_bytes())
+            }
             Self::Commit => CommitteeChange::commit_digest(proposal, attempt),
         }
     }
@@ -58,9 +67,30 @@ pub(super) struct State {
     pub proposals: Vec<ApprovedProposal>,
     pub report: Report,
     attempt: u32,
+    /// The attempt of the member's latest precommit vote.
+    lock: Option<u32>,
 }
 
-canonical!(struct State { proposals, report, attempt });
+canonical!(struct State { proposals, report, attempt, lock });
+
+/// A [`State`] as releases without a precommit vote stored it.
+pub(super) type EarlierState =
+    (Vec<ApprovedProposal>, (Vec<ProposalStatus>, u32, Option<PhaseVote>, Option<PhaseVote>), u32);
+
+impl From<EarlierState> for State {
+    /// The second vote had another tag, so only the lock that it took is kept.
+    fn from((proposals, (held, wanted_attempt, prepare, second), attempt): EarlierState) -> Self {
+        let report = Report { proposals: held, wanted_attempt, prepare, ..Report::default() };
+        Self { proposals, report, attempt, lock: second.map(|it| it.attempt) }
+    }
+}
+
+/// The votes in `report`, with their phases.
+fn votes_in(report: &Report) -> impl Iterator<Item = (Phase, PhaseVote)> + use<> {
+    let phases = [Phase::Prepare, Phase::Precommit, Phase::Commit].into_iter();
+    let votes = phases.zip([report.prepare, report.precommit, report.commit]);
+    votes.filter_map(|(phase, vote)| Some((phase, vote?)))
+}
 
 /// One member's part in the agreement of one epoch.
 #[derive(Debug)]
@@ -89,9 +119,7 @@ impl Agreement {
         signer: ValidatorIndex,
         state: State,
     ) -> Self {
-        let own = [(Phase::Prepare, state.report.prepare), (Phase::Commit, state.report.commit)];
-        let votes =
-            own.into_iter().filter_map(|(phase, it)| Some(((phase, signer), it?))).collect();
+        let votes = votes_in(&state.report).map(|(phase, it)| ((phase, signer), it)).collect();
         Self {
             genesis,
             committee,
@@ -174,17 +202,17 @@ impl Agreement {
         }
         let wanted = self.wanted_attempts.entry(signer).or_default();
         *wanted = report.wanted_attempt.max(*wanted);
+        let votes = votes_in(&report).filter(|(of, it)| *of != Phase::Commit || it.attempt == 0);
         report.proposals.into_iter().try_for_each(|status| self.on_status(status))?;
-        for (phase, vote) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)] {
-            let known = self.votes.get(&(phase, signer)).map(|it| it.attempt);
-            if let Some(vote) = vote.filter(|it| known < Some(it.attempt)) {
+        for (phase, vote) in votes {
+            if self.votes.get(&(phase, signer)).is_none_or(|known| known.attempt < vote.attempt) {
                 self.votes.insert((phase, signer), vote);
             }
         }
         Ok(())
     }
 
-    /// Casts whatever votes are due, and returns the decision if there is one.
+    /// Casts whatever votes are due, and returns the change if there is one.
     pub fn advance(
         &mut self,
         now: Duration,
@@ -214,11 +242,19 @@ impl Agreement {
         if let Some((index, prepared)) = self.quorum_of(Phase::Prepare) {
             self.state.report.proposals[index].prepared = Some(prepared);
         }
-        // Section 6, agreement rule 2: commit only in the current attempt, so every later prepare
-        // vote obeys the lock.
-        if self.state.report.commit.is_none_or(|it| it.attempt < attempt)
+        // Section 6, agreement rule 2: precommit only in the current attempt, so every later
+        // prepare vote obeys the lock.
+        if self.state.report.precommit.is_none_or(|it| it.attempt < attempt)
             && let Some(index) =
                 self.indices().find(|&index| self.prepared_in(index) == Some(attempt))
+        {
+            self.state.report.precommit = Some(self.cast(Phase::Precommit, index, key));
+            self.state.lock = Some(attempt);
+        }
+        // Section 6, agreement rule 4: one commit vote, whatever is decided afterwards. The member
+        // goes on voting in attempts, so that the others see a decision too.
+        if self.state.report.commit.is_none()
+            && let Some((index, _)) = self.quorum_of(Phase::Precommit)
         {
             self.state.report.commit = Some(self.cast(Phase::Commit, index, key));
         }
@@ -286,11 +322,12 @@ impl Agreement {
     /// Section 6, agreement rule 3: a locked member prepares only a proposal with a prepare
     /// certificate at least as high as its lock.
     fn lock_allows(&self, index: usize) -> bool {
-        self.prepared_in(index) >= self.state.report.commit.map(|lock| lock.attempt)
+        self.prepared_in(index) >= self.state.lock
     }
 
     fn cast(&mut self, phase: Phase, index: usize, key: &VoteKey) -> PhaseVote {
-        let vote = phase.sign(self.state.attempt, self.state.report.proposals[index].digest, key);
+        let attempt = if phase == Phase::Commit { 0 } else { self.state.attempt };
+        let vote = phase.sign(attempt, self.state.report.proposals[index].digest, key);
         self.votes.insert((phase, self.signer), vote);
         vote
     }

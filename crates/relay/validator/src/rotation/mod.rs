@@ -6,15 +6,31 @@
 mod agreement;
 mod durable_state;
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 pub use agreement::Phase;
-use agreement::{Agreement, State};
+use agreement::{Agreement, EarlierState, State};
 pub use durable_state::DurableRotation;
-use tidewater_aggregator::{CommitteeChain, Offer, Reply, TrustAnchor};
+use tidewater_aggregator::{CommitteeChain, Offer, PhaseVote, Reply, TrustAnchor};
 use tidewater_protocol::{
-    Bytes, CommitteeChange, Decode, Encode, Epoch, Genesis, PublicKey, VerifyError, VoteKey,
+    Bytes, CommitteeChange, Decode, DecodeError, Digest, Encode, Epoch, Genesis, PublicKey,
+    VerifyError, VoteKey,
 };
+
+/// A validator's commit votes, by epoch and committee.
+type Commits = BTreeMap<(Epoch, Digest), PhaseVote>;
+
+/// The stored vote key, chain, state of the agreement, and time of leaving the committee.
+type Record<S> = (PublicKey, TrustAnchor, Vec<CommitteeChange>, S, Option<u64>);
+
+/// Decodes what [`Rotation::sync`] stored, in this release or in one without a precommit vote.
+fn decode(bytes: Bytes) -> Result<(Record<State>, Commits), DecodeError> {
+    Decode::from_bytes(bytes.clone()).or_else(|_| {
+        let (key, anchor, changes, state, dropped_at_ms) =
+            Record::<EarlierState>::from_bytes(bytes)?;
+        Ok(((key, anchor, changes, state.into(), dropped_at_ms), Commits::new()))
+    })
+}
 
 /// One validator's chain of committees, and its votes on the next committee.
 #[derive(Debug)]
@@ -23,6 +39,8 @@ pub struct Rotation {
     chain: CommitteeChain,
     /// The agreement in progress, while this validator is a member of the newest committee.
     agreement: Option<Agreement>,
+    /// Its commit votes on every chain, because a trust anchor can lead back to an earlier epoch.
+    commits: Commits,
     /// When this validator learned that it has left the committee, in Unix milliseconds.
     dropped_at_ms: Option<u64>,
     /// Whether it has lost the record of its votes, and so may cast no more of them.
@@ -33,17 +51,25 @@ pub struct Rotation {
 impl Rotation {
     /// The state of the validator with `key`: new, or as [`sync`](Self::sync) last stored it.
     pub fn open(genesis: &Arc<Genesis>, key: PublicKey, stored: Option<Bytes>) -> io::Result<Self> {
-        let (owner, anchor, changes, state, dropped_at_ms) = match stored {
-            Some(bytes) => Decode::from_bytes(bytes).map_err(io::Error::other)?,
-            None => (key, TrustAnchor::of(genesis), Vec::new(), State::default(), None),
+        let ((owner, anchor, changes, state, dropped_at_ms), commits) = match stored {
+            Some(bytes) => decode(bytes).map_err(io::Error::other)?,
+            None => (
+                (key, TrustAnchor::of(genesis), Vec::new(), State::default(), None),
+                Commits::new(),
+            ),
         };
         // Another key's record says nothing of what this key has voted for.
         if owner != key {
             return Err(io::Error::other("it is the record of another vote key"));
         }
         let chain = CommitteeChain::restore(genesis.clone(), anchor, changes);
-        let mut rotation =
-            Self { key, chain, agreement: None, dropped_at_ms, abstains: false, synced: None };
+        let mut rotation = Self {
+            commits,
+            dropped_at_ms,
+            abstains: false,
+            chain,
+            ..Self::without_record(genesis, key)
+        };
         rotation.begin_epoch(state);
         rotation.synced = Some(Arc::new(rotation.snapshot()));
         Ok(rotation)
@@ -53,7 +79,15 @@ impl Rotation {
     /// voted, so it takes no part in any agreement, and stores nothing. It learns the chain again.
     pub fn without_record(genesis: &Arc<Genesis>, key: PublicKey) -> Self {
         let chain = CommitteeChain::from_genesis(genesis);
-        Self { key, chain, agreement: None, dropped_at_ms: None, abstains: true, synced: None }
+        Self {
+            key,
+            chain,
+            agreement: None,
+            commits: Commits::new(),
+            dropped_at_ms: None,
+            abstains: true,
+            synced: None,
+        }
     }
 
     /// Whether it was made [without its record](Self::without_record).
@@ -119,7 +153,11 @@ impl Rotation {
 
     /// Casts the votes that are due. `now` is a monotonic time, and `now_ms` the Unix time.
     pub fn advance(&mut self, now: Duration, now_ms: u64, key: &VoteKey) {
-        if let Some(change) = self.agreement.as_mut().and_then(|it| it.advance(now, now_ms, key)) {
+        let change = self.agreement.as_mut().and_then(|it| it.advance(now, now_ms, key));
+        if let Some(vote) = self.agreement.as_ref().and_then(|it| it.state().report.commit) {
+            self.commits.insert((self.chain.epoch(), self.chain.current().digest()), vote);
+        }
+        if let Some(change) = change {
             self.on_change(&change).expect("its proposal and its commit votes were verified");
         }
         let is_dropped = self.chain.dropped_after(&self.key).is_some();
@@ -141,16 +179,9 @@ impl Rotation {
             return Ok(unchanged.clone());
         }
         if !self.abstains {
-            store(
-                &(
-                    self.key,
-                    new.chain.anchor(),
-                    new.chain.changes(),
-                    &new.agreement,
-                    new.dropped_at_ms,
-                )
-                    .to_bytes(),
-            )?;
+            let (anchor, changes) = (new.chain.anchor(), new.chain.changes());
+            let record = (self.key, anchor, changes, &new.agreement, new.dropped_at_ms);
+            store(&(record, &self.commits).to_bytes())?;
         }
         Ok(self.synced.insert(Arc::new(new)).clone())
     }
@@ -166,8 +197,10 @@ impl Rotation {
         }
     }
 
-    fn begin_epoch(&mut self, state: State) {
+    fn begin_epoch(&mut self, mut state: State) {
         let (genesis, current) = (self.chain.genesis().clone(), self.chain.current());
+        // Section 6, agreement rule 4: one commit vote for an epoch and committee.
+        state.report.commit = self.commits.get(&(self.chain.epoch(), current.digest())).copied();
         let signer = current.index_of(&self.key).filter(|_| !self.abstains);
         self.agreement =
             signer.map(|signer| Agreement::new(genesis, current.clone(), signer, state));

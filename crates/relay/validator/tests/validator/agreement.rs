@@ -14,6 +14,7 @@ use tidewater_validator::*;
 use crate::fixtures::*;
 
 const STEP: Duration = Duration::from_millis(500);
+const PHASES: [Phase; 3] = [Phase::Prepare, Phase::Precommit, Phase::Commit];
 
 /// SplitMix64.
 struct Rng(u64);
@@ -120,7 +121,8 @@ impl ByzantineMembers {
                 }],
                 wanted_attempt,
                 prepare: Some(self.sign(Phase::Prepare, attempt, proposal, signer)),
-                commit: commits.then(|| self.sign(Phase::Commit, attempt, proposal, signer)),
+                precommit: commits.then(|| self.sign(Phase::Precommit, attempt, proposal, signer)),
+                commit: commits.then(|| self.sign(Phase::Commit, 0, proposal, signer)),
             };
             let reply = Reply::Undecided(Epoch(0), self.committee.digest(), report);
             victim
@@ -186,8 +188,8 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, fault
             else {
                 continue;
             };
-            for (phase, vote) in [(Phase::Prepare, report.prepare), (Phase::Commit, report.commit)]
-            {
+            let votes = [report.prepare, report.precommit, report.commit];
+            for (phase, vote) in PHASES.into_iter().zip(votes) {
                 let Some(it) = vote else { continue };
                 byzantine
                     .seen
@@ -199,7 +201,8 @@ fn play(genesis: &Arc<Genesis>, rivals: &[ApprovedProposal; 2], seed: u64, fault
         // No other proposal may be decidable either, even with the Byzantine members' votes.
         let decided =
             members.iter().filter_map(Honest::decision).map(|it| it.digest(genesis.network));
-        let decidable = byzantine.within_reach(Phase::Commit).map(|(_, proposal)| proposal);
+        let decidable = PHASES[1..].iter().flat_map(|it| byzantine.within_reach(*it));
+        let decidable = decidable.map(|(_, proposal)| proposal);
         assert!(
             BTreeSet::from_iter(decided.chain(decidable)).len() <= 1,
             "seed {seed} decides twice"
@@ -353,15 +356,73 @@ fn a_byzantine_members_invalid_signature_spoils_no_quorum() {
     member.core.on_offer(Offer::Proposal(proposal)).unwrap();
     for (signer, key) in [(0, 9), (1, 1), (2, 2)] {
         assert!(member.decision().is_none());
-        let [prepare, commit] =
-            [Phase::Prepare, Phase::Commit].map(|it| Some(it.sign(0, digest, &vote_key(key))));
+        let [prepare, precommit, commit] =
+            PHASES.map(|it| Some(it.sign(0, digest, &vote_key(key))));
         let reply = Reply::Undecided(
             Epoch(0),
             current.digest(),
-            Report { prepare, commit, ..Report::default() },
+            Report { prepare, precommit, commit, ..Report::default() },
         );
         member.core.on_reply(&current.members()[signer].key, reply).unwrap();
         member.step(Duration::ZERO);
     }
     assert!(member.decision().is_some());
+}
+
+/// Members 0 to 2 of four, a Byzantine quorum, show `member` that `approved` is decided in
+/// `attempt`, and withhold their commit votes. Returns the member's report.
+fn show_decision(member: &mut Honest, approved: &ApprovedProposal, attempt: u32) -> Report {
+    let genesis = member.synced.chain().genesis().clone();
+    let (digest, current) = (approved.proposal.digest(genesis.network), genesis.committee.digest());
+    member.core.on_offer(Offer::Proposal(approved.clone())).unwrap();
+    for key in (0..3).map(vote_key) {
+        let [prepare, precommit, _] = PHASES.map(|it| Some(it.sign(attempt, digest, &key)));
+        let report = Report { wanted_attempt: attempt, prepare, precommit, ..Report::default() };
+        let reply = Reply::Undecided(Epoch(0), current, report);
+        member.core.on_reply(&key.public_key(), reply).unwrap();
+    }
+    member.step(Duration::ZERO);
+    let Reply::Undecided(.., report) = member.synced.reply(Epoch(0), current) else {
+        panic!("precommit votes made a change")
+    };
+    report
+}
+
+#[test]
+fn no_byzantine_quorum_restart_or_trust_anchor_makes_a_member_commit_to_two_proposals() {
+    let genesis = genesis(4);
+    let ([first, second], mut member) = (rivals(&genesis), Honest::start(&genesis, 3, None));
+    let commit = show_decision(&mut member, &first, 1).commit;
+    let signed = Phase::Commit.sign(0, first.proposal.digest(genesis.network), &member.key);
+    assert_eq!(commit, Some(signed));
+    assert_eq!(show_decision(&mut member, &second, 2).commit, commit);
+
+    let genesis_anchor = TrustAnchor::of(&genesis);
+    member.core.adopt(&TrustAnchor { epoch: Epoch(5), ..genesis_anchor.clone() });
+    member.step(Duration::ZERO);
+    let mut member = Honest::start(&genesis, 3, member.disk);
+    member.core.adopt(&genesis_anchor);
+    assert_eq!(show_decision(&mut member, &second, 3).commit, commit);
+}
+
+#[test]
+fn a_record_from_before_precommit_votes_keeps_its_lock() {
+    let genesis = genesis(4);
+    let ([locked, other], key) = (rivals(&genesis), vote_key(3));
+    let status = |it: &ApprovedProposal| ProposalStatus {
+        digest: it.proposal.digest(genesis.network),
+        expires_ms: it.expires_ms,
+        prepared: None,
+    };
+    let prepares = |second_vote: Option<PhaseVote>| {
+        let report = (vec![status(&other)], 1u32, None::<PhaseVote>, second_vote);
+        let (state, changes) = ((vec![other.clone()], report, 1u32), Admission::NONE);
+        let record = (key.public_key(), TrustAnchor::of(&genesis), changes, state, None::<u64>);
+        let mut member = Honest::start(&genesis, 3, Some(record.to_bytes()));
+        member.step(Duration::ZERO);
+        let reply = member.synced.reply(Epoch(0), genesis.committee.digest());
+        matches!(reply, Reply::Undecided(.., report) if report.prepare.is_some())
+    };
+    assert!(prepares(None));
+    assert!(!prepares(Some(Phase::Commit.sign(0, status(&locked).digest, &key))));
 }

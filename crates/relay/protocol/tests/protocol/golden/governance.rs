@@ -63,6 +63,10 @@ fn committee_changes_keep_their_bytes_and_verdicts() {
         &changed(&good, |it| it.commits = approvals.clone()),
     );
     cases.refused("another attempt", "BadSignature", &with(|it| it.attempt = 1));
+    let later = CommitteeChange::commit_digest(proposed.digest(id), 1);
+    let commits = testing::quorum_signature(current, &later);
+    let later = CommitteeChange { attempt: 1, commits, ..good.clone() };
+    cases.refused("a quorum's commit votes of a later attempt", "Malformed", &later);
     cases.refused("another epoch", "BadSignature", &with(|it| it.proposal.epoch = Epoch(1)));
     cases.refused(
         "another successor",

@@ -7,6 +7,7 @@ mod governance;
 mod joins;
 mod light_client;
 mod message_proofs;
+mod rival_changes;
 mod tree;
 
 use std::path::{Path, PathBuf};
