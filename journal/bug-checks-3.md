@@ -11,4 +11,6 @@ any, and the `replay` and `misroute` relayers aborted once a ledger had joined. 
 
 **Cost.** The scenarios with a `junk` relayer are harder again, and their recorded figures were taken with the harmless one.
 
-**What remains.** `forged_acknowledgement.rs` passes without its guard, and a scenario's load does not wait for its attackers to start.
+`forged_acknowledgement.rs` passed without its guard, which was mended with [safety-4](bug-safety-4.md).
+
+**What remains.** A scenario's load does not wait for its attackers to start.

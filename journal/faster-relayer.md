@@ -6,7 +6,7 @@
 
 **Fix.** A delivery now also settles under any of the light client's last 64 certificates whose head it passes, after comparing the root at that size.
 
-**What is still open.** A source confirms only an acknowledged head that is one of its own checkpoints' heads, so the same relayer still stops pruning while it stays ahead. That needs a consistency proof beside the acknowledgement.
+**What was left open**, and is [fixed since](bug-safety-5.md). A source confirms only an acknowledged head that is one of its own checkpoints' heads, so the same relayer still stops pruning while it stays ahead. That needs a consistency proof beside the acknowledgement.
 Outcomes also still stall if the honest relayer is more than 64 checkpoints behind the attacker.
 
 **Tests.** `a_source_settles_while_a_faster_relayer_ends_no_delivery_at_a_checkpoint`, and `a_source_learns_its_outcomes_while_a_faster_relayer_ends_no_delivery_at_a_checkpoint` on real processes.

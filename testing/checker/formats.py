@@ -248,6 +248,7 @@ class Reader:
             self.finality,
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
             self.recovery_proof,
+            lambda: (self.u16(), self.u16(), self.finality(), self.head(), self.many(self.hash)),
         )
 
     def resumption(self):

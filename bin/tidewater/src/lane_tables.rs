@@ -85,7 +85,7 @@ pub fn summary(Lanes { ledgers, lanes }: &Lanes) -> String {
     }
     match lanes.iter().filter(|lane| lane.is_frozen()).count() {
         0 => words,
-        frozen => format!("{words} Lanes frozen by evidence: {frozen}."),
+        frozen => format!("{words} Frozen lanes: {frozen}."),
     }
 }
 

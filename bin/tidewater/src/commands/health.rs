@@ -187,7 +187,9 @@ fn overloads(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
 fn frozen(lanes: &[LaneHealth]) -> Vec<String> {
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
     for lane in lanes.iter().filter(|it| it.is_frozen()) {
-        let cause = lane.freeze.as_ref().map_or("evidence", |freeze| &freeze.cause);
+        let unnamed = "evidence. If `tidewater evidence list` has none, the cause is the refusal of a \
+                       message that a certificate had settled as delivered";
+        let cause = lane.freeze.as_ref().map_or(unnamed, |freeze| &freeze.cause);
         by_cause.entry(cause).or_default().push(names::lane(lane.source, lane.destination));
     }
     let line = |(cause, lanes)| format!("Frozen lanes: {}, by {cause}.", comma_separated(lanes));

@@ -1,7 +1,7 @@
 //! Which records the ledger's owner may prune (connector.proto, `releases`).
 //!
-//! A message is released only once its outcome has been known for a retention period, and its leaf after
-//! a longer one and the end of its epoch, since a validator that was offline needs a consistency proof
+//! A message is released only once its destination's own header has confirmed it, and its outcome has been
+//! known, for a retention period. Its leaf is released after a longer one and the end of its epoch, since a validator that was offline needs a consistency proof
 //! from what it last signed.
 //! A message without an outcome is released too, once `lane_limit` later ones are confirmed.
 //! Nothing is released during a dispute, when governors may need old messages to repair a lane.
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use tidewater_connector::api::LogPrefix;
 use tidewater_host::Host;
-use tidewater_protocol::{LightClient, canonical};
+use tidewater_protocol::canonical;
 
 use crate::Config;
 use crate::outcomes::Outcomes;
@@ -57,18 +57,15 @@ impl Retention {
         // can acknowledge and never settle, so at most `lane_limit` confirmed messages wait for one.
         let count = |to| {
             let overdue = relay.confirmed(to).saturating_sub(host.config().lane_limit);
-            let acknowledged = relay.light_client(to).map_or(0, LightClient::acknowledged);
-            acknowledged.min(outcomes.reported(to)).max(overdue)
+            outcomes.reported(to).max(overdue).min(relay.prunable(to))
         };
         let mut acknowledged = Vec::from_iter(host.register().ledger_ids().map(count));
         // The trail is never delivered, so all of it counts as acknowledged.
         acknowledged[header.ledger.index()] = header.outbound[header.ledger.index()].size;
         let now = Mark { time_ms: header.time_ms, height: header.height.0, acknowledged };
-        let in_doubt = relay.lanes_to_keep();
         let lanes = |mark: &Mark| {
             let counts = mark.acknowledged.iter().zip(&now.acknowledged).map(|(a, b)| *a.min(b));
-            let lanes = host.register().ledger_ids().zip(counts);
-            Vec::from_iter(lanes.filter(|(lane, _)| !in_doubt.contains(lane)))
+            Vec::from_iter(host.register().ledger_ids().zip(counts))
         };
         let expired = |slot: &mut Option<Mark>, seconds: u64| {
             let age_ms = now.time_ms - slot.get_or_insert_with(|| now.clone()).time_ms;
@@ -98,7 +95,10 @@ impl Retention {
 #[cfg(test)]
 mod tests {
     use tidewater_host::UncachedVerifier;
-    use tidewater_protocol::{Digest, LedgerId, Submission, testing::Testnet};
+    use tidewater_protocol::{
+        Digest, LedgerId, Submission,
+        testing::{self, Testnet},
+    };
 
     use super::*;
     use crate::effects;
@@ -116,9 +116,10 @@ mod tests {
         for sequence in 0..40 {
             captured.send(own, b"malformed");
             captured.applied[own.index()] = host.header().lane_head(other);
-            let checkpoint = captured.cut().checkpoint();
-            let delivery = captured.delivery(&checkpoint, own, sequence..sequence + 1);
-            let submissions = [Submission::Delivery(delivery)];
+            let header = captured.cut();
+            let delivery = captured.delivery(&header.checkpoint(), own, sequence..sequence + 1);
+            let confirmation = testing::confirmation(&header, own);
+            let submissions = [Submission::Delivery(delivery), confirmation];
             assert_eq!(effects::plan(&host, 1000, &submissions, &mut UncachedVerifier).settled, []);
             let mut block = host.begin_block(1000);
             effects::execute(&mut block, &submissions, &[], &[], &mut UncachedVerifier);

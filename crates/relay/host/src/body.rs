@@ -61,6 +61,14 @@ impl<'a> Body<'a> {
         Self { from: &[], to: &[], expires_ms: None, content: Content::Announcement(announcement) }
     }
 
+    /// A disclaimer: the lane has passed the messages up to and including `last`, and may not have
+    /// applied them all. It is a refusal whose root no lane has.
+    pub fn disclaiming(last: Sequence) -> Self {
+        let (root, reason) = (Digest::default(), MessageError::AppliedEarlier);
+        let content = Content::Refusal { of: last, root, reason, refund: None };
+        Self { from: &[], to: &[], expires_ms: None, content }
+    }
+
     /// The refusal of message `of`, whose body is `refused` unless it is malformed. An answer has
     /// none, so that two ledgers cannot answer each other for ever.
     pub fn refusing(

@@ -159,12 +159,16 @@ impl Host {
     pub fn pause(&self, source: LedgerId) -> Option<Pause> {
         // limits.md, "The rules": refusals are exempt from the lane limit, so a source could fill the
         // disk with them. Two honest ledgers cannot both reach this bound, so they never deadlock. It
-        // leaves room for announcements, which are exempt too: each order causes at most one.
+        // leaves room for announcements and disclaimers, which are exempt too: each order or adoption
+        // causes at most one.
         let announcements = self.limits.inbound(source)?.next_order();
+        let announcements = announcements.saturating_add(self.relay_state.disclaimers(source));
         let most = self.config.lane_limit.saturating_mul(2).saturating_add(announcements);
         let is_flooded = self.unacknowledged(source)? > most;
         let pause = self.limits.inbound(source)?.pause();
-        pause.or(is_flooded.then_some(Pause::UnacknowledgedRefunds))
+        let is_unconfirmed = self.relay_state.has_too_many_unconfirmed(source);
+        (pause.or(is_flooded.then_some(Pause::UnacknowledgedRefunds)))
+            .or(is_unconfirmed.then_some(Pause::Unconfirmed))
     }
 
     /// The limits on each inbound lane, followed by those on the ledger's own users.

@@ -34,7 +34,8 @@ impl BatchWithProof {
 
     /// Checks that the messages are in the lane whose head is `head`.
     pub fn verify(&self, head: &TreeHead) -> Result<(), VerifyError> {
-        self.walk(head).map(drop)
+        let numbers = self.messages.first().0..self.messages.end().0;
+        self.proof.verify(numbers, self.messages.leaf_hashes(), head)
     }
 
     /// The head of the messages before these, with its consistency proof to `head`. `None` if the
@@ -47,14 +48,6 @@ impl BatchWithProof {
         let leaves = Vec::from_iter(self.messages.leaf_hashes());
         let partial = PartialTree::new(*head, self.messages.first().0, &leaves, &self.proof)?;
         partial.prefix(end.0).map(|(root, proof)| (TreeHead { size: end.0, root }, proof))
-    }
-
-    fn walk(&self, head: &TreeHead) -> Result<Frontier, VerifyError> {
-        self.proof.walk(
-            self.messages.first().0..self.messages.end().0,
-            self.messages.leaf_hashes(),
-            head,
-        )
     }
 
     /// Checks that the messages are under their lane's root in `checkpoint`.
@@ -110,8 +103,11 @@ impl Delivery {
     pub fn prove(self) -> Result<ProvenDelivery, VerifyError> {
         let head = *self.batch.head_in(&self.certificate.checkpoint)?;
         // Section 7: the range proof is valid against that lane's head.
-        let frontier = self.batch.walk(&head)?;
-        Ok(ProvenDelivery(Arc::new(ProvenParts { delivery: self, head, frontier })))
+        let BatchWithProof { messages, proof } = &self.batch;
+        let leaves = Vec::from_iter(messages.leaf_hashes());
+        let numbers = messages.first().0..messages.end().0;
+        let frontier = proof.walk(numbers, leaves.iter().copied(), &head)?;
+        Ok(ProvenDelivery(Arc::new(ProvenParts { delivery: self, head, frontier, leaves })))
     }
 }
 
@@ -126,6 +122,8 @@ struct ProvenParts {
     head: TreeHead,
     /// The lane's frontier after the last message.
     frontier: Frontier,
+    /// The messages' leaf hashes.
+    leaves: Vec<Digest>,
 }
 
 impl ProvenDelivery {
@@ -144,19 +142,30 @@ impl ProvenDelivery {
         &self.delivery().certificate.checkpoint
     }
 
+    /// The leaf hashes of `sequences`, if the batch has them all.
+    pub fn leaves(&self, sequences: Range<Sequence>) -> Option<&[Digest]> {
+        let index =
+            |it: Sequence| usize::try_from(it.0.checked_sub(self.messages().first().0)?).ok();
+        self.0.leaves.get(index(sequences.start)?..index(sequences.end)?)
+    }
+
     /// The head of the lane's messages before `sequence`, which is within the batch or at its end.
-    /// Only the batch's messages before `sequence` are hashed.
     pub fn head_at(&self, sequence: Sequence) -> Option<TreeHead> {
+        self.frontier_at(sequence).map(|frontier| frontier.head())
+    }
+
+    /// The frontier of those same messages.
+    pub fn frontier_at(&self, sequence: Sequence) -> Option<Frontier> {
         let mut frontier = self.delivery().batch.proof.frontier(self.messages().first().0)?;
-        let before = sequence.0.checked_sub(frontier.size())?;
-        self.messages().leaf_hashes().take(before as usize).for_each(|leaf| frontier.append(leaf));
-        Some(frontier.head())
+        let before = self.leaves(self.messages().first()..sequence)?;
+        before.iter().for_each(|leaf| frontier.append(*leaf));
+        Some(frontier)
     }
 
     /// The head of the messages before `end`, with its consistency proof to the checkpoint's lane.
     /// No message is hashed if `end` is the end of the batch.
     pub(crate) fn prefix(&self, end: Sequence) -> Option<(TreeHead, ConsistencyProof)> {
-        let ProvenParts { delivery, head, frontier } = &*self.0;
+        let ProvenParts { delivery, head, frontier, .. } = &*self.0;
         let BatchWithProof { messages, proof } = &delivery.batch;
         if end == messages.end() {
             return Some((frontier.head(), frontier.consistency(&proof.right, head.size)?));

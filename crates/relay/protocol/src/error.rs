@@ -119,6 +119,8 @@ pub enum VerifyError {
     Diverges { cursor: Sequence },
     #[error("it acknowledges {found} messages, and {sent} were sent")]
     NeverSent { found: u64, sent: u64 },
+    #[error("it names a head of {size} messages that this ledger has not had, or no longer knows")]
+    UnknownHead { size: u64 },
     #[error("the lanes from ledger {ledger} are frozen")]
     Frozen { ledger: LedgerId },
     #[error("ledger {ledger} has begun a new era, which this ledger's governors have not adopted")]
@@ -187,6 +189,7 @@ impl VerifyError {
                 | Self::OrderForgotten { .. }
                 | Self::OtherEra { .. }
                 | Self::NeverSent { .. }
+                | Self::UnknownHead { .. }
         )
     }
 

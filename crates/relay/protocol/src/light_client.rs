@@ -132,7 +132,8 @@ impl LightClient {
         self.last_acknowledgement.as_deref()
     }
 
-    /// The last [`RECENT_CERTIFICATES`] that were accepted since any adoption, oldest first.
+    /// The last [`RECENT_CERTIFICATES`] that were accepted since any adoption, oldest first. Before
+    /// them may come the oldest one whose messages were not all applied.
     pub fn recent(&self) -> impl Iterator<Item = &Certificate> {
         self.recent.iter().map(Arc::as_ref)
     }
@@ -159,18 +160,20 @@ impl LightClient {
             && self.reopened.contains(&MessageId { lane: self.lane, sequence }.leaf_hash(body))
     }
 
+    /// Drops the reopened leaves if the first `confirmed` messages, which the source is known to have
+    /// sent, have taken all of their numbers. The cursor alone is not enough: a forgery can move it.
+    pub fn forget_reopened(&mut self, confirmed: Sequence) {
+        if confirmed >= self.reopened_end {
+            (self.reopened, self.reopened_end) = Default::default();
+        }
+    }
+
     /// How many messages of the reverse lane the source is known to have applied.
     pub fn acknowledged(&self) -> u64 {
         self.acknowledged
     }
 
-    /// Whether the acknowledged messages may be pruned (protocol.md, section 7). A count may be forged
-    /// once the lane has stopped, and it stays in doubt until a certificate of the adopted era raises it.
-    pub fn permits_pruning(&self) -> bool {
-        self.last_acknowledgement.is_some() && self.check_active().is_ok()
-    }
-
-    /// Whether evidence has frozen the lane.
+    /// Whether the lane is frozen.
     pub fn is_frozen(&self) -> bool {
         self.frozen
     }
@@ -251,9 +254,10 @@ impl LightClient {
         if let RangeStatus::Fresh(fresh) = &status {
             let (head, proof) = proven.prefix(fresh.end).ok_or(VerifyError::ProofShape)?;
             let certificate = certified.certificate().clone();
+            // This comes first, so that a certificate whose head this delivery passes is still kept.
+            self.remember(certified.certificate());
             self.applied = head;
             self.last_applied = Some(Arc::new(CertifiedPrefix { certificate, head, proof }));
-            self.remember(certified.certificate());
         }
         Ok(status)
     }
@@ -371,6 +375,12 @@ impl LightClient {
         freezes
     }
 
+    /// Freezes the lane without evidence, because accepted certificates contradict each other in
+    /// the messages under them (section 7, "Outcomes").
+    pub fn freeze_on_contradiction(&mut self) {
+        self.frozen = true;
+    }
+
     /// Whether `adoption` could change anything. No signature is verified.
     pub fn needs(&self, adoption: &Adoption) -> bool {
         let page = &adoption.resumption;
@@ -444,7 +454,14 @@ impl LightClient {
         if self.recent.iter().all(|it| it.checkpoint != certificate.checkpoint) {
             let recent = Arc::make_mut(&mut self.recent);
             recent.push(Arc::new(certificate.clone()));
-            recent.drain(..recent.len().saturating_sub(RECENT_CERTIFICATES));
+            // Section 7, "Outcomes": a certificate settles messages once the cursor passes its head,
+            // so one must outlast any number of newer ones.
+            let awaited = recent.iter().position(|it| {
+                let head = it.checkpoint.lane(self.lane.destination);
+                head.is_some_and(|head| head.size > self.applied.size)
+            });
+            let (excess, mut places) = (recent.len().saturating_sub(RECENT_CERTIFICATES), 0..);
+            recent.retain(|_| places.next().is_some_and(|it| it >= excess || Some(it) == awaited));
         }
     }
 

@@ -72,16 +72,24 @@ pub enum Pause {
     OverBudget,
     #[error("its suspense account holds too many claims, which governors must pay or dismiss")]
     TooManyClaims,
+    #[error("no signed header of its source has confirmed the messages that were applied")]
+    Unconfirmed,
 }
 
 canonical!(enum Pause {
-    0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget, 3 => TooManyClaims
+    0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget, 3 => TooManyClaims,
+    4 => Unconfirmed,
 });
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 4] =
-        [Self::Governors, Self::UnacknowledgedRefunds, Self::OverBudget, Self::TooManyClaims];
+    pub const ALL: [Self; 5] = [
+        Self::Governors,
+        Self::UnacknowledgedRefunds,
+        Self::OverBudget,
+        Self::TooManyClaims,
+        Self::Unconfirmed,
+    ];
 }
 
 /// What a [`LimitOrder`] does.

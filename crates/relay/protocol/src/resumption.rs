@@ -65,6 +65,13 @@ impl Resumption {
         self.first == self.list_from
     }
 
+    /// Whether this last page, if it is valid, shows that `from` is a prefix of `applied`.
+    pub fn continues(&self, applied: &TreeHead) -> bool {
+        let before =
+            self.reopened_proof.frontier(self.first.0).filter(|_| !self.reopened.is_empty());
+        self.from == *applied || before.is_some_and(|it| it.head() == self.from)
+    }
+
     /// Verifies the page against the heads of the `applied` and the `sent` messages. Earlier pages
     /// have listed the leaves from `listed` on.
     pub(crate) fn verify(

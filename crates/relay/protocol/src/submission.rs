@@ -2,8 +2,9 @@
 //! section 7). Each kind carries its own proof, so the sender need not be trusted.
 
 use crate::{
-    Abandonment, Adoption, Certificate, CommitteeChange, Delivery, Digest, Encode, Evidence,
-    Genesis, Handover, LimitOrder, Recovery, RecoveryProof, SignedHeader, VerifyError, canonical,
+    Abandonment, Adoption, Certificate, CommitteeChange, Confirmation, Delivery, Digest, Encode,
+    Evidence, Genesis, Handover, LimitOrder, Recovery, RecoveryProof, SignedHeader, VerifyError,
+    canonical,
 };
 
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
@@ -42,6 +43,8 @@ pub enum Submission {
     LimitOrder(LimitOrder),
     /// Another ledger has begun a new era, so its old committee must no longer be trusted.
     EraEnded(RecoveryProof),
+    /// Another ledger's own word on a lane between the two, after which this one may forget data.
+    Confirmation(Confirmation),
 }
 
 canonical!(enum Submission {
@@ -55,6 +58,7 @@ canonical!(enum Submission {
     7 => Header(signed_header),
     8 => LimitOrder(order),
     9 => EraEnded(proof),
+    10 => Confirmation(confirmation),
 });
 
 impl Submission {

@@ -32,6 +32,13 @@ pub struct Timers {
     pub message_cache_lifetime: Duration,
     /// How long an acknowledgement waits for a delivery whose certificate would carry it.
     pub acknowledgement_delay: Duration,
+    /// How often a lane that moves is confirmed.
+    pub confirmation_interval: Duration,
+    /// How often a lane is confirmed while it drains a backlog.
+    pub shortest_confirmation_interval: Duration,
+    /// How long after its last confirmation a lane stops waiting for the source's stream to reach what
+    /// the destination has applied, which may be forged.
+    pub longest_confirmation_wait: Duration,
     /// How long a certificate may be ahead of the source's stream before it becomes a suspect.
     pub suspect_grace: Duration,
     /// The pause after the first request about a suspect certificate. It doubles each time.
@@ -84,6 +91,9 @@ pub const TIMERS: Timers = Timers {
     message_stream_wait: Duration::from_millis(50),
     message_cache_lifetime: Duration::from_millis(1500),
     acknowledgement_delay: Duration::from_secs(1),
+    confirmation_interval: Duration::from_secs(2),
+    shortest_confirmation_interval: Duration::from_millis(250),
+    longest_confirmation_wait: Duration::from_secs(10),
     suspect_grace: Duration::from_millis(300),
     first_suspect_pause: Duration::from_millis(125),
     longest_suspect_pause: Duration::from_secs(1),

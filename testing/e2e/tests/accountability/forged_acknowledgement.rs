@@ -46,18 +46,18 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
     pay(workspace, 1, 0, 10, "");
     fill(workspace, 0, nonce);
 
-    // A dispute names nobody, so it does not make ledger 1 keep its whole history for a day.
+    // The root is the true one, which must be that of a checkpoint. A dispute names nobody, so it does
+    // not make ledger 1 keep its whole history for a day.
+    eventually(|| colluders.header_of(1).outbound[0].size == 1 + NOTICES);
+    std::thread::sleep(std::time::Duration::from_secs(1));
     let truth = colluders.truth();
     let mut forged = truth.clone();
-    forged.applied[1].size = colluders.header_of(1).outbound[0].size;
+    forged.applied[1] = colluders.header_of(1).outbound[0];
     let (certificate, header) = (colluders.certify(&forged), colluders.header_at(truth.height));
     let genesis = workspace.network_dir().network().genesis().clone();
     let committee = Some(&genesis.committee);
     let dispute = Evidence::find(&genesis, certificate.clone(), header, committee, &[]).unwrap().0;
     colluders.show_until_accepted(&Submission::Acknowledgement(certificate));
-    colluders.show_until_accepted(&Submission::Evidence(dispute));
-    workspace.wait_for("lanes", "/lanes/0/frozen", true);
-
     let mut outlive_the_retention = || {
         let now = colluders.header_of(1).height;
         eventually(|| {
@@ -65,7 +65,10 @@ fn messages_under_a_forged_acknowledgement_outlive_the_retention_and_arrive_afte
             colluders.has_pruned(1, now)
         });
     };
+    // Until the lane freezes, nothing but the lack of a signed header keeps the messages.
     outlive_the_retention();
+    colluders.show_until_accepted(&Submission::Evidence(dispute));
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
     colluders.recover(workspace, &genesis.committee, Epoch(0));
     workspace.wait_for("lanes", "/lanes/0/frozen", false);
     outlive_the_retention();

@@ -14,8 +14,9 @@ use tidewater_connector::{CheckpointUpdate, LedgerError};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::testing::identity_key;
 use tidewater_protocol::{
-    Attestation, BatchWithProof, Certificate, Committee, Epoch, Era, Evidence, Genesis, Handover,
-    Height, Lane, LedgerId, Offence, Submission, VerifiedEvidence, VerifiedHeader,
+    Attestation, BatchWithProof, Certificate, Committee, Confirmation, Epoch, Era, Evidence,
+    Genesis, Handover, Height, Lane, LedgerId, Offence, SignedHeader, Submission, VerifiedEvidence,
+    VerifiedHeader,
 };
 use tidewater_relayer::{
     Action, ClaimResponse, DeliveryScheduler, EvidenceInputs, EvidencePool, EvidenceRequest,
@@ -41,6 +42,8 @@ struct Followed {
     aggregator: SourceAggregator,
     monitor: Monitor,
     checkpoint: Height,
+    /// The header at that height.
+    header: Option<SignedHeader>,
     /// The era and epoch of the ledger's newest header.
     term: (Era, Epoch),
     inbound: Height,
@@ -74,6 +77,7 @@ async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> 
         aggregator: SourceAggregator::new(&genesis, ledger),
         monitor: Monitor::new(genesis.clone(), ledger),
         checkpoint: Height(0),
+        header: None,
         term: Default::default(),
         inbound: Height(0),
         has_frozen: false,
@@ -90,7 +94,7 @@ async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> 
         evidence_pool,
         calls,
     };
-    let (mut packets, mut repeat_at) = (Vec::new(), world.now());
+    let (mut packets, mut repeat_at, mut confirm_at) = (Vec::new(), world.now(), world.now());
     while genesis.lane_count(relayer.chain.current()) == genesis.ledger_count() {
         tokio::select! {
             biased;
@@ -103,6 +107,14 @@ async fn relay(caller: Caller, chain: CommitteeChain, mailbox: &mut Mailbox) -> 
             repeat_at = world.now() + REPEAT;
             relayer.ask_for_change();
             genesis.ledger_ids().for_each(|source| relayer.repeat(source));
+        }
+        if confirm_at <= world.now() {
+            confirm_at = world.now() + 3 * REPEAT;
+            for source in genesis.ledger_ids() {
+                let destinations = genesis.ledger_ids().filter(|it| *it != source);
+                destinations
+                    .for_each(|destination| _ = relayer.confirm(Lane { source, destination }));
+            }
         }
         genesis.ledger_ids().for_each(|source| relayer.collect_and_monitor(source));
         relayer.scheduler.poll(world.now()).into_iter().for_each(|action| relayer.run(action));
@@ -131,7 +143,8 @@ impl Relayer {
                     (&finality.header, &mut self.ledgers[finality.header.ledger.index()]);
                 let is_news = header.height > source.checkpoint;
                 let Some(Ok(finality)) = is_news.then(|| finality.verify(genesis)) else { return };
-                source.checkpoint = header.height;
+                (source.checkpoint, source.header) =
+                    (header.height, Some(finality.proof().clone()));
                 source.term = (header.era, header.next_epoch());
                 let finalized = CheckpointUpdate {
                     finality,
@@ -267,6 +280,27 @@ impl Relayer {
         if let Some((evidence, _)) = freezing.filter(|_| !followed.has_frozen) {
             world.submit(me, other(source), Submission::Evidence(evidence.clone()));
         }
+    }
+
+    /// Shows each end of `lane` the other's newest checkpoint.
+    fn confirm(&self, lane: Lane) -> Option<()> {
+        let header = |ledger: LedgerId| self.ledgers[ledger.index()].header.clone();
+        let (of_source, of_destination) = (header(lane.source)?, header(lane.destination)?);
+        let applied = *of_destination.header.applied.get(lane.source.index())?;
+        let sent = of_source.header.lane_head(lane.destination);
+        (1..=sent.size).contains(&applied.size).then_some(())?;
+        self.call(async move |caller| {
+            let proof = caller.consistency(lane, applied.size, sent.size).await.ok()?;
+            proof.verify(&applied, &sent).ok()?;
+            for (to, signed_header, head) in
+                [(lane.source, of_destination, sent), (lane.destination, of_source, applied)]
+            {
+                let confirmation = Confirmation { lane, signed_header, head, proof: proof.clone() };
+                caller.world.submit(caller.me, to, Submission::Confirmation(confirmation));
+            }
+            None
+        });
+        Some(())
     }
 
     fn collect_and_monitor(&mut self, source: LedgerId) {

@@ -117,7 +117,8 @@ impl Observations {
         let (source, destination) =
             (&register.ledger_name(lane.source), &register.ledger_name(lane.destination));
         if self.lane.is_frozen() {
-            let cause = self.lane.freeze.as_ref().map_or("evidence".into(), |freeze| {
+            let unnamed = "evidence, or by the refusal of a message that was settled as delivered";
+            let cause = self.lane.freeze.as_ref().map_or(unnamed.into(), |freeze| {
                 format!("{} (evidence {:.16})", freeze.cause, freeze.evidence)
             });
             let reason = format!("frozen by {cause}, until the governors recover the lane");

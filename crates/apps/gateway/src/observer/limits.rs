@@ -67,7 +67,8 @@ pub struct AssetLimits {
 /// Why a lane is paused.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
-    /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget` or `too_many_claims`.
+    /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget`, `too_many_claims`
+    /// or `unconfirmed`.
     pub cause: &'static str,
     /// The cause as a sentence.
     pub reason: String,
@@ -80,6 +81,7 @@ impl From<Pause> for Paused {
             Pause::UnacknowledgedRefunds => "unacknowledged_refunds",
             Pause::OverBudget => "over_budget",
             Pause::TooManyClaims => "too_many_claims",
+            Pause::Unconfirmed => "unconfirmed",
         };
         Self { cause, reason: pause.to_string() }
     }

@@ -172,16 +172,18 @@ impl Client {
 
     /// Returns the pages that resume a lane after a governance recovery (protocol.md, section 6).
     /// `sent` is the lane's head in the recovery's header. The lane resumes where the two trees
-    /// diverge, as far back as both ledgers hold them, or else at the end of `sent`.
+    /// diverge, as far back as both ledgers hold them, or else at the end of `sent`. A forgery is never
+    /// too far back, since neither ledger forgets what the other has not confirmed.
     pub async fn resumption(
         &self,
         diff: &LaneDiff,
         sent: TreeHead,
     ) -> Result<Vec<Resumption>, Error> {
         let LaneDiff { lane, applied, suffix, .. } = diff;
-        let unknown = (Sequence(*applied), MemoryTree::new());
+        let unconfirmed = self.unconfirmed_suffix(*lane, *applied).await?;
+        let in_blocks = suffix.as_ref().filter(|(_, tree)| tree.size() == *applied);
         let (held_from, tree) =
-            suffix.as_ref().filter(|(_, tree)| tree.size() == *applied).unwrap_or(&unknown);
+            in_blocks.filter(|(start, _)| *start < unconfirmed.0).unwrap_or(&unconfirmed);
         let source = GrpcLedger::new(self.ledger(lane.source)?.clone());
         let read = |it: Sequence| source.read(lane.destination, it..it.next(), sent, 0);
 
@@ -205,6 +207,25 @@ impl Client {
             prefix.map(|(from, proof)| Resumption::at(from, proof, first.max(*held_from)));
         let pages = resumption.and_then(|it| it.pages(tree, *applied));
         Ok(pages.expect("the batch was verified, and the tree holds its suffix"))
+    }
+
+    /// Returns the tree of the lane's `applied` messages, from the first that is unconfirmed on.
+    async fn unconfirmed_suffix(
+        &self,
+        lane: Lane,
+        applied: u64,
+    ) -> Result<(Sequence, MemoryTree), Error> {
+        let mut page = self.unconfirmed_leaves(lane, Sequence(0)).await?;
+        let Some(first) = &page else { return Ok((Sequence(applied), MemoryTree::new())) };
+        let (start, mut tree) = (first.before.size(), MemoryTree::resume(first.before.clone()));
+        while let Some(run) = page.filter(|it| it.before == *tree.frontier()) {
+            run.leaves.into_iter().for_each(|leaf| tree.append(leaf));
+            page = self.unconfirmed_leaves(lane, Sequence(tree.size())).await?;
+        }
+        if tree.size() != applied {
+            return Err(LedgerError::Unavailable("the lane moved while it was read".into()).into());
+        }
+        Ok((Sequence(start), tree))
     }
 
     async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {

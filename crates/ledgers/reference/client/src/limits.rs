@@ -1,8 +1,9 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
 use tidewater_connector::{pb, replicas::Stub};
+use tidewater_ledger_state::LeafRun;
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
-use tidewater_protocol::{Decode, Height, Lane, LedgerId};
+use tidewater_protocol::{Decode, Height, Lane, LedgerId, Sequence};
 
 use crate::{Client, Error};
 
@@ -20,9 +21,26 @@ impl Client {
     pub async fn claims(&self, lane: Lane, first_claim: u64) -> Result<ClaimsPage, Error> {
         let claims_of_source = Some(lane.source.0.into());
         let request_fn = |stub: Stub| async move {
-            let request = pb::LimitsRequest { claims_of_source, first_claim };
+            let request = pb::LimitsRequest { claims_of_source, first_claim, ..Default::default() };
             let reply = stub.relay().limits(request).await?.into_inner();
             Ok((Height(reply.height), ClaimsPage::from_bytes(reply.answer)?))
+        };
+        Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
+    }
+
+    /// Returns the first leaves from number `first` on that the destination of `lane` has applied, and
+    /// that its source has not confirmed.
+    pub async fn unconfirmed_leaves(
+        &self,
+        lane: Lane,
+        Sequence(first_leaf): Sequence,
+    ) -> Result<Option<LeafRun>, Error> {
+        let unconfirmed_of_source = Some(lane.source.0.into());
+        let request_fn = |stub: Stub| async move {
+            let request =
+                pb::LimitsRequest { unconfirmed_of_source, first_leaf, ..Default::default() };
+            let reply = stub.relay().limits(request).await?.into_inner();
+            Ok((Height(reply.height), Option::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(lane.destination)?.agree(request_fn).await?)
     }

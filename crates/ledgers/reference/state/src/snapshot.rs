@@ -13,8 +13,8 @@ use crate::{LedgerConfig, LedgerState, Sponsors};
 use crate::{accounts::Accounts, application::Application, contracts::Contracts, quotas::Quotas};
 
 /// The first byte of a snapshot.
-pub const SNAPSHOT_VERSION: u8 = 6;
-/// The versions that this release reads. Version 5 had no claims.
+pub const SNAPSHOT_VERSION: u8 = 7;
+/// The versions that this release reads. Version 5 had no claims, and version 6 no confirmations.
 pub const READABLE_SNAPSHOTS: RangeInclusive<u8> = 5..=SNAPSHOT_VERSION;
 
 impl LedgerState {

@@ -99,7 +99,7 @@ impl Destination for GrpcLedger {
         source: LedgerId,
         page: Range<usize>,
     ) -> Result<Vec<Certificate>, LedgerError> {
-        let page_size = if page.is_empty() { RECENT_CERTIFICATES } else { HANDOVERS_PER_PAGE };
+        let page_size = if page.is_empty() { 1 + RECENT_CERTIFICATES } else { HANDOVERS_PER_PAGE };
         let page = Some(pb::Span { start: page.start as u64, end: page.end as u64 });
         let request = pb::TrustedCertificatesRequest { source: source.0.into(), page };
         let request_fn = |stub: Stub| async move {

@@ -14,8 +14,7 @@ pub struct BlockOutput<T> {
     pub events: Vec<Event<T>>,
     /// One batch for each outbound lane that grew. At a checkpoint, the trail's batch is last.
     pub sent: Vec<MessageBatch>,
-    /// By destination, the number of messages that are acknowledged under a true root, and may be
-    /// pruned.
+    /// By destination, the number of messages that it has confirmed. No later one may be pruned.
     pub acknowledged: Vec<u64>,
 }
 

@@ -4,7 +4,9 @@
 //! either takes effect, or is refused: the reason, and any value, go back on the reverse lane.
 //! No field of a body is trusted, even under a valid certificate.
 
-use tidewater_protocol::{Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, VerifyError};
+use tidewater_protocol::{
+    Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, Sequence, Submission, VerifyError,
+};
 
 use super::{BlockExecution, calls::Called, prefix_roots::PrefixRoots};
 use crate::budget::{Cost, MessageCost, Response};
@@ -46,8 +48,11 @@ impl<T> BlockExecution<'_, T> {
         let fresh = batch.skip_to(first);
         let (mut upcoming, mut cost_bytes) = (fresh.iter(), 0);
         let (mut roots, mut settled) = (PrefixRoots::new(&delivery.batch), Vec::new());
-        let burned_before = self.burned.of(source);
+        let (burned_before, mut is_contradicted) = (self.burned.of(source), false);
         for (count, (sequence, bytes)) in fresh.iter().enumerate() {
+            if is_contradicted {
+                break;
+            }
             if count % PREFETCH_MESSAGES == 0 {
                 ledger.prefetch(&mut upcoming);
             }
@@ -55,7 +60,12 @@ impl<T> BlockExecution<'_, T> {
             if self.host.relay_state.light_clients()[source.index()].was_applied(sequence, bytes) {
                 // Section 7, "Outcomes": the source must not take the silence for a delivery.
                 let (id, reason) = (MessageId { lane, sequence }, MessageError::AppliedEarlier);
-                self.refuse(id, Body::parse(bytes), reason, &mut roots);
+                let body = Body::parse(bytes);
+                self.refuse(id, body, reason, &mut roots);
+                // Nor may this ledger, if the first copy was a refusal that came early.
+                if let Some(Content::Refusal { of, .. }) = body.map(|it| it.content) {
+                    self.host.relay_state.withhold(source, of);
+                }
                 self.skip_applied(&mut applied);
                 continue;
             }
@@ -66,6 +76,7 @@ impl<T> BlockExecution<'_, T> {
             let readable = body.as_ref().ok_or(MessageError::Malformed);
             applied.sequences.end = sequence.next();
             if let Some(Content::Refusal { of, root, reason, .. }) = body.map(|it| it.content) {
+                is_contradicted |= self.host.relay_state.contradicts(source, of, reason);
                 settled.extend(self.host.relay_state.on_refusal(source, of, root, reason));
             }
             let malformed = || MessageCost::new(bytes.len() as u64, 0, Response::Refusal);
@@ -99,7 +110,32 @@ impl<T> BlockExecution<'_, T> {
             self.events.append(&mut settled);
             self.host.relay_state.advance(end, &proven, &certified, &mut self.events);
         }
+        // protocol.md, section 7, "Outcomes": the refusal of a settled message is the lane's last.
+        self.events
+            .extend(is_contradicted.then(|| self.host.relay_state.freeze_on_contradiction(source)));
         Ok(end > first)
+    }
+
+    /// Applies one page of an adoption. If the lane may have passed over true messages, the source is
+    /// told not to take them for delivered (protocol.md, section 7, "Adoption").
+    pub(super) fn adopt(
+        &mut self,
+        submission: &Submission,
+        source: LedgerId,
+        verifier: &mut impl Verifier,
+    ) -> Result<bool, VerifyError> {
+        let before = self.host.relay_state.disclaimers(source);
+        let is_new = self.host.relay_state.apply(submission, verifier, &mut self.events)?;
+        if self.host.relay_state.disclaimers(source) > before {
+            self.disclaim(source);
+        }
+        Ok(is_new)
+    }
+
+    /// Sends `source` a disclaimer of the messages before the cursor, of which there must be some.
+    pub(super) fn disclaim(&mut self, source: LedgerId) {
+        let cursor = self.host.relay_state.light_clients()[source.index()].cursor();
+        self.append(source, &Body::disclaiming(Sequence(cursor.0 - 1)));
     }
 
     /// Makes each lane stay paused or running for the rest of this block. A ledger that learns of

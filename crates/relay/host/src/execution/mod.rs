@@ -89,6 +89,7 @@ impl<T> BlockExecution<'_, T> {
         match submission {
             Submission::Delivery(delivery) => self.deliver(delivery, ledger, verifier),
             Submission::LimitOrder(order) => self.execute_limit_order(order, ledger),
+            Submission::Adoption(it) => self.adopt(submission, it.proof.recovery.source, verifier),
             other => self.host.relay_state.apply(other, verifier, &mut self.events),
         }
     }

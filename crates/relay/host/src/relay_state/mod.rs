@@ -4,25 +4,31 @@
 //! Only submissions change this state, never a transaction. A submission that is
 //! rejected changes nothing.
 
+mod confirmations;
 mod epochs;
 mod evidence_log;
+mod history;
 mod outcomes;
 mod submissions;
+mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
     Addresses, Admission, Attestation, Certificate, Chain, Committee, Delivery, Epoch, EpochState,
-    Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission, VerifyError, canonical,
+    Era, Evidence, Genesis, Header, LedgerId, LightClient, Submission, VerifyError,
 };
 
 use crate::{Applied, Event, HostConfig, Verifier};
+use confirmations::Confirmations;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
 use evidence_log::EvidenceLog;
+pub use history::History;
 use outcomes::LaneOutcomes;
 pub use outcomes::settlement_position;
+pub use unconfirmed::LeafRun;
 
 /// The state against which submissions are verified. Cloning is cheap.
 #[derive(Clone)]
@@ -35,22 +41,12 @@ pub struct RelayState {
     epochs: Epochs,
     evidence_log: Arc<EvidenceLog>,
     outcomes: BTreeMap<LedgerId, LaneOutcomes>,
+    confirmations: BTreeMap<LedgerId, Confirmations>,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
     /// Whether the current block holds such evidence.
     extends_retention: bool,
 }
-
-/// The part of a snapshot that holds this ledger's past committees, the evidence log and the outcomes.
-#[derive(Clone)]
-pub struct History {
-    epochs: Epochs,
-    evidence_log: Arc<EvidenceLog>,
-    outcomes: BTreeMap<LedgerId, LaneOutcomes>,
-    disputed_ms: Option<u64>,
-}
-
-canonical!(struct History { epochs, evidence_log, outcomes, disputed_ms });
 
 impl RelayState {
     pub(crate) fn new(config: Arc<HostConfig>) -> Self {
@@ -60,6 +56,7 @@ impl RelayState {
             epochs: Epochs::default(),
             evidence_log: Arc::default(),
             outcomes: BTreeMap::new(),
+            confirmations: BTreeMap::new(),
             disputed_ms: None,
             extends_retention: false,
             config,
@@ -304,6 +301,7 @@ impl RelayState {
     pub(crate) fn record(&mut self, header: &Header) {
         self.sent = header.outbound.iter().map(|head| head.size).collect();
         self.epochs.record(header);
+        self.remember_heads(header);
         if std::mem::take(&mut self.extends_retention) {
             self.disputed_ms = Some(header.time_ms);
         }
@@ -314,15 +312,17 @@ impl RelayState {
     }
 
     pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
-        let Self { clients, sent, epochs, evidence_log, outcomes, disputed_ms, .. } = self;
-        (clients, sent, History { epochs, evidence_log, outcomes, disputed_ms })
+        let Self {
+            clients, sent, epochs, evidence_log, outcomes, confirmations, disputed_ms, ..
+        } = self;
+        (clients, sent, History { epochs, evidence_log, outcomes, confirmations, disputed_ms })
     }
 
     pub(crate) fn from_parts(
         config: Arc<HostConfig>,
         clients: Vec<LightClient>,
         sent: Vec<u64>,
-        History { epochs, evidence_log, outcomes, disputed_ms }: History,
+        History { epochs, evidence_log, outcomes, confirmations, disputed_ms }: History,
     ) -> Self {
         let config = config.at(epochs.committee(epochs.epoch(&config), &config));
         Self {
@@ -332,6 +332,7 @@ impl RelayState {
             epochs,
             evidence_log,
             outcomes,
+            confirmations,
             disputed_ms,
             extends_retention: false,
         }

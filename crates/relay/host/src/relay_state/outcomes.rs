@@ -6,9 +6,7 @@
 //!
 //! The host holds only each lane's frontier, so it cannot check that any given root is a prefix of
 //! its lane. Each [`Settled`] event names the destination's root, and its reader makes that check.
-//! For pruning, it is enough that the host recognizes the heads of its own recent checkpoints.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_protocol::{
@@ -19,25 +17,18 @@ use tidewater_protocol::{
 use super::RelayState;
 use crate::{Event, MessageError, Settled};
 
-/// How many of a lane's unacknowledged checkpoint heads are remembered.
-const RECENT_HEADS: usize = 256;
-
 /// The outcomes of one outbound lane.
 #[derive(Clone, Default)]
 pub(super) struct LaneOutcomes {
-    /// No refusal of this message, or of a later one, has arrived. It never falls.
+    /// No refusal of this message, or of a later one, has arrived.
     unrefused_from: u64,
     /// The header's `settled` entry for this lane.
     settled: u64,
     /// The destination's last certificate whose reverse lane this ledger has applied in full.
     certificate: Option<Arc<Certificate>>,
-    /// The lane's heads at its last checkpoints, oldest first.
-    recent_heads: VecDeque<TreeHead>,
-    /// The size of the last acknowledged head that was one of `recent_heads`.
-    matched: u64,
 }
 
-canonical!(struct LaneOutcomes { unrefused_from, settled, certificate, recent_heads, matched });
+canonical!(struct LaneOutcomes { unrefused_from, settled, certificate });
 
 impl RelayState {
     /// The certificate under which this ledger knows the outcomes of its messages to `destination`.
@@ -54,31 +45,13 @@ impl RelayState {
         certificate.and_then(|it| self.applied_in(&it.checkpoint)).map_or(0, |head| head.size)
     }
 
-    /// How many messages to `destination` are acknowledged under a root that the host has
-    /// recognized. Only those may be pruned, and only those leave the backlog. It never falls.
-    pub fn confirmed(&self, destination: LedgerId) -> u64 {
-        // Section 7, "Pruning": the acknowledged messages are this ledger's own.
-        let matched = self.outcomes.get(&destination).map_or(0, |lane| lane.matched);
-        self.light_client(destination).map_or(0, |client| client.acknowledged().min(matched))
-    }
-
-    /// The destinations none of whose messages may be pruned, because none is
-    /// [confirmed](Self::confirmed) or the acknowledgements are in doubt.
-    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
-        let may_prune = |client: &LightClient| {
-            client.permits_pruning() && self.confirmed(client.lane().source) > 0
-        };
-        let in_doubt = self.clients.iter().filter(|client| !may_prune(client));
-        in_doubt.map(|client| client.lane().source).filter(|it| *it != self.config.ledger).collect()
-    }
-
-    /// The count of acknowledged messages that makes room in the lane to `destination`.
-    ///
-    /// A false root stops pruning. So that it cannot also fill the disk, counts whose root the host
-    /// has not recognized make room for only one more `lane_limit` of messages.
-    pub(crate) fn released(&self, destination: LedgerId) -> Option<u64> {
-        let acknowledged = self.light_client(destination)?.acknowledged();
-        Some(acknowledged.min(self.confirmed(destination).saturating_add(self.config.lane_limit)))
+    /// Keeps later events from settling the messages up to `last` as delivered. Returns the first
+    /// message that they could have settled so.
+    pub(crate) fn withhold(&mut self, destination: LedgerId, last: Sequence) -> Sequence {
+        let lane = self.outcomes.entry(destination).or_default();
+        let first = lane.unrefused_from;
+        lane.unrefused_from = first.max(last.0.saturating_add(1));
+        Sequence(first)
     }
 
     /// Records the refusal of message `of` to `destination`, whose applied root was then `root`.
@@ -89,16 +62,45 @@ impl RelayState {
         root: Digest,
         reason: MessageError,
     ) -> Option<Event<T>> {
-        // Section 7, "Outcomes": the refusal of a number that was never sent settles nothing.
-        if of.0 >= *self.sent.get(destination.index())? {
+        let start = self.withhold(destination, of).min(of);
+        // Section 7, "Outcomes": a disclaimer, or the refusal of a number that was not sent yet,
+        // settles nothing. It only keeps a certificate from settling those messages as delivered.
+        let is_disclaimer = reason == MessageError::AppliedEarlier && root == Digest::default();
+        if is_disclaimer || of.0 >= *self.sent.get(destination.index())? {
             return None;
         }
         let (lane, end) = (self.outcomes.entry(destination).or_default(), of.next());
-        let sequences = Sequence(lane.unrefused_from).min(of)..end;
-        lane.unrefused_from = lane.unrefused_from.max(end.0);
         lane.settled = lane.settled.max(end.0);
-        let head = TreeHead { size: end.0, root };
+        let (sequences, head) = (start..end, TreeHead { size: end.0, root });
         Some(Event::Settled(Settled { destination, sequences, head, refusal: Some(reason) }))
+    }
+
+    /// Whether the refusal of message `of` shows that the settling certificate, or the refusal's own,
+    /// is false. While neither ledger recovers, a destination refuses nothing that it has passed.
+    pub(crate) fn contradicts(
+        &self,
+        destination: LedgerId,
+        of: Sequence,
+        why: MessageError,
+    ) -> bool {
+        // An adoption earlier in this block has not dropped the certificate yet.
+        let era = self.light_client(destination).map(LightClient::era);
+        let is_current = self.settling_certificate(destination).map(|it| it.checkpoint.era) == era;
+        is_current && of.0 < self.settled(destination) && why != MessageError::AppliedEarlier
+    }
+
+    /// Freezes the lane from `source`, which has brought a refusal that [contradicts](Self::contradicts).
+    pub(crate) fn freeze_on_contradiction<T>(&mut self, source: LedgerId) -> Event<T> {
+        self.clients[source.index()].freeze_on_contradiction();
+        Event::Frozen { source }
+    }
+
+    /// Records the adoption of `destination`'s recovery. Early refusals no longer withhold the outcomes
+    /// of later messages. If the adoption may have passed over refusals, those so far get none.
+    pub(super) fn reset_refusals(&mut self, destination: LedgerId, has_passed_over: bool) {
+        let lane = self.outcomes.entry(destination).or_default();
+        let sent = self.sent[destination.index()];
+        lane.unrefused_from = if has_passed_over { sent } else { lane.unrefused_from.min(sent) };
     }
 
     /// The applied head in `checkpoint`, if its certificate would settle more messages.
@@ -149,14 +151,8 @@ impl RelayState {
         received: TreeHead,
     ) -> Option<Event<T>> {
         let (checkpoint, destination) = (&certificate.checkpoint, certificate.checkpoint.source);
-        let (applied, settled) =
-            (self.applied_in(checkpoint)?, self.settles_after(checkpoint, received));
+        let head = self.settles_after(checkpoint, received)?;
         let lane = self.outcomes.entry(destination).or_default();
-        if let Some(place) = lane.recent_heads.iter().position(|head| *head == applied) {
-            lane.recent_heads.drain(..place);
-            lane.matched = applied.size;
-        }
-        let head = settled?;
         lane.certificate = Some(Arc::new(certificate.clone()));
         lane.settled = lane.settled.max(head.size);
         let sequences = Sequence(lane.unrefused_from)..Sequence(head.size);
@@ -164,18 +160,14 @@ impl RelayState {
         (!event.sequences.is_empty()).then_some(Event::Settled(event))
     }
 
-    /// Sets `settled` in the finished `header`, and remembers a checkpoint's heads.
+    /// Sets `settled` in the finished `header`.
     pub(crate) fn index_outcomes(&mut self, header: &mut Header, parent: &Header) {
         header.settled = vec![0; header.outbound.len()];
-        for (destination, head) in Vec::from_iter(header.lanes()) {
+        for (destination, _) in Vec::from_iter(header.lanes()) {
             let lane = self.outcomes.entry(destination).or_default();
             // Section 7, "Outcomes": a recovery at either end voids what was settled.
             if eras(header, destination) != eras(parent, destination) {
                 (lane.settled, lane.certificate) = (0, None);
-            }
-            if header.is_checkpoint && lane.recent_heads.back() != Some(&head) {
-                lane.recent_heads.push_back(head);
-                lane.recent_heads.drain(..lane.recent_heads.len().saturating_sub(RECENT_HEADS));
             }
             header.settled[destination.index()] = lane.settled;
         }

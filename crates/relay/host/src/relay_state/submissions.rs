@@ -44,6 +44,7 @@ impl RelayState {
                 self.client(proof.recovery.source)?.end_era(proof, genesis)
             }
             Submission::Adoption(adoption) => self.adopt(adoption, events),
+            Submission::Confirmation(confirmation) => self.confirm(confirmation),
             // A limit order does not change this state. `Limits::check_order` verifies it.
             Submission::LimitOrder(_) => Ok(false),
         }
@@ -107,6 +108,7 @@ impl RelayState {
         // An acknowledgement that came earlier may have been waiting for these messages.
         let earlier =
             client.last_acknowledgement().filter(|it| *it != certified.certificate()).cloned();
+        self.keep_leaves(proven, start..end);
         events.extend(self.settle(certified.certificate()));
         events.extend(earlier.and_then(|certificate| self.settle(&certificate)));
         events.extend(self.settle_passed(start, proven));
@@ -170,16 +172,21 @@ impl RelayState {
         events: &mut Vec<Event<T>>,
     ) -> Result<bool, VerifyError> {
         let (config, source) = (self.config.clone(), adoption.proof.recovery.source);
-        let client = self.client(source)?;
         // Section 7, "adoption": each page is applied once.
-        if !client.needs(adoption) {
+        if !self.client(source)?.needs(adoption) {
             return Ok(false);
         }
+        // Section 7, "adoption": no leaf that may be forged is left out, or it could be applied twice.
+        self.check_listing(source, &adoption.resumption)?;
+        let passes_over = self.may_pass_over(source, &adoption.resumption);
+        let client = self.client(source)?;
         client.adopt(adoption, &config.genesis)?;
         if !adoption.resumption.is_last_page() {
             return Ok(true);
         }
         events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
+        self.on_resumed(source, passes_over);
+        self.reset_refusals(source, passes_over);
         // Section 7, "evidence": a fork of the new era that was recorded before the adoption
         // freezes the lane now.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);

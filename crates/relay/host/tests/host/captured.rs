@@ -8,10 +8,11 @@ use tidewater_protocol::*;
 use crate::network::*;
 
 /// The captured ledger's claim to have applied `head` of the lane from A.
-fn claim(captured: &mut TestSource, head: TreeHead) -> Input {
+fn claim(captured: &mut TestSource, head: TreeHead) -> [Input; 2] {
     captured.applied[A.index()] = head;
-    let checkpoint = captured.cut().checkpoint();
-    Submission::Acknowledgement(captured.certify(&checkpoint)).into()
+    let header = captured.cut();
+    let certificate = captured.certify(&header.checkpoint());
+    [Submission::Acknowledgement(certificate), testing::confirmation(&header, A)].map(Input::from)
 }
 
 /// How many messages to B the store of A must keep after this block.
@@ -29,7 +30,7 @@ fn a_false_root_after_each_true_one_cannot_fill_the_disk() {
         let true_head = net.send(A, [notice()]).header.outbound[B.index()];
         let size = net.send(A, [notice()]).header.outbound[B.index()].size;
         let claims = [true_head, TreeHead { size, ..true_head }].map(|it| claim(&mut captured, it));
-        let executed = net.execute_block(A, true, claims.into());
+        let executed = net.execute_block(A, true, claims.into_iter().flatten().collect());
         let stored = stored(&net, &executed);
         assert!(stored <= 8, "{stored} messages cannot be pruned");
         // State sync fetches the messages from this count on, so it must not rest on a false root.
@@ -49,7 +50,8 @@ fn a_false_root_does_not_empty_the_backlog() {
             net.ledgers[A.index()].execute(net.time_ms, false, &[]);
         }
         let size = net.send(A, [notice()]).header.outbound[B.index()].size;
-        let executed = net.execute(A, claim(&mut captured, TreeHead { size, ..TreeHead::empty() }));
+        let claim = claim(&mut captured, TreeHead { size, ..TreeHead::empty() });
+        let executed = net.execute_block(A, true, claim.into());
         let megabytes = stored(&net, &executed);
         assert!(megabytes <= 3, "{megabytes} MB cannot be pruned");
     }

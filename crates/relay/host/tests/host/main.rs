@@ -9,6 +9,7 @@ mod lanes;
 #[path = "../../examples/memory_ledger/ledger.rs"]
 mod ledger;
 mod limits;
+#[allow(dead_code, reason = "the tests in `trusted_host` use the rest")]
 mod network;
 mod outcomes;
 mod recovery;

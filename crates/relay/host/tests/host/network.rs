@@ -49,6 +49,8 @@ pub struct Network {
     pub keys: Testnet,
     pub ledgers: Vec<MemoryLedger>,
     pub time_ms: u64,
+    /// Every `Settled` event of ledger A.
+    pub settled: Vec<Settled>,
     /// What each ledger has sent.
     outboxes: Vec<TestSource>,
 }
@@ -76,7 +78,7 @@ impl Network {
             MemoryLedger::new(config, 4, OPENING)
         });
         let outboxes = [A, B, C].map(outbox).into();
-        Self { keys, ledgers: ledgers.into(), time_ms: 1000, outboxes }
+        Self { keys, ledgers: ledgers.into(), time_ms: 1000, settled: Vec::new(), outboxes }
     }
 
     /// Starts the next ledger, which `admission` has admitted.
@@ -105,6 +107,11 @@ impl Network {
         let output = state.execute(self.time_ms, checkpoint, &inputs);
         assert_eq!(restored.execute(self.time_ms, checkpoint, &inputs), output);
         assert_eq!(restored.host.snapshot().to_bytes(), state.host.snapshot().to_bytes());
+        for event in output.events.iter().filter(|_| ledger == A) {
+            if let Event::Settled(settled) = event {
+                self.settled.push(settled.clone());
+            }
+        }
         for batch in &output.sent {
             let outbox = &mut self.outboxes[ledger.index()];
             batch.iter().for_each(|(_, body)| _ = outbox.send(batch.lane().destination, body));
@@ -161,6 +168,36 @@ impl Network {
         let batch =
             self.outboxes[source.index()].batch(destination, range, self.sent(source, destination));
         Submission::Delivery(Delivery { certificate: self.certificate(source), batch })
+    }
+
+    /// What a relayer shows the lane's source, and then its destination, of the other's last header.
+    pub fn confirmations(&self, source: LedgerId, destination: LedgerId) -> [Submission; 2] {
+        let (lane, headers) =
+            (Lane { source, destination }, [destination, source].map(|it| self.of(it).header()));
+        let heads = [headers[1].lane_head(destination), headers[0].applied[source.index()]];
+        let tree = self.outboxes[source.index()].tree(destination);
+        let proof = ConsistencyProof::build(tree, heads[1].size, heads[0].size).unwrap_or_default();
+        [0, 1].map(|end| {
+            let (signed_header, proof) = (testing::finalize(headers[end]), proof.clone());
+            Submission::Confirmation(Confirmation { lane, signed_header, head: heads[end], proof })
+        })
+    }
+
+    /// Shows each end of a lane the other's last header.
+    pub fn confirm(&mut self, source: LedgerId, destination: LedgerId) {
+        let [for_source, for_destination] = self.confirmations(source, destination);
+        self.execute(source, for_source);
+        self.execute(destination, for_destination);
+    }
+
+    /// Recovers `ledger` with a new committee.
+    pub fn recover(&mut self, ledger: LedgerId) -> RecoveryProof {
+        let era = self.of(ledger).relay_state().era().next();
+        let recovery = self.keys.recovery(ledger, era, Epoch(1), &testing::committee(4..8));
+        self.execute(ledger, Submission::Recovery { recovery: recovery.clone(), lost: None });
+        self.time_ms += self.keys.genesis.recovery_delay_ms;
+        let header = self.execute_block(ledger, true, Vec::new()).header;
+        RecoveryProof { recovery, signed_header: testing::finalize(&header) }
     }
 
     /// Delivers all that is waiting on a lane.

@@ -82,8 +82,9 @@ fn a_false_root_lets_nothing_be_pruned_and_cannot_fill_the_disk() {
     for _ in 0..10 {
         net.send(A, [notice(BOB)]);
         byzantine.applied[A.index()].size = net.sent(A, B);
-        let checkpoint = byzantine.cut().checkpoint();
-        net.execute(A, Submission::Acknowledgement(byzantine.certify(&checkpoint)));
+        let header = byzantine.cut();
+        net.execute(A, Submission::Acknowledgement(byzantine.certify(&header.checkpoint())));
+        net.execute(A, testing::confirmation(&header, A));
         assert!(net.of(A).relay_state().lanes_to_keep().contains(&B));
     }
     assert_eq!(net.sent(A, B), 4, "twice the lane limit");
@@ -95,6 +96,6 @@ fn a_true_root_lets_the_lane_be_pruned() {
     net.send(A, [notice(BOB)]);
     net.deliver_all(A, B);
     net.send(A, [notice(BOB)]);
-    net.execute(A, acknowledgement(&net));
+    net.confirm(A, B);
     assert_eq!(net.of(A).relay_state().lanes_to_keep(), [C]);
 }

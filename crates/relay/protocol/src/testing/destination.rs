@@ -47,6 +47,7 @@ pub fn submit(
         Submission::CommitteeChange(_)
         | Submission::Recovery { .. }
         | Submission::Header(_)
+        | Submission::Confirmation(_)
         | Submission::LimitOrder(_) => {
             return Ok(Outcome::Ignored);
         }

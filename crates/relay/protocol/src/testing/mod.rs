@@ -330,3 +330,14 @@ fn recovery(
     (0..2).for_each(|index| recovery.approve(network, index, &governor_key(source, index)));
     recovery
 }
+
+/// The confirmation, for `source`, of what the `header` of its destination has applied. That must be
+/// the lane's head at one of the source's checkpoints.
+pub fn confirmation(header: &Header, source: LedgerId) -> Submission {
+    Submission::Confirmation(Confirmation {
+        lane: Lane { source, destination: header.ledger },
+        signed_header: finalize(header),
+        head: header.applied[source.index()],
+        proof: ConsistencyProof::default(),
+    })
+}

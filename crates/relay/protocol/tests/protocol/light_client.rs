@@ -189,26 +189,3 @@ fn a_monitor_is_shown_each_of_the_recent_certificates_once_and_no_older_ones() {
     }));
     assert!(client.trusted_certificates(0..0).skip(2).eq(&accepted));
 }
-
-#[test]
-fn an_acknowledgement_permits_no_pruning_from_a_freeze_until_the_next_era_raises_it() {
-    let net = Testnet::new(4, 2);
-    let (mut client, mut source) = following(&net);
-    let mut forger = source.clone();
-    forger.applied[TO.index()].size = 5;
-    let forged = certified(&mut forger);
-    client.acknowledge(&forged, Era(0), 9).unwrap();
-    assert!(client.permits_pruning());
-
-    let (truth, committee) = (certified(&mut source), Some(&net.genesis.committee));
-    let (_, verified) = Evidence::find(&net.genesis, &forged, &truth, committee, &[]).unwrap();
-    assert!(client.freeze(&verified) && !client.permits_pruning());
-    let proof = source.recover(&testing::committee(10..14));
-    let resumption = source.resumption(TO, 3, source.tree(TO));
-    client.adopt(&adoption(TO, &proof, resumption), &net.genesis).unwrap();
-    for (count, permits_pruning) in [(4, false), (6, true)] {
-        source.applied[TO.index()].size = count;
-        client.acknowledge(&certified(&mut source), Era(0), 9).unwrap();
-        assert_eq!(client.permits_pruning(), permits_pruning);
-    }
-}

@@ -7,6 +7,7 @@ use tidewater_aggregator::{CommitteeHistory, SharedChain};
 use tidewater_connector::{CheckpointUpdate, Destination, InboundLane, Source};
 use tidewater_protocol::{
     Certificate, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
+    VerifiedHeader,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -44,6 +45,8 @@ pub(super) struct SourceView {
     /// The source's monitor, which is locked only briefly. It gets no events unless the source is
     /// served.
     pub monitor: Mutex<Monitor>,
+    /// The ledger's newest checkpoint, or its newest header if it is not served.
+    pub header: Mutex<Option<VerifiedHeader>>,
 }
 
 /// The connections, channels and state that all tasks share.

@@ -7,6 +7,7 @@
 //! set of tasks, and stops the old set a moment later. That is as safe as running two relayers.
 
 mod committee_changes;
+mod confirmations;
 mod context;
 mod delivery;
 mod evidence_submit;
@@ -88,7 +89,7 @@ fn start(
         let mut history = CommitteeHistory::new(genesis.clone(), source);
         history.on_chain(&chain.get());
         let monitor = Mutex::new(Monitor::new(genesis.clone(), source));
-        SourceView { history: watch::Sender::new(history), monitor }
+        SourceView { history: watch::Sender::new(history), monitor, header: Mutex::default() }
     };
     let views = genesis.ledger_ids().map(view).collect();
     let (scheduler, scheduler_events) = mpsc::channel(1024);
@@ -131,6 +132,7 @@ fn start(
     }
     for ledger in context.genesis.ledger_ids() {
         tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
+        tasks.spawn(confirmations::run(context.clone(), ledger).map(Ok));
         tasks.spawn(subscriptions::to_source(context.clone(), ledger).map(Ok));
         let subscriptions = subscriptions::to_destination(context.clone(), ledger);
         tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(subscriptions).map(Ok));

@@ -39,7 +39,7 @@ pub(super) async fn run(context: Arc<Context>, source: LedgerId, events: mpsc::R
 /// Passes the source's newest header and newest recovery to the monitor, and announces that
 /// recovery to the destinations. Neither waits for the source's handovers to be read.
 async fn poll_source(context: &Context, source: LedgerId) {
-    let SourceView { monitor, history } = &context.views[source.index()];
+    let SourceView { monitor, history, .. } = &context.views[source.index()];
     let (mut era, mut announcing) = (Era(0), JoinSet::new());
     loop {
         if let Ok(newest) = context.source(source).newest().await {

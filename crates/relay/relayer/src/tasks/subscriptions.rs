@@ -55,6 +55,7 @@ pub(super) async fn to_source(context: Arc<Context>, ledger: LedgerId) {
         let mut checkpoints = source.checkpoints(true);
         while let Some(finalized) = checkpoints.next().await {
             forks.on_checkpoint(&finalized);
+            *view.header.lock() = Some(finalized.finality.clone());
             let header = finalized.finality.header();
             let epoch = header.next_epoch();
             shown.send_if_modified(|known| std::mem::replace(known, epoch) != epoch);

@@ -1,7 +1,7 @@
 //! The mempool for submissions: what relayers have brought, verified and waiting for a block.
 //!
 //! Deliveries wait in one [`LaneQueue`] for each source. A *control submission* is any other kind
-//! except an acknowledgement: a handover, evidence, a change of committee, a governors' order.
+//! except an acknowledgement: a handover, a confirmation, evidence, a change of committee, a governors' order.
 //!
 //! Everything here is bounded, and nothing is durable: a relayer sends again what does not take effect.
 //! A submission leaves when a block that holds it has been executed, or when it has become useless.
@@ -18,8 +18,8 @@ use std::time::Duration;
 use tidewater_connector::InboundLane;
 use tidewater_host::BlockFuel;
 use tidewater_protocol::{
-    Checkpoint, Delivery, Digest, Header, Height, LedgerId, MessageBatch, ProvenDelivery, Sequence,
-    Submission, VerifyingKey,
+    Checkpoint, Delivery, Digest, Header, Height, Lane, LedgerId, MessageBatch, ProvenDelivery,
+    Sequence, Submission, VerifyingKey,
 };
 
 pub use lane::{Admission, LaneQueue};
@@ -35,8 +35,10 @@ const ERA_END_BYTES_PER_S: u64 = 4 << 10;
 pub struct SubmissionPool {
     /// The deliveries, indexed by source.
     lanes: Vec<LaneQueue>,
-    /// The control submissions except limit orders, in order of arrival.
+    /// The control submissions except limit orders and confirmations, in order of arrival.
     control: Vec<Submission>,
+    /// The furthest confirmation of each lane, with its count. The lanes are in order of arrival.
+    confirmations: Vec<(Lane, u64, Submission)>,
     /// The sources that have used up [`ERA_END_BYTES_PER_S`], and until which block time.
     era_ends_due_ms: BTreeMap<LedgerId, u64>,
     /// The newest acknowledgement from each source, with its checkpoint's height.
@@ -51,6 +53,7 @@ impl SubmissionPool {
         Self {
             lanes: header.applied.iter().map(|head| LaneQueue::new(Sequence(head.size))).collect(),
             control: Vec::new(),
+            confirmations: Vec::new(),
             era_ends_due_ms: BTreeMap::new(),
             acknowledgements: BTreeMap::new(),
             limit_orders: BTreeMap::new(),
@@ -111,6 +114,15 @@ impl SubmissionPool {
             }
             return true;
         }
+        if let Submission::Confirmation(confirmation) = &submission {
+            let (lane, count) = (confirmation.lane, confirmation.count());
+            match self.confirmations.iter_mut().find(|(of, ..)| *of == lane) {
+                Some((_, known, _)) if *known > count => {}
+                Some(slot) => *slot = (lane, count, submission),
+                None => self.confirmations.push((lane, count, submission)),
+            }
+            return true;
+        }
         let is_known = self.has_same_handover(&submission)
             || self.control.iter().any(|known| known.id() == submission.id());
         let in_class = self.control.iter().filter(|it| class(it) == class(&submission)).count();
@@ -142,7 +154,9 @@ impl SubmissionPool {
         pending_batches: &[&MessageBatch],
         max_bytes: usize,
     ) -> Vec<Submission> {
-        let control = self.limit_orders.values().chain(&self.control).filter(|it| !is_pending(it));
+        let confirmations = self.confirmations.iter().map(|(.., submission)| submission);
+        let control = self.limit_orders.values().chain(&self.control).chain(confirmations);
+        let control = control.filter(|it| !is_pending(it));
         let acknowledgements = self.acknowledgements.values().map(|(_, submission)| submission);
         let others =
             limits::control_prefix(control).chain(acknowledgements.filter(|it| !is_pending(it)));
@@ -208,6 +222,7 @@ impl SubmissionPool {
         let ids: HashSet<Digest> = executed.iter().map(|(_, id)| *id).collect();
         self.control.retain(|it| !ids.contains(&it.id()));
         self.limit_orders.retain(|_, it| !ids.contains(&it.id()));
+        self.confirmations.retain(|(.., it)| !ids.contains(&it.id()));
         self.acknowledgements.retain(|_, (_, it)| !ids.contains(&it.id()));
 
         self.era_ends_due_ms.retain(|_, due_ms| *due_ms > header.time_ms);

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use tidewater_connector::{HANDOVERS_PER_PAGE, pb};
 use tidewater_net::tonic::Status;
-use tidewater_protocol::{Encode, Epoch, Era, LedgerId};
+use tidewater_protocol::{Encode, Epoch, Era, LedgerId, Sequence};
 
 use super::connection::Connection;
 use super::frontend::{Frontend, catching_up};
@@ -35,12 +35,19 @@ impl<L: FinalChain> Frontend<L> {
         connection: &Connection,
         request: pb::LimitsRequest,
     ) -> Result<pb::LimitsReply, Status> {
-        let source = request.claims_of_source.map(|it| self.other_ledger(it)).transpose()?;
-        let read = self.query_host(connection, move |host| match source {
-            Some(source) => {
-                Some(host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes())
-            }
-            None => Some(host.limit_summaries().to_bytes()),
+        let ledger = |field: Option<u32>| field.map(|it| self.other_ledger(it)).transpose();
+        let (claims, leaves) =
+            (ledger(request.claims_of_source)?, ledger(request.unconfirmed_of_source)?);
+        let read = self.query_host(connection, move |host| {
+            Some(if let Some(source) = claims {
+                host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
+            } else if let Some(source) = leaves {
+                host.relay_state()
+                    .unconfirmed_leaves(source, Sequence(request.first_leaf))
+                    .to_bytes()
+            } else {
+                host.limit_summaries().to_bytes()
+            })
         });
         let (height, answer) = read.await?;
         Ok(pb::LimitsReply { height: height.0, answer: answer.ok_or_else(catching_up)? })

@@ -89,6 +89,10 @@ fn users_who_fill_both_lanes_in_every_outage_make_neither_pause() {
                 }
                 assert_eq!(net.of(destination).pause(source), None);
                 net.execute(source, Submission::Acknowledgement(net.certificate(destination)));
+                net.execute(
+                    source,
+                    tidewater_protocol::testing::confirmation(net.of(destination).header(), source),
+                );
             }
         }
     }

@@ -217,6 +217,7 @@ fn a_captured_ledger_cannot_fill_anothers_disk_with_replies_that_it_never_acknow
 
     net.deliver_all(B, A);
     net.execute(B, Submission::Acknowledgement(net.certificate(A)));
+    net.execute(B, tidewater_protocol::testing::confirmation(net.of(A).header(), B));
     assert_eq!(reasons(&ask(&mut net)), []);
 }
 

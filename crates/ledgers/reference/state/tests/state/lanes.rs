@@ -42,9 +42,16 @@ fn a_full_lane_takes_only_refusals_until_it_is_acknowledged() {
     );
     assert_eq!((net.sent(A, B), net.sent(A, C)), (4, 0));
 
-    assert_eq!(net.deliver_all(A, B).acknowledged[A.index()], 2);
+    net.deliver_all(A, B);
+    for (source, destination, count) in [(B, A, 2), (A, B, 4)] {
+        let header = net.of(destination).header();
+        let confirmed =
+            net.execute(source, tidewater_protocol::testing::confirmation(header, source));
+        assert_eq!(confirmed.acknowledged[destination.index()], count);
+    }
+    assert_eq!(net.of(B).relay_state().light_client(A).unwrap().acknowledged(), 2);
     let acknowledgement = Submission::Acknowledgement(net.certificate(B));
-    assert_eq!(net.execute(A, acknowledgement.clone()).acknowledged[B.index()], 4);
+    net.execute(A, acknowledgement.clone());
     assert_eq!(net.would_apply(A, &acknowledgement), Ok(false));
     assert_ne!(result(&net.send(A, [transfer(B, BOB, 1)])), &full);
 }

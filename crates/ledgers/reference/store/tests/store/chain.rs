@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use tidewater_ledger_state::*;
 use tidewater_ledger_store::{Disk, MemoryDisk, Options, Result, Store};
-use tidewater_protocol::testing::{Testnet, certify, finalize};
+use tidewater_protocol::testing::{Testnet, certify, confirmation, finalize};
 use tidewater_protocol::*;
 
 pub const HEIGHTS: u64 = 60;
@@ -19,12 +19,13 @@ pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Testnet::new(1, 3).gene
 
 static CHAIN: LazyLock<Vec<Step>> = LazyLock::new(|| {
     let (mut ours, mut partner) = (Ledger::new(LedgerId(0)), Ledger::new(PARTNER));
-    let mut inbound = None;
+    let mut inbound = Vec::new();
     let step = |height| {
         let sends = [(PARTNER, height * 37 % 150), (STUCK, height * 5 % 31)];
-        let step = ours.step(&sends, inbound.take());
-        partner.step(&[(LedgerId(0), 1 + height % 7)], ours.delivery(PARTNER));
-        inbound = partner.delivery(LedgerId(0));
+        let step = ours.step(&sends, std::mem::take(&mut inbound));
+        partner.step(&[(LedgerId(0), 1 + height % 7)], Vec::from_iter(ours.delivery(PARTNER)));
+        inbound.extend(partner.delivery(LedgerId(0)));
+        inbound.push(confirmation(partner.state.header(), LedgerId(0)));
         step
     };
     (1..=HEIGHTS).map(step).collect()
@@ -104,7 +105,7 @@ impl Ledger {
         Self { state, trees: (0..3).map(|_| MemoryTree::new()).collect(), sent: Vec::new() }
     }
 
-    fn step(&mut self, sends: &[(LedgerId, u64)], inbound: Option<Delivery>) -> Step {
+    fn step(&mut self, sends: &[(LedgerId, u64)], inbound: Vec<Submission>) -> Step {
         let last = self.state.header();
         let height = last.height.next();
         // Account 3 is a contract, which refuses notices.
@@ -122,9 +123,7 @@ impl Ledger {
         let signed =
             Transaction::sign(last.network, last.ledger, account, height.0, action, &payer());
         let mut items = vec![Item::Transaction(signed.unwrap())];
-        items.extend(
-            inbound.map(|delivery| Item::Submission(Submission::Delivery(delivery).into())),
-        );
+        items.extend(inbound.into_iter().map(|it| Item::Submission(it.into())));
         let (parent, time_ms) = (last.block, height.0 * 1000);
         let block = Block {
             parent,
@@ -148,10 +147,11 @@ impl Ledger {
     }
 
     /// A delivery of the messages that the last block sent to ledger `to`.
-    fn delivery(&self, to: LedgerId) -> Option<Delivery> {
+    fn delivery(&self, to: LedgerId) -> Option<Submission> {
         let batch = self.sent.iter().find(|batch| batch.lane().destination == to)?.clone();
         let tree = &self.trees[to.index()];
         let certificate = certify(&self.state.header().checkpoint(), &GENESIS.committee);
-        Some(Delivery { certificate, batch: BatchWithProof::build(tree, batch, tree.size())? })
+        let batch = BatchWithProof::build(tree, batch, tree.size())?;
+        Some(Submission::Delivery(Delivery { certificate, batch }))
     }
 }

@@ -1,0 +1,204 @@
+//! What the other ledgers have confirmed with their own signed headers, and so what this one may
+//! forget (protocol.md, section 7, "Confirmation" and "Pruning").
+//!
+//! No certificate counts here. So a Byzantine quorum can forge messages, but it cannot make a ledger
+//! drop the messages or the leaves with which a recovery repairs the lane.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use tidewater_protocol::{
+    Confirmation, Era, Header, LedgerId, LedgerKind, ProvenDelivery, Resumption, Sequence,
+    TreeHead, VerifyError, canonical,
+};
+
+use super::RelayState;
+use super::unconfirmed::{LeafRun, Unconfirmed};
+
+/// How many heads of an outbound lane's checkpoints are remembered.
+const RECENT_HEADS: usize = 256;
+
+/// The weight of unconfirmed leaves at which a lane pauses: 128 MiB. That is several seconds of the
+/// fastest drain of a backlog, during which a relayer confirms four times a second.
+const MAX_UNCONFIRMED: u64 = 1 << 22;
+/// The same behind a connector, which is far slower, and must store a whole snapshot in one step.
+const MAX_UNCONFIRMED_OF_AGENT: u64 = 1 << 19;
+
+/// The confirmations of the two lanes between this ledger and another.
+#[derive(Clone, Default)]
+pub(super) struct Confirmations {
+    /// How many outbound messages are confirmed. It never falls, because stores have pruned by it.
+    sent: u64,
+    /// This ledger's era and the other's, when `sent` was last confirmed.
+    eras: Option<(Era, Era)>,
+    /// The outbound lane's heads at its last checkpoints, oldest first.
+    recent_heads: VecDeque<TreeHead>,
+    /// How many inbound messages are confirmed.
+    applied: u64,
+    unconfirmed: Unconfirmed,
+    /// How many adoptions have sent a disclaimer.
+    disclaimers: u64,
+}
+
+canonical!(struct Confirmations { sent, eras, recent_heads, applied, unconfirmed, disclaimers });
+
+impl Confirmations {
+    /// The state that an earlier release left. Its count rested on a certificate, so nothing more is
+    /// pruned until a header confirms it.
+    pub fn unsigned(recent_heads: VecDeque<TreeHead>, sent: u64) -> Self {
+        Self { sent, recent_heads, ..Self::default() }
+    }
+}
+
+impl RelayState {
+    /// How many messages `destination` has confirmed that it applied. Only those leave the backlog,
+    /// and state sync begins after them. It never falls.
+    pub fn confirmed(&self, destination: LedgerId) -> u64 {
+        self.confirmations.get(&destination).map_or(0, |lanes| lanes.sent)
+    }
+
+    /// How many messages to `destination` may be pruned, once they are beyond the retention. It falls
+    /// to 0 whenever a recovery may need them.
+    pub fn prunable(&self, destination: LedgerId) -> u64 {
+        let Some(client) = self.light_client(destination) else { return u64::MAX };
+        // Section 7, "Pruning": the count is of both current eras, and the lane has not stopped.
+        let eras = client.check_active().ok().map(|()| (self.era(), client.era()));
+        let lanes =
+            self.confirmations.get(&destination).filter(|it| eras.is_some() && it.eras == eras);
+        lanes.map_or(0, |lanes| lanes.sent)
+    }
+
+    /// The destinations none of whose messages are [prunable](Self::prunable).
+    pub fn lanes_to_keep(&self) -> Vec<LedgerId> {
+        self.genesis().ledger_ids().filter(|it| self.prunable(*it) == 0).collect()
+    }
+
+    /// The count of acknowledged messages that makes room in the lane to `destination`.
+    ///
+    /// So that a destination which confirms nothing cannot fill the disk, the committee's counts make
+    /// room for only one more `lane_limit` of messages.
+    pub(crate) fn released(&self, destination: LedgerId) -> Option<u64> {
+        let acknowledged = self.light_client(destination)?.acknowledged();
+        Some(acknowledged.min(self.confirmed(destination).saturating_add(self.config.lane_limit)))
+    }
+
+    /// One page of the leaves that were applied from `source` and that it has not confirmed, from
+    /// number `first` on. Any forged messages are among them.
+    pub fn unconfirmed_leaves(&self, source: LedgerId, first: Sequence) -> Option<LeafRun> {
+        self.confirmations.get(&source)?.unconfirmed.page(first.0)
+    }
+
+    /// Whether the lane from `source` must wait for a confirmation, since no leaf may be dropped.
+    pub(crate) fn has_too_many_unconfirmed(&self, source: LedgerId) -> bool {
+        let most = match self.genesis().ledger(self.config.ledger).map(|it| it.kind) {
+            Ok(LedgerKind::Connector) => MAX_UNCONFIRMED_OF_AGENT,
+            _ => MAX_UNCONFIRMED,
+        };
+        self.confirmations.get(&source).is_some_and(|lanes| lanes.unconfirmed.weight() >= most)
+    }
+
+    /// How many adoptions have sent `destination` a disclaimer.
+    pub(crate) fn disclaimers(&self, destination: LedgerId) -> u64 {
+        self.confirmations.get(&destination).map_or(0, |lanes| lanes.disclaimers)
+    }
+
+    /// Applies a confirmation. Returns false, before any cryptography, if it confirms nothing new.
+    pub(super) fn confirm(&mut self, confirmation: &Confirmation) -> Result<bool, VerifyError> {
+        let Confirmation { lane, signed_header, head, .. } = confirmation;
+        let (header, own, era) = (&signed_header.header, self.config.ledger, self.era());
+        let other = header.ledger;
+        // Section 7, confirmation: the lane is between this ledger and the header's.
+        let client =
+            self.light_client(other).ok_or(VerifyError::UnknownLedger { ledger: other })?;
+        if ![client.lane(), client.lane().reverse()].contains(lane) {
+            return Err(VerifyError::WrongLane { found: *lane });
+        }
+        // Section 7, confirmation: a lane that has stopped forgets nothing.
+        client.check_active()?;
+        // Section 7, confirmation: the header is of the adopted era. An earlier one may have been lost.
+        expect_era(header.era, client.era())?;
+        let (count, applied, eras) = (confirmation.count(), client.applied(), (era, client.era()));
+        let mut lanes = self.confirmations.get(&other).cloned().unwrap_or_default();
+        let is_known = if confirmation.is_for_source() {
+            // Section 7, confirmation: the destination counts the messages of this ledger's era.
+            expect_era(header.adopted.get(own.index()).copied().unwrap_or_default(), era)?;
+            if count < lanes.sent || (count == lanes.sent && lanes.eras == Some(eras)) {
+                return Ok(false);
+            }
+            let is_known = lanes.recent_heads.contains(head);
+            lanes.recent_heads.retain(|it| it.size >= count);
+            (lanes.sent, lanes.eras) = (count, Some(eras));
+            is_known
+        } else {
+            if count <= lanes.applied {
+                return Ok(false);
+            }
+            let is_known = *head == applied || lanes.unconfirmed.has_run_at(head);
+            lanes.unconfirmed.confirm(count);
+            lanes.applied = count;
+            is_known
+        };
+        // Section 7, confirmation: `head` is this ledger's own.
+        is_known.then_some(()).ok_or(VerifyError::UnknownHead { size: head.size })?;
+        confirmation.verify(self.genesis())?;
+        self.clients[other.index()].forget_reopened(Sequence(lanes.applied));
+        self.confirmations.insert(other, lanes);
+        Ok(true)
+    }
+
+    /// Keeps the leaves of the `sequences` of a delivery, over which the cursor has just moved.
+    pub(super) fn keep_leaves(&mut self, delivery: &ProvenDelivery, sequences: Range<Sequence>) {
+        let lanes = self.confirmations.entry(delivery.messages().lane().source).or_default();
+        lanes.unconfirmed.push(delivery, sequences);
+    }
+
+    /// Remembers the outbound lanes' heads in a finished `header`, if it is a checkpoint.
+    pub(super) fn remember_heads(&mut self, header: &Header) {
+        for (destination, head) in header.lanes().filter(|_| header.is_checkpoint) {
+            let heads = &mut self.confirmations.entry(destination).or_default().recent_heads;
+            if heads.back() != Some(&head) {
+                heads.push_back(head);
+                heads.drain(..heads.len().saturating_sub(RECENT_HEADS));
+            }
+        }
+    }
+
+    /// Checks that an adoption lists every unconfirmed leaf whose number it reopens.
+    pub(super) fn check_listing(
+        &self,
+        source: LedgerId,
+        page: &Resumption,
+    ) -> Result<(), VerifyError> {
+        let start = self.confirmations.get(&source).and_then(|it| it.unconfirmed.start());
+        match start.map(|start| Sequence(start.max(page.from.size))) {
+            Some(cursor) if page.list_from > cursor => Err(VerifyError::CannotReopen { cursor }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether an adoption's last page may leave the cursor after a true message that was never
+    /// applied, because `from` is not known to be a prefix of the applied messages.
+    pub(super) fn may_pass_over(&self, source: LedgerId, resumption: &Resumption) -> bool {
+        let Some(client) = self.light_client(source) else { return false };
+        let (from, lanes) = (resumption.from, self.confirmations.get(&source));
+        // A source that has only lost blocks resumes within what it had confirmed. One whose lane
+        // froze may have forked.
+        let is_prefix = |it: &Confirmations| {
+            it.unconfirmed.head_at(from.size) == Some(from)
+                || (from.size <= it.applied && !client.is_frozen())
+        };
+        from.size > 0 && !resumption.continues(&client.applied()) && !lanes.is_some_and(is_prefix)
+    }
+
+    /// Records that the lane from `source` has resumed. The recovery's own header confirms the cursor.
+    pub(super) fn on_resumed(&mut self, source: LedgerId, has_passed_over: bool) {
+        let lanes = self.confirmations.entry(source).or_default();
+        lanes.applied = self.clients[source.index()].cursor().0;
+        lanes.unconfirmed = Unconfirmed::default();
+        lanes.disclaimers += u64::from(has_passed_over);
+    }
+}
+
+fn expect_era(found: Era, current: Era) -> Result<(), VerifyError> {
+    (found == current).then_some(()).ok_or(VerifyError::OtherEra { found, current })
+}

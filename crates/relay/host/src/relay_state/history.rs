@@ -1,0 +1,50 @@
+//! The encoding of the relay state's part of a snapshot, in this release's layout and the one before.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewater_protocol::{Decode, DecodeError, Encode, LedgerId, Reader, TreeHead};
+
+use super::confirmations::Confirmations;
+use super::{epochs::Epochs, evidence_log::EvidenceLog, outcomes::LaneOutcomes};
+
+/// The mark of the current layout. An earlier release had the number of lanes in its place.
+const LAYOUT: u32 = u32::MAX;
+
+/// The part of a snapshot that holds this ledger's past committees, the evidence log, the outcomes and
+/// the confirmations.
+#[derive(Clone)]
+pub struct History {
+    pub(super) epochs: Epochs,
+    pub(super) evidence_log: Arc<EvidenceLog>,
+    pub(super) outcomes: BTreeMap<LedgerId, LaneOutcomes>,
+    pub(super) confirmations: BTreeMap<LedgerId, Confirmations>,
+    pub(super) disputed_ms: Option<u64>,
+}
+
+impl Encode for History {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { epochs, evidence_log, outcomes, confirmations, disputed_ms } = self;
+        (epochs, evidence_log, LAYOUT, outcomes, confirmations, disputed_ms).encode(out);
+    }
+}
+
+impl Decode for History {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (epochs, evidence_log, layout) = reader.read()?;
+        let (outcomes, confirmations) = match layout {
+            LAYOUT => reader.read()?,
+            lanes => {
+                let (mut outcomes, mut confirmations) = (BTreeMap::new(), BTreeMap::new());
+                for _ in 0..lanes {
+                    let (ledger, lane, heads, count): (_, _, VecDeque<TreeHead>, _) =
+                        reader.read()?;
+                    outcomes.insert(ledger, lane);
+                    confirmations.insert(ledger, Confirmations::unsigned(heads, count));
+                }
+                (outcomes, confirmations)
+            }
+        };
+        Ok(Self { epochs, evidence_log, outcomes, confirmations, disputed_ms: reader.read()? })
+    }
+}
