@@ -248,8 +248,11 @@ class Reader:
             self.finality,
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
             self.recovery_proof,
-            lambda: (self.u16(), self.u16(), self.finality(), self.head(), self.many(self.hash)),
+            self.confirmation,
         )
+
+    def confirmation(self):
+        return self.u16(), self.u16(), self.finality(), self.head(), self.many(self.hash)
 
     def resumption(self):
         """The size at which the lane resumes, and the numbers whose leaves this page lists."""
@@ -262,7 +265,8 @@ class Reader:
         cap, payment = self.value, lambda: (self.number(4), self.address(), self.number(16))
         budget, share = lambda: (self.u64(), self.u64()), lambda: (self.u64(), self.u16(), self.u64())
         shares, pay_out = lambda: self.many(share), lambda: (self.u64(), *payment())
-        start, detail = self.at, self.choice(cap, tuple, tuple, payment, budget, shares, pay_out, self.span)
+        backups = lambda: self.maybe(self.u64), self.u64, lambda: (self.u64(), self.confirmation())
+        start, detail = self.at, self.choice(cap, tuple, tuple, payment, budget, shares, pay_out, self.span, *backups)
         return self.data[start], detail
 
     def span(self):

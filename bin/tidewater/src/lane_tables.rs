@@ -40,7 +40,11 @@ pub fn list(Lanes { lanes, .. }: &Lanes) -> Table {
 fn notes(lane: &LaneHealth) -> impl Iterator<Item = String> {
     let offence = lane.freeze.as_ref().map(|freeze| format!("frozen: {}", freeze.offence));
     let frozen = offence.or(lane.is_frozen().then(|| "frozen".into()));
-    let states = [frozen, lane.paused.as_ref().map(|_| "paused".into())];
+    let states = [
+        frozen,
+        lane.paused.as_ref().map(|_| "paused".into()),
+        lane.gone.map(|it| format!("{it} are gone")),
+    ];
     states.into_iter().flatten()
 }
 

@@ -158,7 +158,10 @@ fn problems(Health { ledgers, lanes, unknown_ledgers, .. }: &Health) -> Vec<Stri
         line("Paused lanes", comma_separated(paused)),
         line("Late lanes", comma_separated(late)),
     ];
-    frozen(lanes).into_iter().chain(lines.into_iter().flatten()).collect()
+    let gone = lanes.iter().filter_map(|it| {
+        Some(format!("The {}.", it.gone?.explain(&names::lane(it.source, it.destination))))
+    });
+    frozen(lanes).into_iter().chain(gone).chain(lines.into_iter().flatten()).collect()
 }
 
 /// A line for each overloaded ledger. A ledger counts as overloaded if more replicas report it than

@@ -69,6 +69,11 @@ fn for_message(
              A recovery of the lane will still apply it, so do not send it again.",
             names::ledger(message.lane.destination)
         )),
+        Stage::Skipped => Some(format!(
+            "Ledger {} lost it in a restore, and its governors went on without it. It has no effect there, \
+             whatever an earlier receipt says, and it is not refunded.",
+            names::ledger(message.lane.destination)
+        )),
         Stage::Pruned => Some("Too old to know: the record of its outcome has been pruned.".into()),
         _ => None,
     });

@@ -17,6 +17,7 @@ pub use observer::Observer;
 pub use observer::diagnosis::{Cause, Waiting};
 pub use observer::evidence::RecordedEvidence;
 pub use observer::freeze::Freeze;
+pub use observer::gone::Gone;
 pub use observer::health::{Health, OutgoingCommittee, ValidatorHealth};
 pub use observer::lanes::{LaneHealth, Lanes, LedgerHealth};
 pub use observer::limits::{AssetLimits, LaneLimits, Limits, Paused};

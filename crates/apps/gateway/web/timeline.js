@@ -11,6 +11,7 @@ const MEANINGS = {
   applied: "took effect on ledger",
   refused: "had no effect on ledger",
   displaced: "another message took its number on ledger",
+  skipped: "was lost, and skipped by the governors of ledger",
   pruned: "settled before the retention of ledger",
   acknowledged: "known to be settled by ledger",
   refunded: "its value is back on ledger",
@@ -27,7 +28,7 @@ export function timeline({ stage, timeline, waiting }, expected) {
   const reached = ({ stage, ledger, height, time_ms, clock }, index) =>
     html(
       "li",
-      { class: ["refused", "displaced", "suspended"].includes(stage) ? "bad" : "good" },
+      { class: ["refused", "displaced", "skipped", "suspended"].includes(stage) ? "bad" : "good" },
       html("b", {}, stage),
       html("time", { title: moment(time_ms) }, index && began.clock !== "bound" ? `+${duration(Math.max(0, time_ms - began.time_ms))}` : moment(time_ms)),
       html("div", {}, quiet(`${MEANINGS[stage]} ${ledgerName(ledger)}`, height != null && `, at height ${count(height)}`), html("small", {}, quiet(CLOCKS[clock]))),

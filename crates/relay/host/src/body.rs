@@ -216,6 +216,11 @@ impl<'a> Fields<'a> {
         Some(match self.u8()? {
             0 => Announcement::Cap { asset: self.asset()?, cap: self.u128()? },
             1 => Announcement::Budget(Budget { bytes_per_s: self.u64()?, fuel_per_s: self.u64()? }),
+            2 => Announcement::HoldFrom(match self.u8()? {
+                0 => None,
+                1 => Some(Sequence(self.u64()?)),
+                _ => return None,
+            }),
             _ => return None,
         })
     }

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    AssetId, Digest, Era, Frontier, Header, Height, LedgerId, LimitOrder, Pause, Register,
-    TreeHead, VerifyError,
+    AssetId, Digest, Era, Frontier, Header, Height, LedgerId, LimitChange, LimitOrder, Pause,
+    Register, TreeHead, VerifyError,
 };
 
 use crate::budget::{Budget, Cost, Limit, Limiter, OverLimit};
@@ -149,6 +149,9 @@ impl Host {
                 && let Some(locked) = self.locked(asset).filter(|locked| amount > *locked)
             {
                 return Err(VerifyError::LockedTooLow { amount, locked });
+            }
+            if let LimitChange::Skip { from, to } = &order.change {
+                self.relay_state.check_skip(order.lane, *from, to)?;
             }
             ledger.check_limit_change(&order.change)?;
         }

@@ -150,6 +150,10 @@ pub enum VerifyError {
     ClaimSettled { claim: u64 },
     #[error("the order names no claim, or another asset or amount than its claim has")]
     WrongClaim,
+    #[error(
+        "only a ledger that was recovered may skip, and only forward from its cursor, {cursor}"
+    )]
+    CannotSkip { cursor: Sequence },
     #[error("it is an earlier release's pay-out, which names no claim")]
     UnnamedClaim,
     #[error(

@@ -381,6 +381,12 @@ impl LightClient {
         self.frozen = true;
     }
 
+    /// Moves the cursor forward to `head`, a prefix of the source's lane, without applying anything.
+    /// Only this ledger's governors may order that (limits.md, "Backups").
+    pub fn skip_to(&mut self, head: TreeHead) {
+        (self.applied, self.last_applied) = (head, None);
+    }
+
     /// Whether `adoption` could change anything. No signature is verified.
     pub fn needs(&self, adoption: &Adoption) -> bool {
         let page = &adoption.resumption;

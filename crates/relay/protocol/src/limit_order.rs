@@ -1,13 +1,14 @@
 //! A destination's limits on one inbound lane, and the signed orders by which its governors change
 //! them (docs/limits.md). A lane's orders are numbered, so none can be replayed.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    AccountAddress, AssetId, Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId, Signature,
-    SigningKey, VerifyError, canonical,
+    AccountAddress, AssetId, Confirmation, Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId,
+    Sequence, Signature, SigningKey, VerifyError, canonical,
 };
 
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
@@ -139,12 +140,28 @@ pub enum LimitChange {
         /// The new shares: at most [`MAX_SHARES`].
         shares: Vec<Share>,
     },
+    /// Asks the source to keep the lane's messages from the cursor of this ledger's last backup on, or
+    /// with `None` to keep them no longer.
+    HoldFrom(Option<Sequence>),
+    /// Limits the confirmed messages of the reverse lane that this ledger keeps for a hold.
+    SetHoldLimit {
+        /// Their most bytes, as the cost function counts them.
+        bytes: u64,
+    },
+    /// Goes on without messages that a restored ledger has lost, and of which no copy is left.
+    Skip {
+        /// The cursor.
+        from: Sequence,
+        /// The source's own word on the messages before the new cursor, so that no order can move the
+        /// cursor off the true lane.
+        to: Box<Confirmation>,
+    },
 }
 
 canonical!(enum LimitChange {
     0 => SetCap { asset, cap }, 1 => Pause, 2 => Resume, 3 => PayOutWithoutClaim { asset, to, amount },
     4 => SetBudget(budget), 5 => SetShares { shares }, 6 => PayOut { claim, asset, to, amount },
-    7 => Dismiss { claims },
+    7 => Dismiss { claims }, 8 => HoldFrom(sequence), 9 => SetHoldLimit { bytes }, 10 => Skip { from, to },
 });
 
 impl LimitChange {
@@ -162,6 +179,7 @@ impl LimitChange {
         match *self {
             Self::SetCap { asset, cap } => Some(Announcement::Cap { asset, cap }),
             Self::SetBudget(budget) => Some(Announcement::Budget(budget)),
+            Self::HoldFrom(sequence) => Some(Announcement::HoldFrom(sequence)),
             _ => None,
         }
     }
@@ -181,9 +199,11 @@ pub enum Announcement {
     },
     /// The lane's new budget.
     Budget(Budget),
+    /// The first message that the source is asked to keep, if any.
+    HoldFrom(Option<Sequence>),
 }
 
-canonical!(enum Announcement { 0 => Cap { asset, cap }, 1 => Budget(budget) });
+canonical!(enum Announcement { 0 => Cap { asset, cap }, 1 => Budget(budget), 2 => HoldFrom(sequence) });
 
 /// A signed order of the governors of `lane.destination`. The lane's source cannot affect it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -67,10 +67,15 @@ class Budget:
 
 
 @dataclass(frozen=True)
+class HoldFrom:
+    sequence: U64 | None
+
+
+@dataclass(frozen=True)
 class Announcement:
     """A destination's new limit, which it tells the source."""
 
-    limit: Cap | Budget
+    limit: Cap | Budget | HoldFrom
 
 
 @dataclass(frozen=True)

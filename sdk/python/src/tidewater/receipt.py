@@ -12,7 +12,7 @@ from .delivery import MessageId
 from .encoding import U8, U16, U32, U64, U128, Address, AtMost, Digest, encode
 from .genesis import Genesis
 from .header import SignedHeader
-from .tree import RangeProof, Span, TreeHead, leaf
+from .tree import Consistency, RangeProof, Span, TreeHead, leaf
 from .verify_error import require
 
 
@@ -247,8 +247,40 @@ class Dismiss:
     claims: Span
 
 
+@dataclass(frozen=True)
+class HoldFrom:
+    sequence: U64 | None
+
+
+@dataclass(frozen=True)
+class SetHoldLimit:
+    size: U64
+
+
+@dataclass(frozen=True)
+class Skip:
+    """The messages from `start` to the end of `head` are never applied. The rest confirms `head`."""
+
+    start: U64
+    source: U16
+    destination: U16
+    signed_header: SignedHeader
+    head: TreeHead
+    proof: Consistency
+
+
 LimitChange = (
-    SetCap | Pause | Resume | PayOutWithoutClaim | SetBudget | SetShares | PayOut | Dismiss
+    SetCap
+    | Pause
+    | Resume
+    | PayOutWithoutClaim
+    | SetBudget
+    | SetShares
+    | PayOut
+    | Dismiss
+    | HoldFrom
+    | SetHoldLimit
+    | Skip
 )
 
 

@@ -10,6 +10,7 @@ Stage = Literal[
     "applied",
     "refused",
     "displaced",
+    "skipped",
     "pruned",
     "acknowledged",
     "refunded",

@@ -40,8 +40,20 @@ pub fn await_snapshots(network: &Network, from: usize, to: usize) {
     }
 }
 
-/// Both governors of `ledger` order its recovery, and those of the `others` adopt it.
-pub fn recover(network: &Network, ledger: usize, others: &[usize], plan: &str) {
+/// Waits until `to` has confirmed to `from` all that it has applied.
+pub fn await_confirmation(network: &Network, from: usize, to: usize) {
+    let held = || network.workspace.run(&format!("limits held {from}/{to}"));
+    driver::eventually(|| Some(held()).is_some_and(|it| it["confirmed"] == it["sent"]));
+}
+
+/// Both governors of `ledger` order its recovery, and those of the `others` adopt it. Returns what the
+/// last is told.
+pub fn recover(
+    network: &Network,
+    ledger: usize,
+    others: &[usize],
+    plan: &str,
+) -> serde_json::Value {
     let workspace = &network.workspace;
     driver::eventually(|| network.condition(ledger).is_some_and(|it| it.lost.is_some()));
     workspace.run(&format!("recovery propose {plan}"));
@@ -49,8 +61,11 @@ pub fn recover(network: &Network, ledger: usize, others: &[usize], plan: &str) {
     for governor in 0..2 {
         workspace.run(&format!("recovery order {plan} --timeout 180 {}", key(ledger, governor)));
     }
+    let mut told = serde_json::Value::Null;
     for (other, governor) in others.iter().flat_map(|it| [(*it, 0), (*it, 1)]) {
         let line = format!("recovery adopt {plan} --timeout 180 --from {ledger}");
-        eprintln!("{}", workspace.run(&format!("{line} {}", key(other, governor))));
+        told = workspace.run(&format!("{line} {}", key(other, governor)));
+        eprintln!("{told}");
     }
+    told
 }

@@ -1,6 +1,7 @@
 //! `tidewater limits`: shows each ledger's caps and budgets, and lets its governors change them
 //! (docs/limits.md).
 
+mod backups;
 mod claims;
 mod order;
 mod show;
@@ -11,7 +12,7 @@ use anyhow::{Result, ensure};
 use tidewater_cli::Output;
 use tidewater_ledger_client::Client;
 use tidewater_net::Network;
-use tidewater_protocol::{AccountAddress, Budget, LimitChange, Share};
+use tidewater_protocol::{AccountAddress, Budget, LimitChange, Sequence, Share};
 
 use self::order::SigningArgs;
 use crate::address::Address;
@@ -28,7 +29,7 @@ pub struct Args {
 }
 
 const HELP: &str = "A lane is written SOURCE/DESTINATION, and only its destination's governors give \
-orders about it. Give --key once for each governor who is present. If that is too few, add \
+orders about it, except for `hold-limit`. Give --key once for each governor who is present. If that is too few, add \
 --order FILE, and pass the file on to the next, who reads it with `tidewater limits show FILE` \
 and signs it with `tidewater limits approve FILE --key KEY`.";
 
@@ -116,6 +117,40 @@ enum Subcommand {
         #[arg(long, value_name = "NUMBER")]
         through: Option<u64>,
     },
+    /// Show what a lane's source holds for its destination's backups, and what was skipped
+    Held {
+        /// The lane, as SOURCE/DESTINATION
+        lane: String,
+    },
+    /// As governors, ask a lane's source to keep what your last backup lacks
+    Hold {
+        #[command(flatten)]
+        target: Target,
+        /// How many of the lane's messages were applied before that backup began, as `tidewater lanes`
+        /// showed
+        #[arg(long, value_name = "NUMBER", required_unless_present = "release")]
+        from: Option<u64>,
+        /// End the hold
+        #[arg(long, conflicts_with = "from")]
+        release: bool,
+    },
+    /// As the governors of a lane's source, limit what it holds for its destination's backups
+    HoldLimit {
+        #[command(flatten)]
+        target: Target,
+        /// The most bytes of messages. Above that, the oldest are pruned
+        #[arg(long)]
+        bytes: u64,
+    },
+    /// As a restored ledger's governors, go on without the messages of a lane that are gone. They are
+    /// neither applied nor refunded, and this cannot be undone
+    Skip {
+        #[command(flatten)]
+        target: Target,
+        /// Do not wait for replicas of the source that are not ready, although they may have a copy
+        #[arg(long)]
+        without_unready_replicas: bool,
+    },
     /// As a governor, add your signature to another governor's order
     Approve {
         /// The file that `--order` wrote
@@ -184,6 +219,21 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 ensure!(claim <= last, "--through must not be below --claim");
                 claims::find(client, lane, last, timeout).await?;
                 Ok(LimitChange::Dismiss { claims: claim..last.saturating_add(1) })
+            };
+            order::create(target, change, &dir_arg, out)
+        }
+        Subcommand::Held { lane } => backups::show(&lane, &dir_arg, out),
+        Subcommand::Hold { target, from, .. } => {
+            create(target, &|_| Ok(LimitChange::HoldFrom(from.map(Sequence))))
+        }
+        Subcommand::HoldLimit { target, bytes } => {
+            // A ledger's orders about another are numbered on the lane from it.
+            let lane = Vec::from_iter(target.lane.rsplit('/')).join("/");
+            create(Target { lane, ..target }, &|_| Ok(LimitChange::SetHoldLimit { bytes }))
+        }
+        Subcommand::Skip { target, without_unready_replicas } => {
+            let change = async |_: &Network, client: &Client, lane| {
+                backups::skip(client, lane, without_unready_replicas).await
             };
             order::create(target, change, &dir_arg, out)
         }

@@ -12,10 +12,11 @@ use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_connector::LedgerError;
 use tidewater_deploy::NetworkDir;
+use tidewater_gateway::Gone;
 use tidewater_ledger_client::Client;
 use tidewater_net::{Network, durable_file, keyfile};
 use tidewater_protocol::{
-    Decode, Encode, Genesis, Lane, LimitChange, LimitOrder, Share, Signature, Submission,
+    Decode, Encode, Genesis, Lane, LimitChange, LimitOrder, Sequence, Share, Signature, Submission,
 };
 
 use super::Target;
@@ -234,6 +235,17 @@ fn describe(change: &LimitChange) -> String {
             let (first, last) = (claims.start, claims.end.saturating_sub(1));
             format!("dismiss claims {first} through {last}, which can then never be paid")
         }
+        LimitChange::HoldFrom(Some(first)) => {
+            format!("ask the source to hold the messages from {first} on")
+        }
+        LimitChange::HoldFrom(None) => "ask the source to hold no messages".into(),
+        LimitChange::SetHoldLimit { bytes } => {
+            format!("hold at most {} bytes of the reverse lane", HumanCount(bytes))
+        }
+        LimitChange::Skip { from, ref to } => format!(
+            "skip {}, which are then never applied or refunded",
+            Gone::from(from..Sequence(to.head.size))
+        ),
         LimitChange::PayOutWithoutClaim { asset, to, amount } => {
             let amount = names::register().money(asset, amount);
             format!("pay {amount} to account {to} for no claim, which no ledger admits any more")

@@ -12,6 +12,7 @@ use serde_json::json;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_cli::Output;
 use tidewater_connector::SubmitResult;
+use tidewater_gateway::Gone;
 use tidewater_ledger_client::Client;
 use tidewater_protocol::{
     Adoption, Committee, Genesis, Lane, LedgerId, Recovery, Resumption, Submission,
@@ -124,9 +125,31 @@ pub async fn run(
         outcomes.push(Outcome { lane: examination.lane, stage, report: Some(report), unlisted });
     }
     outcomes.sort_by_key(|outcome| outcome.lane);
-    let text = Vec::from_iter(outcomes.iter().map(Outcome::to_string)).join("\n");
+    let mut lines = Vec::from_iter(outcomes.iter().map(Outcome::to_string));
+    // A ledger that was restored needs this one's messages again.
+    let mut gone = Vec::new();
+    for outcome in
+        outcomes.iter().filter(|it| matches!(it.stage, Stage::Signed { .. } | Stage::Adopted))
+    {
+        let lane = outcome.lane.reverse();
+        let name = names::lane(lane.source, lane.destination);
+        match client.gone(lane).await.map(|found| found.map(|(sequences, _)| Gone::from(sequences)))
+        {
+            Ok(None) => {}
+            Ok(Some(messages)) => {
+                lines.push(format!("The {}.", messages.explain(&name)));
+                gone.push(json!({ "lane": lane, "start": messages.start, "end": messages.end }));
+            }
+            Err(error) => {
+                lines.push(format!("Cannot tell whether lane {name} lacks messages: {error}."))
+            }
+        }
+    }
     let in_effect = outcomes.iter().all(|outcome| matches!(outcome.stage, Stage::Adopted));
-    out.result(&json!({ "lanes": outcomes, "in_effect": in_effect }), text)
+    out.result(
+        &json!({ "lanes": outcomes, "in_effect": in_effect, "gone": gone }),
+        lines.join("\n"),
+    )
 }
 
 /// An objection unless `recovery` has the members of the plan's `committee`. An adoption trusts the

@@ -17,6 +17,8 @@ pub enum Cause {
     /// The source has begun an era that the destination's governors have not adopted, or has a
     /// committee that this gateway's operator has not adopted.
     Adoption,
+    /// The destination was restored, and waits for messages that the source has pruned.
+    Gone,
     /// The destination has paused the lane.
     Paused,
     /// The destination is unreachable, or makes no blocks.
@@ -135,6 +137,9 @@ impl Observations {
                 "ledger {source} has a committee that has not been adopted here. Validators and relayers serve it only once their own operators adopt it"
             );
             return Some((Cause::Adoption, reason));
+        }
+        if let Some(gone) = self.lane.gone {
+            return Some((Cause::Gone, gone.explain(&format!("{source}/{destination}"))));
         }
         if let Some(paused) = &self.lane.paused {
             return Some((

@@ -5,19 +5,21 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use serde::Serialize;
 use tidewater_protocol::{Height, Lane, LedgerId, faults};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::{
-    Freeze, Observer, Paused,
+    Freeze, Gone, Observer, Paused,
     observer::{HEALTH_SEARCH_TIMEOUT, LedgerSnapshot, STALE_MS, applied, sent},
 };
 
 /// Rates are measured over this many blocks, which is about a second under load.
 const RATE_BLOCKS: u64 = 20;
+/// The timeout for finding which messages are gone, which takes about thirty requests in a row.
+const GONE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The ledgers and their lanes, at one moment.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -78,6 +80,8 @@ pub struct LaneHealth {
     pub freeze: Option<Freeze>,
     /// Why the destination has paused the lane, if it has.
     pub paused: Option<Paused>,
+    /// The messages that the lane waits for in vain. Null if none are known to be gone.
+    pub gone: Option<Gone>,
 }
 
 impl LaneHealth {
@@ -147,6 +151,8 @@ impl Observer {
         let era =
             to.filter(|_| health.is_frozen()).and_then(|it| it.tip.adopted.get(source.index()));
         let freeze = async { self.freeze(lane, *era?, limit).await };
+        let acknowledged = health.acknowledged;
+        let gone = async { self.gone(lane, &to?.tip, acknowledged?).await };
         let cursor = health.applied.or(health.acknowledged);
         health.backlog = health.sent.zip(cursor).map(|(sent, cursor)| sent.saturating_sub(cursor));
         let times = async {
@@ -171,8 +177,9 @@ impl Observer {
             health.latency_ms = Some(applied_ms.saturating_sub(sent_ms(newest).await?));
             Some(())
         };
-        let (freeze, _) = join(freeze, timeout(limit, times)).await;
-        health.freeze = freeze;
+        let (freeze, gone, _) =
+            join3(freeze, timeout(GONE_TIMEOUT, gone), timeout(limit, times)).await;
+        (health.freeze, health.gone) = (freeze, gone.ok().flatten());
         health
     }
 }

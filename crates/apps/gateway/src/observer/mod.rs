@@ -7,6 +7,7 @@ pub mod cache;
 pub mod diagnosis;
 pub mod evidence;
 pub mod freeze;
+pub mod gone;
 pub mod header_cache;
 pub mod health;
 pub mod lanes;

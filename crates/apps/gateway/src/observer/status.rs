@@ -12,7 +12,7 @@ use serde::Serialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
 use tidewater_ledger_state::{BoundReceipt, LedgerEvent, MessageError, Outcome, OutcomeProof};
-use tidewater_protocol::{Encode, Header, MessageId, Register};
+use tidewater_protocol::{Encode, Era, Header, MessageId, Register};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -132,6 +132,16 @@ impl Observer {
         self.ends(lane)?;
         let (from, to) = (self.snapshot(lane.source), self.snapshot(lane.destination));
         let (from, to, found) = join3(from, to, self.resolution(message)).await;
+        // A message that was skipped has no receipt either.
+        let (found, is_skipped) = match found {
+            Ok(Resolution::Pruned) if to.as_ref().is_none_or(|it| it.tip.era > Era(0)) => {
+                match self.is_skipped(message).await {
+                    Ok(is_skipped) => (found, is_skipped),
+                    Err(error) => (Err(error), false),
+                }
+            }
+            found => (found, false),
+        };
         let is_settled = matches!(found, Ok(Resolution::Applied(_) | Resolution::Pruned));
         let is_displaced = matches!(found, Ok(Resolution::Displaced));
         let tip = match &from {
@@ -169,7 +179,7 @@ impl Observer {
             )
         };
         let reverse = from.as_ref().and_then(|it| it.inbound(lane.destination));
-        let is_known = reverse.is_some_and(|it| it.settled > sequence.0);
+        let is_known = !is_skipped && reverse.is_some_and(|it| it.settled > sequence.0);
         let source_outcome = async { is_known.then(|| self.source_outcome(message))?.await };
         let (submission, certified_ms, observations, source_outcome) =
             futures::join!(submission, voting, observations, source_outcome);
@@ -184,7 +194,8 @@ impl Observer {
             stage: Stage::Unknown,
             // If the message still waits, any acknowledgement of its sequence number was for a
             // forgery.
-            acknowledged: reverse.map(|it| !is_waiting && it.acknowledged > sequence.0),
+            acknowledged: reverse
+                .map(|it| !is_waiting && !is_skipped && it.acknowledged > sequence.0),
             timeline: Vec::from_iter(submitted),
             waiting: waiting.filter(|it| !is_displaced || it.cause == Cause::Frozen),
             body,
@@ -201,6 +212,7 @@ impl Observer {
                 status.settle(&bound, certified_ms, self.network.register())
             }
             Ok(Resolution::Displaced) => status.reach(by_now(Stage::Displaced, lane.destination)),
+            Ok(_) if is_skipped => status.reach(by_now(Stage::Skipped, lane.destination)),
             Ok(Resolution::Pruned) | Err(_) if source_outcome.is_some() => {
                 source_outcome.iter().for_each(|known| status.reach(known.step(message)));
                 // Only the destination's receipt names a refund, which may have arrived long ago.

@@ -35,6 +35,9 @@ pub enum Stage {
     /// The destination applied other bytes under the message's sequence number, so the message has
     /// had no effect.
     Displaced,
+    /// The destination was restored from a backup, and its governors have gone on without the message.
+    /// Whatever was said of it before, it has no effect there, and is not refunded.
+    Skipped,
     /// The sequence number was applied so long ago that the receipt has been pruned, so the outcome
     /// is unknown.
     Pruned,

@@ -58,6 +58,8 @@ impl Maintenance {
             let prune_ms = if relay.is_disputed_since(long_ago_ms) { long_ago_ms } else { now_ms };
             let needed = relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to));
             self.ledger.store.keep_proofs_from(needed.collect());
+            let held = relay.genesis().ledger_ids().map(|to| relay.held_from(to));
+            self.ledger.store.hold_messages_from(held.collect());
             self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
             let is_backfilled = self.ledger.store.backfill() != Backfill::Unfinished;
             if self.progress.is_voting()

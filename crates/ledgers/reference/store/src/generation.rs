@@ -153,8 +153,8 @@ impl Generation {
     }
 
     /// Prunes the history that is older than both `horizon_ms` and the older snapshot. A message is
-    /// pruned once the history of its acknowledgement has been.
-    pub fn prune(&self, horizon_ms: u64, keep: &[LedgerId]) -> Result<()> {
+    /// pruned once the history of its acknowledgement has been, unless its lane is `kept_from` it on.
+    pub fn prune(&self, horizon_ms: u64, kept_from: impl Fn(LedgerId) -> u64) -> Result<()> {
         let Some(older) = self.snapshots.kept().into_iter().next() else { return Ok(()) };
         self.history.prune(older.manifest.height, horizon_ms)?;
         let view = self.history.view();
@@ -162,8 +162,9 @@ impl Generation {
             Lookup::Found(oldest) if oldest.header.time_ms <= horizon_ms => self
                 .needed(&oldest.header, &oldest.acknowledged)
                 .zip(0..)
-                .filter(|(_, destination)| !keep.contains(&LedgerId(*destination)))
-                .try_for_each(|((lane, needed), _)| lane.prune(needed, horizon_ms)),
+                .try_for_each(|((lane, needed), to)| {
+                    lane.prune(needed.min(kept_from(LedgerId(to))), horizon_ms)
+                }),
             _ => Ok(()),
         }
     }

@@ -31,6 +31,8 @@ pub struct Store {
     pub(crate) background: Mutex<Vec<String>>,
     /// See [`Self::keep_proofs_from`].
     proofs_needed_from: Mutex<Vec<u64>>,
+    /// See [`Self::hold_messages_from`].
+    held_from: Mutex<Vec<u64>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
     /// The damaged stores that this one is to replace, newest first.
     pub(crate) quarantined: RwLock<Vec<Arc<Quarantined>>>,
@@ -60,6 +62,7 @@ impl Store {
             committing: Mutex::default(),
             background: Mutex::default(),
             proofs_needed_from: Mutex::default(),
+            held_from: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
         }
@@ -178,7 +181,8 @@ impl Store {
         let current = self.current();
         current.sync_lanes()?;
         current.history.write_indexes()?;
-        current.prune(self.horizon_ms(now_ms), keep)?;
+        let kept_from = |to| if keep.contains(&to) { 0 } else { self.held_from(to) };
+        current.prune(self.horizon_ms(now_ms), kept_from)?;
         let expired_ms = self.horizon_ms(now_ms).saturating_sub(self.options.proof_retention_ms);
         for (destination, lane) in current.lanes().iter().enumerate() {
             lane.expire_archive(expired_ms, self.first_needed_page(destination))?;
@@ -191,6 +195,17 @@ impl Store {
     /// they are. The sizes are by destination, and hold until the next call.
     pub fn keep_proofs_from(&self, sizes: Vec<u64>) {
         *self.proofs_needed_from.lock() = sizes;
+    }
+
+    /// Keeps, and backfills, each lane's messages from these numbers on, however old they are. The
+    /// numbers are by destination, and hold until the next call.
+    pub fn hold_messages_from(&self, numbers: Vec<u64>) {
+        *self.held_from.lock() = numbers;
+    }
+
+    /// The first message of a lane that is held.
+    pub(crate) fn held_from(&self, destination: LedgerId) -> u64 {
+        self.held_from.lock().get(destination.index()).copied().unwrap_or(u64::MAX)
     }
 
     /// The first page of a lane whose Merkle nodes must not expire.

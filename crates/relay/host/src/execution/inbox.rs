@@ -5,7 +5,8 @@
 //! No field of a body is trusted, even under a valid certificate.
 
 use tidewater_protocol::{
-    Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, Sequence, Submission, VerifyError,
+    Announcement, Delivery, LedgerId, MAX_AMOUNT, MessageBatch, MessageId, Sequence, Submission,
+    VerifyError,
 };
 
 use super::{BlockExecution, calls::Called, prefix_roots::PrefixRoots};
@@ -205,6 +206,9 @@ impl<T> BlockExecution<'_, T> {
             }
             // Only a forged refund can name an unknown account or asset, or so large an amount.
             (Content::Refusal { .. }, _) => return Err(MessageError::Malformed),
+            (Content::Announcement(Announcement::HoldFrom(sequence)), _) => {
+                self.host.relay_state.hold(source).from = sequence;
+            }
             (Content::Announcement(announcement), _) => {
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
                     .ok_or(MessageError::Malformed)?;

@@ -30,7 +30,12 @@ impl<T> BlockExecution<'_, T> {
             LimitChange::SetBudget(budget) if source == self.host.config.ledger => {
                 self.host.limiter.set_budget(source, budget).expect("the budget was checked");
             }
-            // The source must learn of a new cap or budget in order to stay within it.
+            LimitChange::SetHoldLimit { bytes } => self.host.relay_state.hold(source).limit = bytes,
+            LimitChange::Skip { ref to, .. } => {
+                self.host.relay_state.skip(source, to.head);
+                self.disclaim(source);
+            }
+            // The source must learn of a new cap, budget or hold in order to keep to it.
             _ => _ = change.announcement().map(|it| self.append(source, &Body::announcing(it))),
         }
         self.events.push(Event::LimitsChanged { source, number, change });

@@ -45,6 +45,7 @@ impl<T> BlockExecution<'_, T> {
             let acknowledged = host.relay_state.confirmed(ledger);
             let (size, budget) = (batch.end().0, host.backlog_budget(ledger));
             host.limits.backlogs[ledger.index()].update(cost.total, size, acknowledged, budget);
+            host.relay_state.hold(ledger).update(cost.total.bytes, size, acknowledged);
             host.limits.inbound_mut(ledger).meter.refill(0, cost.response, budget);
             host.limits.inbound_mut(ledger).record_settled(host.relay_state.settled(ledger));
             sent.extend((!batch.is_empty()).then(|| batch.finish()));

@@ -127,7 +127,10 @@ impl InboundLimits {
         match *change {
             LimitChange::SetCap { asset, cap } => self.assets[asset.index()].cap = cap,
             LimitChange::SetBudget(budget) => self.meter.set_budget(budget),
-            LimitChange::SetShares { .. } => {}
+            LimitChange::SetShares { .. }
+            | LimitChange::HoldFrom(_)
+            | LimitChange::SetHoldLimit { .. }
+            | LimitChange::Skip { .. } => {}
             LimitChange::Pause => self.is_paused = true,
             LimitChange::Resume => self.is_paused = false,
             LimitChange::PayOut { claim, asset, amount, .. } => {

@@ -126,6 +126,8 @@ impl Limits {
                 (cap <= MAX_CAP).then(|| limits.announced_cap = cap)
             }
             Announcement::Budget(budget) => limiter.set_budget(destination, budget),
+            // The relay state keeps a hold.
+            Announcement::HoldFrom(_) => Some(()),
         }
     }
 
@@ -184,7 +186,10 @@ impl Limits {
             LimitChange::SetShares { ref shares } => {
                 (shares.len() <= MAX_SHARES).then_some(()).ok_or(VerifyError::InvalidLimit)?;
             }
+            // The host checks a skip against the light client.
+            LimitChange::Skip { .. } => {}
             LimitChange::Pause | LimitChange::Resume => {}
+            LimitChange::HoldFrom(_) | LimitChange::SetHoldLimit { .. } => {}
         }
         // A quorum of this ledger's governors approved the order.
         order.verify(genesis).map(|()| true)

@@ -65,7 +65,7 @@ impl RelayState {
         let eras = client.check_active().ok().map(|()| (self.era(), client.era()));
         let lanes =
             self.confirmations.get(&destination).filter(|it| eras.is_some() && it.eras == eras);
-        lanes.map_or(0, |lanes| lanes.sent)
+        lanes.map_or(0, |lanes| lanes.sent.min(self.held_from(destination)))
     }
 
     /// The destinations none of whose messages are [prunable](Self::prunable).
@@ -190,7 +190,7 @@ impl RelayState {
         from.size > 0 && !resumption.continues(&client.applied()) && !lanes.is_some_and(is_prefix)
     }
 
-    /// Records that the lane from `source` has resumed. The recovery's own header confirms the cursor.
+    /// Records that the lane from `source` has resumed. The header in the order confirms the cursor.
     pub(super) fn on_resumed(&mut self, source: LedgerId, has_passed_over: bool) {
         let lanes = self.confirmations.entry(source).or_default();
         lanes.applied = self.clients[source.index()].cursor().0;

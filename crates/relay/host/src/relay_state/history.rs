@@ -5,34 +5,35 @@ use std::sync::Arc;
 
 use tidewater_protocol::{Decode, DecodeError, Encode, LedgerId, Reader, TreeHead};
 
-use super::confirmations::Confirmations;
+use super::{backups::Backups, confirmations::Confirmations};
 use super::{epochs::Epochs, evidence_log::EvidenceLog, outcomes::LaneOutcomes};
 
 /// The mark of the current layout. An earlier release had the number of lanes in its place.
 const LAYOUT: u32 = u32::MAX;
 
-/// The part of a snapshot that holds this ledger's past committees, the evidence log, the outcomes and
-/// the confirmations.
+/// The part of a snapshot that holds this ledger's past committees, the evidence log, the outcomes,
+/// the confirmations and the holds.
 #[derive(Clone)]
 pub struct History {
     pub(super) epochs: Epochs,
     pub(super) evidence_log: Arc<EvidenceLog>,
     pub(super) outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     pub(super) confirmations: BTreeMap<LedgerId, Confirmations>,
+    pub(super) backups: BTreeMap<LedgerId, Backups>,
     pub(super) disputed_ms: Option<u64>,
 }
 
 impl Encode for History {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { epochs, evidence_log, outcomes, confirmations, disputed_ms } = self;
-        (epochs, evidence_log, LAYOUT, outcomes, confirmations, disputed_ms).encode(out);
+        let Self { epochs, evidence_log, outcomes, confirmations, backups, disputed_ms } = self;
+        (epochs, evidence_log, LAYOUT, (outcomes, confirmations, backups), disputed_ms).encode(out);
     }
 }
 
 impl Decode for History {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
         let (epochs, evidence_log, layout) = reader.read()?;
-        let (outcomes, confirmations) = match layout {
+        let (outcomes, confirmations, backups) = match layout {
             LAYOUT => reader.read()?,
             lanes => {
                 let (mut outcomes, mut confirmations) = (BTreeMap::new(), BTreeMap::new());
@@ -42,9 +43,16 @@ impl Decode for History {
                     outcomes.insert(ledger, lane);
                     confirmations.insert(ledger, Confirmations::unsigned(heads, count));
                 }
-                (outcomes, confirmations)
+                (outcomes, confirmations, BTreeMap::new())
             }
         };
-        Ok(Self { epochs, evidence_log, outcomes, confirmations, disputed_ms: reader.read()? })
+        Ok(Self {
+            epochs,
+            evidence_log,
+            outcomes,
+            confirmations,
+            backups,
+            disputed_ms: reader.read()?,
+        })
     }
 }

@@ -4,10 +4,12 @@
 //! Only submissions change this state, never a transaction. A submission that is
 //! rejected changes nothing.
 
+mod backups;
 mod confirmations;
 mod epochs;
 mod evidence_log;
 mod history;
+mod hold;
 mod outcomes;
 mod submissions;
 mod unconfirmed;
@@ -21,6 +23,8 @@ use tidewater_protocol::{
 };
 
 use crate::{Applied, Event, HostConfig, Verifier};
+pub use backups::BackupSummary;
+use backups::Backups;
 use confirmations::Confirmations;
 use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
@@ -42,6 +46,7 @@ pub struct RelayState {
     evidence_log: Arc<EvidenceLog>,
     outcomes: BTreeMap<LedgerId, LaneOutcomes>,
     confirmations: BTreeMap<LedgerId, Confirmations>,
+    backups: BTreeMap<LedgerId, Backups>,
     /// The time of the last block that held evidence for which old messages must be retained.
     disputed_ms: Option<u64>,
     /// Whether the current block holds such evidence.
@@ -57,6 +62,7 @@ impl RelayState {
             evidence_log: Arc::default(),
             outcomes: BTreeMap::new(),
             confirmations: BTreeMap::new(),
+            backups: BTreeMap::new(),
             disputed_ms: None,
             extends_retention: false,
             config,
@@ -313,16 +319,28 @@ impl RelayState {
 
     pub(crate) fn into_parts(self) -> (Vec<LightClient>, Vec<u64>, History) {
         let Self {
-            clients, sent, epochs, evidence_log, outcomes, confirmations, disputed_ms, ..
+            clients,
+            sent,
+            epochs,
+            evidence_log,
+            outcomes,
+            confirmations,
+            backups,
+            disputed_ms,
+            ..
         } = self;
-        (clients, sent, History { epochs, evidence_log, outcomes, confirmations, disputed_ms })
+        (
+            clients,
+            sent,
+            History { epochs, evidence_log, outcomes, confirmations, backups, disputed_ms },
+        )
     }
 
     pub(crate) fn from_parts(
         config: Arc<HostConfig>,
         clients: Vec<LightClient>,
         sent: Vec<u64>,
-        History { epochs, evidence_log, outcomes, confirmations, disputed_ms }: History,
+        History { epochs, evidence_log, outcomes, confirmations, backups, disputed_ms }: History,
     ) -> Self {
         let config = config.at(epochs.committee(epochs.epoch(&config), &config));
         Self {
@@ -333,6 +351,7 @@ impl RelayState {
             evidence_log,
             outcomes,
             confirmations,
+            backups,
             disputed_ms,
             extends_retention: false,
         }

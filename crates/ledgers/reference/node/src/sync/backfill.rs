@@ -40,6 +40,10 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
             relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to)).collect()
         };
         store.keep_proofs_from(ledger.with_recent_relay_state(needed));
+        let held = |relay: &RelayState| {
+            relay.genesis().ledger_ids().map(|to| relay.held_from(to)).collect()
+        };
+        store.hold_messages_from(ledger.with_recent_relay_state(held));
         let keep = ledger.with_recent_relay_state(|relay| lanes_to_keep(relay, now_ms));
         if state_sync::backfill_messages(store, &client, genesis, peers.me(), now_ms, &keep).await?
         {

@@ -2,7 +2,7 @@
 //! source keeps them for the retention even after every replica has been through a state sync.
 //!
 //! Each range is proved under the tree at which the lane's stored messages begin, so one honest peer
-//! is enough. The messages that were *sent* within the retention are required. Older ones may have
+//! is enough. The messages that were *sent* within the retention are required, and so are held ones. Older ones may have
 //! been acknowledged within it, which no header shows, so they are fetched while f + 1 peers hold
 //! them or may: a silent peer has not said that it lacks them. A lane that may not be pruned takes whatever any peer holds.
 
@@ -39,6 +39,8 @@ pub async fn backfill_messages(
         if log.oldest() > 0 && !log.has_archive() {
             let lane = Lane { source: store.options.ledger, destination };
             let required = first_required(store, destination, store.horizon_ms(now_ms))?;
+            let required =
+                required.min(store.held_from(destination) / PAGE_MESSAGES * PAGE_MESSAGES);
             let holders = if keep.contains(&destination) { 1 } else { sources.faults + 1 };
             let backfill = LaneBackfill { store, sources: &sources, lane, log: &log };
             let end = backfill.run(required, holders).await?;

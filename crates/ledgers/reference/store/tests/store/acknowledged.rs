@@ -58,6 +58,18 @@ fn a_restored_store_gets_every_message_that_its_pruned_peers_have_kept() {
 }
 
 #[test]
+fn a_restored_store_gets_the_held_messages_that_only_one_peer_serves() {
+    let ((_, holder), (_, store)) = (played(55), played(0));
+    [&holder, &store].iter().for_each(|it| it.hold_messages_from(vec![0; PARTNER.index() + 1]));
+    holder.prune(u64::MAX, &[]).unwrap();
+    let peers = ThreePeers::new(&holder, [Silent, Silent, Honest]);
+    let all = ThreePeers::new(&holder, [Honest; 3]);
+    block_on(restore(&store, &all, &GENESIS, &Default::default(), 0)).unwrap();
+    recover(&store, &peers, u64::MAX).unwrap();
+    assert_eq!(oldest_message(&store), 0);
+}
+
+#[test]
 fn a_crash_at_any_step_of_the_backfill_leaves_a_sound_store_that_completes_it() {
     let (_, holder) = played(55);
     let peers = ThreePeers::new(&holder, [Honest; 3]);

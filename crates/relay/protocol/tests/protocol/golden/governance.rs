@@ -125,6 +125,14 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
     );
     cases.valid("a pay-out", &signed(LimitChange::PayOut { claim: 5, asset, to, amount }));
     cases.valid("a dismissal", &signed(LimitChange::Dismiss { claims: 5..9 }));
+    cases.valid("a hold", &signed(LimitChange::HoldFrom(Some(Sequence(600)))));
+    cases.valid("a hold's limit", &signed(LimitChange::SetHoldLimit { bytes: 1 << 30 }));
+    let mut source = network().source(LANE.source);
+    source.send(LANE.destination, b"gone");
+    let header = source.cut();
+    let (head, proof) = (header.lane_head(LANE.destination), ConsistencyProof::default());
+    let to = Confirmation { lane: LANE, signed_header: testing::finalize(&header), head, proof };
+    cases.valid("a skip", &signed(LimitChange::Skip { from: Sequence(0), to: to.into() }));
     cases.refused("one governor", "TooFewSigners", &with(|it| it.approvals.truncate(1)));
     cases.refused(
         "one governor twice",
