@@ -371,6 +371,9 @@ scripts! {
     // promises-12
     a_state_sync_keeps_the_acknowledged_messages:
         "plain/acknowledged_after_state_sync.py";
+    // ledger-32
+    a_forgery_is_listed_and_repaired_after_every_disk_was_replaced_during_the_dispute:
+        "plain/disks_during_dispute.py";
     // promises-13
     a_peers_log_of_votes_counts_as_lost:
         "plain/another_replicas_folder.py";

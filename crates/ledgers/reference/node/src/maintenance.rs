@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tidewater_ledger_store::Scrubber;
+use tidewater_ledger_state::RelayState;
 use tidewater_ledger_store::state_sync::Backfill;
+use tidewater_ledger_store::{Scrubber, Store};
+use tidewater_protocol::LedgerId;
 
 use crate::clock::LedgerClock;
 use crate::error::FatalError;
@@ -24,7 +26,22 @@ const SCRUB_BYTES: u64 = 1 << 20;
 /// it should be repaired before another replica fails.
 const FIRST_SCRUB_BYTES: u64 = 16 << 20;
 /// The extra retention during a dispute, when governors may need old data to repair a forged lane.
-pub const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
+const DISPUTE_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// Tells the store what it must keep beyond its retention, and fetch after a state sync. Returns the
+/// lanes none of whose messages may be pruned.
+pub fn set_retention(store: &Store, relay: &RelayState, now_ms: u64) -> Vec<LedgerId> {
+    let ledgers = || relay.genesis().ledger_ids();
+    store.keep_proofs_from(ledgers().map(|to| relay.proofs_needed_from(to)).collect());
+    store.hold_messages_from(ledgers().map(|to| relay.held_from(to)).collect());
+    store.extend_retention(if is_disputed(relay, now_ms) { DISPUTE_MS } else { 0 });
+    relay.lanes_to_keep()
+}
+
+/// Whether the extra retention of a dispute applies.
+pub fn is_disputed(relay: &RelayState, now_ms: u64) -> bool {
+    relay.is_disputed_since(now_ms.saturating_sub(DISPUTE_MS))
+}
 
 pub struct Maintenance {
     pub ledger: Arc<Ledger>,
@@ -53,14 +70,9 @@ impl Maintenance {
             // A clock that has jumped ahead must not prune what this process has not held for long
             // enough.
             let now_ms = ledger_ms.min(timer.latest_present_ms(unix_us(&context) / 1000, block_ms));
-            let long_ago_ms = now_ms.saturating_sub(DISPUTE_MS);
-            let relay = self.ledger.state.read().relay_state().clone();
-            let prune_ms = if relay.is_disputed_since(long_ago_ms) { long_ago_ms } else { now_ms };
-            let needed = relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to));
-            self.ledger.store.keep_proofs_from(needed.collect());
-            let held = relay.genesis().ledger_ids().map(|to| relay.held_from(to));
-            self.ledger.store.hold_messages_from(held.collect());
-            self.ledger.store.prune(prune_ms, &relay.lanes_to_keep())?;
+            let keep =
+                set_retention(&self.ledger.store, self.ledger.state.read().relay_state(), now_ms);
+            self.ledger.store.prune(now_ms, &keep)?;
             let is_backfilled = self.ledger.store.backfill() != Backfill::Unfinished;
             if self.progress.is_voting()
                 && is_backfilled

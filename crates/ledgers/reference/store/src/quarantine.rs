@@ -149,6 +149,7 @@ impl Store {
     /// completed the repair. Call it only once the replica has caught up with its ledger.
     pub fn discard_replaced(&self, now_ms: u64) -> Result<bool> {
         let quarantined = self.quarantined.read().clone();
+        let now_ms = now_ms.saturating_sub(self.extra_retention_ms());
         for old in &quarantined {
             if old.is_replaced_by(self, self.horizon_ms(now_ms))? {
                 // The finality proofs in the new store must be durable before the old store is

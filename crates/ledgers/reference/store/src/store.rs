@@ -31,6 +31,8 @@ pub struct Store {
     pub(crate) background: Mutex<Vec<String>>,
     /// See [`Self::keep_proofs_from`].
     proofs_needed_from: Mutex<Vec<u64>>,
+    /// See [`Self::extend_retention`].
+    extra_retention_ms: Mutex<u64>,
     /// See [`Self::hold_messages_from`].
     held_from: Mutex<Vec<u64>>,
     pub(crate) restoring: futures::lock::Mutex<()>,
@@ -62,6 +64,7 @@ impl Store {
             committing: Mutex::default(),
             background: Mutex::default(),
             proofs_needed_from: Mutex::default(),
+            extra_retention_ms: Mutex::default(),
             held_from: Mutex::default(),
             restoring: futures::lock::Mutex::default(),
             quarantined: RwLock::default(),
@@ -178,7 +181,7 @@ impl Store {
     /// The lanes to the ledgers in `keep` lose no messages, because their acknowledgements are in doubt.
     pub fn prune(&self, now_ms: u64, keep: &[LedgerId]) -> Result<()> {
         let mut replaced = self.background.lock();
-        let current = self.current();
+        let (current, now_ms) = (self.current(), now_ms.saturating_sub(self.extra_retention_ms()));
         current.sync_lanes()?;
         current.history.write_indexes()?;
         let kept_from = |to| if keep.contains(&to) { 0 } else { self.held_from(to) };
@@ -212,6 +215,15 @@ impl Store {
     pub(crate) fn first_needed_page(&self, destination: usize) -> u64 {
         let size = self.proofs_needed_from.lock().get(destination).copied();
         size.map_or(u64::MAX, |size| size.saturating_sub(1) / crate::outbox::PAGE_MESSAGES)
+    }
+
+    /// Keeps, and backfills, the history for so much longer than the retention, until the next call.
+    pub fn extend_retention(&self, extra_ms: u64) {
+        *self.extra_retention_ms.lock() = extra_ms;
+    }
+
+    pub(crate) fn extra_retention_ms(&self) -> u64 {
+        *self.extra_retention_ms.lock()
     }
 
     /// The retention period of the history.

@@ -9,7 +9,7 @@ use tidewater_ledger_store::state_sync::{self, Backfill};
 use tidewater_protocol::LedgerId;
 
 use crate::error::FatalError;
-use crate::maintenance::DISPUTE_MS;
+use crate::maintenance::{is_disputed, set_retention};
 use crate::p2p::state_sync_client::{StateSyncClient, TransferTimeout};
 use crate::replica::Replica;
 use crate::runtime::Runtime;
@@ -35,15 +35,8 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
             proven_era: None,
         };
         let (before, now_ms) = (store.backfill(), clock.time_ms().min(progress.executed().time_ms));
+        ledger.with_recent_relay_state(|relay| set_retention(store, relay, now_ms));
         state_sync::backfill(store, &client, genesis, names, peers.me(), now_ms).await?;
-        let needed = |relay: &RelayState| {
-            relay.genesis().ledger_ids().map(|to| relay.proofs_needed_from(to)).collect()
-        };
-        store.keep_proofs_from(ledger.with_recent_relay_state(needed));
-        let held = |relay: &RelayState| {
-            relay.genesis().ledger_ids().map(|to| relay.held_from(to)).collect()
-        };
-        store.hold_messages_from(ledger.with_recent_relay_state(held));
         let keep = ledger.with_recent_relay_state(|relay| lanes_to_keep(relay, now_ms));
         if state_sync::backfill_messages(store, &client, genesis, peers.me(), now_ms, &keep).await?
         {
@@ -62,7 +55,7 @@ pub async fn run(context: impl Runtime, replica: Replica) -> Result<(), FatalErr
 
 /// The lanes whose messages the peers keep beyond the retention: all of them during a dispute.
 fn lanes_to_keep(relay: &RelayState, now_ms: u64) -> Vec<LedgerId> {
-    match relay.is_disputed_since(now_ms.saturating_sub(DISPUTE_MS)) {
+    match is_disputed(relay, now_ms) {
         true => (0..).map(LedgerId).take(relay.light_clients().len()).collect(),
         false => relay.lanes_to_keep(),
     }

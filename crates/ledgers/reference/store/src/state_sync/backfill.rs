@@ -23,7 +23,7 @@ impl Store {
     }
 }
 
-/// Extends the history backwards until it covers the retention period, or no peer of replica `me`
+/// Extends the history backwards until it covers the retention period and any extra one, or no peer of replica `me`
 /// supplies more. Returns the oldest stored height. An interruption keeps what was fetched, and no
 /// request is sent if nothing is missing.
 pub async fn backfill(
@@ -35,7 +35,8 @@ pub async fn backfill(
     now_ms: u64,
 ) -> Result<Height> {
     let horizon_ms = store.horizon_ms(now_ms);
-    let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= horizon_ms;
+    let wanted_ms = horizon_ms.saturating_sub(store.extra_retention_ms());
+    let is_enough = |oldest: &Header| oldest.height.0 <= 1 || oldest.time_ms <= wanted_ms;
     let (sources, current) = (PeerSet::new(store, peers, genesis, me), store.current());
     let outcome = loop {
         let Lookup::Found(mut oldest) = store.header(store.oldest())? else {
@@ -48,7 +49,8 @@ pub async fn backfill(
             } else if bytes >= store.options.segment_bytes {
                 break None;
             }
-            let heights = match fetch_below(&sources, &oldest, genesis, names).await {
+            let is_extra = oldest.time_ms <= horizon_ms;
+            let heights = match fetch_below(&sources, &oldest, is_extra, genesis, names).await {
                 Ok(heights) => heights,
                 Err(end) => break Some(end),
             };
@@ -75,10 +77,12 @@ pub async fn backfill(
     Ok(store.oldest())
 }
 
-/// Fetches and verifies one or more of the blocks just below the header `above`, newest first.
+/// Fetches and verifies one or more of the blocks just below the header `above`, newest first. The
+/// peers may have pruned blocks of the extra retention before it began, so their lack is no gap.
 async fn fetch_below(
     sources: &PeerSet<'_, impl Peers>,
     above: &Header,
+    is_extra: bool,
     genesis: &Genesis,
     names: &AccountNames,
 ) -> Result<Vec<VerifiedBlock>, Backfill> {
@@ -92,5 +96,9 @@ async fn fetch_below(
         });
         verified.collect::<Option<Vec<_>>>().filter(|heights| !heights.is_empty())
     };
-    sources.fetch_older(Request::History { from: Height(above.height.0 - 1) }, verify).await
+    let request = Request::History { from: Height(above.height.0 - 1) };
+    match is_extra {
+        true => sources.fetch_if_kept(request, verify).await,
+        false => sources.fetch_older(request, verify).await,
+    }
 }

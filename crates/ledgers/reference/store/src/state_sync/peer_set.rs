@@ -131,6 +131,20 @@ impl<'a, P: Peers> PeerSet<'a, P> {
         })
     }
 
+    /// Like [`Self::fetch_older`], for data that may never have been kept. It fails with
+    /// [`Backfill::Complete`] once all but f peers have answered that they lack it.
+    pub async fn fetch_if_kept<T>(
+        &self,
+        request: Request,
+        verify: impl Fn(Response) -> Option<T>,
+    ) -> Result<T, Backfill> {
+        *self.rotation.lock() = self.others.iter().copied().collect();
+        self.ask_in_turn(request, verify).await.map_err(|lacking| {
+            let is_lacked = lacking + self.faults >= self.others.len();
+            if is_lacked { Backfill::Complete } else { Backfill::Unfinished }
+        })
+    }
+
     /// Asks every peer at once, and yields the responses as they come, with `None` for a timeout.
     pub fn ask_all(
         &self,
