@@ -259,7 +259,7 @@ class SetHoldLimit:
 
 @dataclass(frozen=True)
 class Skip:
-    """The messages from `start` to the end of `head` are never applied. The rest confirms `head`."""
+    """The messages from `start` to the end of `head`, which the rest proves, are lost."""
 
     start: U64
     source: U16
