@@ -152,6 +152,18 @@ scripts! {
     // governors-41
     up_waits_for_every_founder_after_a_join:
         "governors/up_after_a_join.py";
+    // clients-53
+    a_pruned_outcome_is_never_not_yet:
+        "database/pruned_outcome.py";
+    // database-31
+    no_payment_is_refused_for_sharing_a_step:
+        "database/refused_for_company.py";
+    // governors-42
+    a_leaver_erases_a_key_that_is_read_only:
+        "governors/read_only_key.py";
+    // governors-44
+    a_proposal_shows_only_valid_approvals:
+        "governors/unverified_approvals.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";
@@ -553,6 +565,9 @@ mod heavy {
 /// Scripts that change user, or make namespaces of their own.
 mod as_root {
     scripts! {
+        // governors-43
+        a_validator_reads_what_root_wrote_under_a_strict_umask:
+            "governors/strict_umask.py";
         // ledger-30
         a_replica_takes_the_word_of_another_user_whatever_the_umask:
             "plain/word_from_another_user.py";

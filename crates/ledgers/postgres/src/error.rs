@@ -31,6 +31,16 @@ pub enum Error {
         /// PostgreSQL's message.
         message: String,
     },
+    /// The owner's function fails on a message only together with earlier ones. Nothing changed.
+    #[error("{message}")]
+    Conflict {
+        /// The name of the message's source.
+        lane: String,
+        /// The message's sequence number.
+        sequence: u64,
+        /// PostgreSQL's message.
+        message: String,
+    },
 }
 
 impl Error {
@@ -40,6 +50,7 @@ impl Error {
         | Self::Unavailable(message)
         | Self::Contended(message)
         | Self::Fenced(message)
+        | Self::Conflict { message, .. }
         | Self::Held { message, .. }) = &mut self;
         *message = format!("{context}: {message}");
         self
@@ -61,6 +72,11 @@ impl From<tokio_postgres::Error> for Error {
                 cause: reported.detail().unwrap_or_default().into(),
                 message,
             },
+            ("TW004", _) => Self::Conflict {
+                lane: reported.hint().unwrap_or_default().into(),
+                sequence: reported.column().and_then(|it| it.parse().ok()).unwrap_or(0),
+                message,
+            },
             ("40001" | "40P01" | "55P03", _) => Self::Contended(message),
             // These classes are a refused login, an unknown database, an unknown schema, a missing
             // object or privilege, and an error that a trigger on one of Tidewater's tables raises.
@@ -78,7 +94,10 @@ impl From<Error> for ConnectorError {
             Error::Misconfigured(message) => Self::Misconfigured(message),
             Error::Unavailable(message) | Error::Contended(message) => Self::Unavailable(message),
             Error::Fenced(message) => Self::Fenced(message),
-            Error::Held { lane, message, .. } => Self::Held { lane, message },
+            Error::Held { lane, message, .. } => Self::Held { lane, conflict: None, message },
+            Error::Conflict { lane, sequence, message } => {
+                Self::Held { lane, conflict: Some(sequence), message }
+            }
         }
     }
 }

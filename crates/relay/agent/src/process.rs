@@ -267,7 +267,7 @@ impl<'a> Process<'a> {
             let checkpoint_ms = config.checkpoint_ms.unwrap_or(default_ms).get();
             let (last_signed, timings) = (&mut self.last_signed, self.timings.as_ref());
             let (ledger, step_size) = (ledger.clone(), &mut self.step_size);
-            let held = Default::default();
+            let (held, turns) = Default::default();
             Sequencer {
                 config,
                 checkpoint_ms,
@@ -278,6 +278,7 @@ impl<'a> Process<'a> {
                 timings,
                 step_size,
                 held,
+                turns,
             }
             .run(first)
             .await

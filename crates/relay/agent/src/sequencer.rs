@@ -4,7 +4,7 @@
 //! the checkpoint interval. An idle ledger only polls, and makes one empty step a second: its newest
 //! header is what refutes a certificate that was forged for a later height.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::Write;
 use std::time::Duration;
@@ -57,6 +57,9 @@ pub struct Sequencer<'a> {
     pub step_size: &'a mut StepSize,
     /// By source, the time until which steps leave out a lane whose effects the ledger cannot apply.
     pub held: HashMap<LedgerId, Instant>,
+    /// After effects of different lanes have failed together, the sources that get a step each. This
+    /// ledger's own id stands for a step with no message, which credits the returns.
+    pub turns: VecDeque<LedgerId>,
 }
 
 impl Sequencer<'_> {
@@ -81,6 +84,7 @@ impl Sequencer<'_> {
             let (now, submissions) = (Instant::now(), self.select());
             let is_checkpoint_due = now >= next_checkpoint;
             let mut is_due = !submissions.is_empty()
+                || !self.turns.is_empty()
                 || now >= last_step + HEARTBEAT
                 || (is_checkpoint_due && self.has_unfinished_work());
             let poll_interval = if now < last_send + HEARTBEAT { BUSY_POLL } else { IDLE_POLL };
@@ -180,6 +184,7 @@ impl Sequencer<'_> {
                 _ => return false,
             };
             self.held.get(&source).is_some_and(|until| now < *until)
+                || self.turns.front().is_some_and(|turn| *turn != source)
         };
         let mut selected = self.ledger.with_pool(|pool| pool.select(is_held, &[], STEP_BYTES));
         selected.retain(|it| !is_held(it));
@@ -226,15 +231,34 @@ impl Sequencer<'_> {
     ) -> Result<bool, AgentError> {
         let saved = (!input.submissions.is_empty()).then(|| self.state.savepoint());
         let started = Instant::now();
+        let turn = self.turns.pop_front();
         let Err(error) = self.step(input, register).await else { return Ok(true) };
-        let AgentError::Connector(ConnectorError::Held { lane, .. }) = &error else {
+        let AgentError::Connector(ConnectorError::Held { lane, conflict, .. }) = &error else {
             return Err(error);
         };
         let source = sends::destination(self.state.host.register(), self.ledger.id(), lane);
         let Some((source, saved)) = source.zip(saved) else { return Err(error) };
-        tracing::warn!("{error}; that lane waits, and the others go on");
         self.state.roll_back(saved);
-        self.held.insert(source, Instant::now() + HEARTBEAT.max(started.elapsed() * HOLD_FACTOR));
+        let cursor = self.state.host.header().cursor(source);
+        match conflict.map(|sequence| sequence.saturating_sub(cursor) as usize) {
+            Some(before) if (1..self.lane_share().0).contains(&before) => {
+                self.step_size.on_conflict(before);
+                turn.into_iter().for_each(|turn| self.turns.push_front(turn));
+            }
+            Some(_) if turn.is_none() => {
+                let own = self.ledger.id();
+                self.turns =
+                    self.state.host.register().ledger_ids().filter(|it| *it != own).collect();
+                self.turns.push_front(own);
+            }
+            _ => {
+                tracing::warn!("{error}; that lane waits, and the others go on");
+                self.held.insert(
+                    source,
+                    Instant::now() + HEARTBEAT.max(started.elapsed() * HOLD_FACTOR),
+                );
+            }
+        }
         Ok(false)
     }
 

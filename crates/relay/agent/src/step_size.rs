@@ -29,6 +29,11 @@ impl StepSize {
         self.0 = (share / if took >= SLOW { 8 } else { 2 }).max(1);
     }
 
+    /// The ledger could apply only the first `before` messages of a lane in one step.
+    pub fn on_conflict(&mut self, before: usize) {
+        self.0 = before;
+    }
+
     pub fn on_success(&mut self, share: usize, was_full: bool, took: Duration) {
         if took >= SLOW {
             self.0 = (share / 2).max(1);

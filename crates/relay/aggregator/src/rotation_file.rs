@@ -114,7 +114,7 @@ fn checked_body(file: &[u8]) -> Option<&[u8]> {
 /// Replaces the file at `path` atomically.
 pub fn write(path: &Path, network: NetworkId, contents: &[u8]) -> io::Result<()> {
     let body = (VERSION, network, contents).to_bytes();
-    durable_file::create(path, &[&Digest::of(&body).0, &body[..]].concat())
+    durable_file::create_public(path, &[&Digest::of(&body).0, &body[..]].concat())
 }
 
 /// The contents of the file at `path`, or `None` if there is no such file.

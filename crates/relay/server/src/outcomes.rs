@@ -41,9 +41,11 @@ pub fn source_receipt(
     let batch = prove_under(&applied)?.ok_or(LedgerError::NotYet)?;
 
     // The first event that passed the message may name a false root. The newest may cover it too.
+    let mut passed_at = tip.height;
     for count in [sequence.next().0, settled] {
         let has_passed = |it: &Header| settlement_position(it, destination) >= (eras, count);
         let signed_header = first_header(ledger, tip, has_passed)?;
+        passed_at = passed_at.min(signed_header.header.height);
         let events = ledger.events_at(signed_header.header.height)?;
         for (index, event) in (0..).zip(&events) {
             let Event::Settled(settled) = event else { continue };
@@ -68,7 +70,9 @@ pub fn source_receipt(
             });
         }
     }
-    Err(LedgerError::NotYet)
+    // If the oldest header had passed the message already, the block that did so is gone.
+    let oldest = first_header(ledger, tip, |_| true)?.header.height;
+    Err(if passed_at <= oldest { LedgerError::Pruned } else { LedgerError::NotYet })
 }
 
 /// Finds, by binary search, the oldest stored header that satisfies `holds`. The predicate must

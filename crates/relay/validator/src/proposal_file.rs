@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_aggregator::CommitteeChain;
 use tidewater_net::{LedgerEntry, ValidatorEntry, committee_of, versioned_toml};
 use tidewater_protocol::{
-    ApprovedProposal, AssetInfo, Committee, CompactSignature, Epoch, Genesis, NetworkId, Proposal,
-    QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
+    ApprovedProposal, AssetInfo, Committee, CompactSignature, Digest, Epoch, Genesis, NetworkId,
+    Proposal, QuorumSignature, ValidatorIndex, VerifyError, VoteKey,
 };
 
 /// Why a proposal cannot be used.
@@ -127,17 +127,36 @@ impl ProposalFile {
         key: &VoteKey,
     ) -> Result<ValidatorIndex, ProposalError> {
         let signer = current.index_of(&key.public_key()).ok_or(ProposalError::NotAMember)?;
-        let digest = self.proposal(genesis, current)?.digest(self.network);
-        let digest = ApprovedProposal::approval_digest(digest, self.expires_ms);
+        self.drop_invalid_approvals(genesis, current)?;
+        let signature = key.sign(&self.approval_digest(genesis, current)?).compact();
+        self.approvals.retain(|it| it.signer != signer);
+        self.approvals.push(Approval { signer, signature });
+        self.approvals.sort_by_key(|it| it.signer);
+        Ok(signer)
+    }
+
+    /// Keeps one approval of each member that has approved the proposal as it now is.
+    pub fn drop_invalid_approvals(
+        &mut self,
+        genesis: &Genesis,
+        current: &Committee,
+    ) -> Result<(), VerifyError> {
+        let digest = self.approval_digest(genesis, current)?;
         self.approvals.retain(|it| {
-            let verified =
-                it.signature.expand().and_then(|by| current.verify(&digest, [it.signer], &by));
-            it.signer != signer && verified.is_ok()
+            it.signature.expand().and_then(|by| current.verify(&digest, [it.signer], &by)).is_ok()
         });
-        self.approvals.push(Approval { signer, signature: key.sign(&digest).compact() });
         self.approvals.sort_by_key(|it| it.signer);
         self.approvals.dedup_by_key(|it| it.signer);
-        Ok(signer)
+        Ok(())
+    }
+
+    fn approval_digest(
+        &self,
+        genesis: &Genesis,
+        current: &Committee,
+    ) -> Result<Digest, VerifyError> {
+        let digest = self.proposal(genesis, current)?.digest(self.network);
+        Ok(ApprovedProposal::approval_digest(digest, self.expires_ms))
     }
 
     /// The members that the file says have approved.

@@ -10,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 
 const PRIVATE: u32 = 0o600;
+const PUBLIC: u32 = 0o644;
 
 /// Creates or replaces `path`. A file that is replaced keeps its permissions and, where possible, its owner and group, and a symbolic link is
 /// followed. A device or a pipe, such as `/dev/stdout`, is only written to.
@@ -25,6 +26,12 @@ pub fn create(path: &Path, contents: &[u8]) -> io::Result<()> {
         }
         Err(_) => Draft::new(path, None)?.commit(contents),
     }
+}
+
+/// Creates or replaces a file that anybody can read, whatever the umask. It suits one that an operator
+/// writes for a node, which may run as another user.
+pub fn create_public(path: &Path, contents: &[u8]) -> io::Result<()> {
+    Draft::new(path, Some(PUBLIC))?.commit(contents)
 }
 
 /// Creates or replaces a file that only its owner can ever read.
@@ -63,8 +70,14 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Overwrites `path` with zeros, then removes it. This cannot reach copies in the file system or in backups.
 pub fn erase(path: &Path) -> io::Result<()> {
-    let mut file = match File::options().write(true).open(path) {
+    let open = || File::options().write(true).open(path);
+    let mut file = match open() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        // A secret is often read-only.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            fs::set_permissions(path, Permissions::from_mode(PRIVATE)).map_err(|_| error)?;
+            open()?
+        }
         file => file?,
     };
     let length = file.metadata()?.len();

@@ -90,9 +90,9 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Candidate(args) => candidate::make(args, dir, out),
             Subcommand::Show { proposal: None } => show::run(governance, client, out).await,
             Subcommand::Show { proposal: Some(file) } => {
-                let (proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
+                let (mut proposal, chain) = (ProposalFile::load(&file)?, chain.await?);
                 proposal.check(genesis.network, chain.epoch())?;
-                proposal.proposal(genesis, chain.current())?;
+                proposal.drop_invalid_approvals(genesis, chain.current())?;
                 print_pending(
                     &summary(&proposal, &file, &chain)?,
                     &proposal,

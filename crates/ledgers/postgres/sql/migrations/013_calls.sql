@@ -1,5 +1,5 @@
--- One statement sends from one place only, the planner's statistics hold no payment's details, and a
--- table that is swapped during a step refuses nothing.
+-- One statement sends from one place only, the planner's statistics hold no payment's details, and
+-- neither a table that is swapped during a step nor the company of other effects refuses one.
 
 -- A random value. It is declared immutable so that the planner computes it, once for each plan.
 create function tidewater_private.planned_id() returns text
@@ -149,4 +149,32 @@ when others or assert_failure then
                 -- A lost connection, exhausted resources, an I/O error and corruption are never a decision.
                 left(sqlstate, 2) not in ('08', '53', '58', 'XX') and (sqlstate = 'P0001' or
                     tidewater_private.is_utf8(context) and split_part(context, E'\n', 1) ~ '^[^"]*\mRAISE\M'));
+end $$;
+
+-- Finds the first effect with which a batch fails, where none fails alone. `failure` is the batch's. Only a
+-- RAISE refuses that effect. Otherwise the step fails with SQLSTATE TW004, and the agent gives it a later one.
+create or replace function tidewater_private.first_conflict(effects tidewater_private.effect[], failure tidewater_private.failure,
+                                                            overdue jsonb) returns tidewater_private.refusal
+language plpgsql as $$
+declare
+    passing integer := 0;
+    failing integer := cardinality(effects);
+    middle integer;
+    probed tidewater_private.failure;
+begin
+    while failing - passing > 1 loop
+        middle := (passing + failing) / 2;
+        probed := (tidewater_private.call_owner(effects[:middle], true)).failure;
+        if probed is null then
+            passing := middle;
+        else
+            failing := middle;
+            failure := probed;
+        end if;
+    end loop;
+    if failure.is_explicit or (effects[failing]).kind = 'return' then
+        return tidewater_private.judge(effects[failing], failure, overdue);
+    end if;
+    raise sqlstate 'TW004' using message = failure.message, hint = (effects[failing]).source,
+                                 column = coalesce((effects[failing]).sequence::text, '');
 end $$;

@@ -1,5 +1,6 @@
 //! The owner's function: batches, refusals, and passing failures.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_connector::api::{
@@ -16,7 +17,7 @@ fn refusals(result: &StepResult) -> Vec<(u32, RefusalReason)> {
 #[track_caller]
 fn assert_held(result: Result<StepResult, ConnectorError>, expected: &str) {
     assert!(
-        matches!(&result, Err(ConnectorError::Held { lane, message }) if lane == "paris" && message.contains(expected)),
+        matches!(&result, Err(ConnectorError::Held { lane, conflict: None, message }) if lane == "paris" && message.contains(expected)),
         "{result:?}"
     );
 }
@@ -74,14 +75,24 @@ async fn an_error_or_a_deferred_constraint_that_lasts_refuses_only_the_effect_th
     let connector = PostgresConnector::new(ledger.server.database(Login::Agent).unwrap());
     ledger.agent.connector = connector.with_hold_limit(Duration::ZERO);
     ledger.agent.open().await.unwrap();
-    let step = applying((0..100).map(|it| transfer(it, "bob", it.into())));
+    let step = |range: Range<u64>| applying(range.map(|it| transfer(it, "bob", it.into())));
     // The three errors that are no RAISE each hold the lane first.
-    for expected in ["out of range", "no_such_function", "duplicate key"] {
-        assert_held(ledger.agent.try_step(step.clone()).await, expected);
+    for expected in ["out of range", "no_such_function"] {
+        assert_held(ledger.agent.try_step(step(0..100)).await, expected);
     }
-    let result = ledger.agent.step(step).await;
+    // The third needs two effects, so the later one is refused only once it fails alone.
+    for _ in 0..2 {
+        let result = ledger.agent.try_step(step(0..100)).await;
+        assert!(
+            matches!(result, Err(ConnectorError::Held { conflict: Some(71), .. })),
+            "{result:?}"
+        );
+    }
     use RefusalReason::{Declined, Overflow};
-    assert_eq!(refusals(&result), [(13, Declined), (50, Overflow), (60, Declined), (71, Declined)]);
+    let result = ledger.agent.step(step(0..71)).await;
+    assert_eq!(refusals(&result), [(13, Declined), (50, Overflow), (60, Declined)]);
+    assert_held(ledger.agent.try_step(step(71..100)).await, "duplicate key");
+    assert_eq!(refusals(&ledger.agent.step(step(71..100)).await), [(0, Declined)]);
     assert_eq!(ledger.balance("bob").await, "1047.56");
     let detail = "select detail from tidewater.received where sequence = 13";
     assert_eq!(run(&ledger.app, detail).await, "unlucky");

@@ -60,6 +60,9 @@ pub enum ConnectorError {
     Held {
         /// The effect's source.
         lane: String,
+        /// The effect's sequence number, if it fails only together with earlier effects of the step.
+        /// The agent then makes smaller steps at once.
+        conflict: Option<u64>,
         /// The cause.
         message: String,
     },

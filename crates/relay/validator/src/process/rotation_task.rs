@@ -237,6 +237,8 @@ impl RotationTask {
                 Ok(approved) => {
                     self.core.on_offer(Offer::Proposal(approved)).map_err(io::Error::other)
                 }
+                // The operator can mend that, so the file stays.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => continue,
                 Err(error) => Err(error),
             };
             match offered {
