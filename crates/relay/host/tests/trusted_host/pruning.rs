@@ -166,10 +166,10 @@ fn a_source_that_never_signs_pauses_its_own_lane_before_its_leaves_fill_the_stat
 #[test]
 fn a_source_settles_while_a_relayer_keeps_the_cursor_far_behind_its_certificates() {
     let mut net = Network::new();
-    net.send(A, notices(B, BOB, 1));
-    net.deliver_all(A, B);
     net.send(B, notices(A, BOB, 100));
     for cursor in 0..100 {
+        net.send(A, notices(B, BOB, 1));
+        net.deliver_all(A, B);
         net.send(B, notices(A, BOB, 1));
         net.execute(A, net.delivery(B, A, cursor..cursor + 1));
     }
