@@ -19,7 +19,8 @@ Letting attempt 0 decide without a further round fails too: a member that voted 
 **What remains.** A ledger that gains a source by its own recovery starts that light client in the recovery's epoch, on its governors' word. If the source is
 older than that epoch, the client has no lower bound until the next handover. A false certificate there is disputed and freezes the lane, but its signers are
 named only if they also sign the truth. The same holds for the light clients of a newcomer that joined before this fix, and for the certificate in a source's receipt,
-whose chain begins with the lane.
+whose chain begins with the lane. The fix left to try is to let such a ledger take the changes that it missed, and start the client where the source began.
+`a_ledger_that_gains_a_source_by_a_recovery_takes_no_certificate_for_a_height_of_an_earlier_epoch` is marked as expected to fail.
 
 **Tests.** `two_message_proofs_for_one_lane_and_height_of_a_newcomer_name_fourteen`, `a_newcomer_takes_no_certificate_that_conflicts_with_one_of_the_epoch_before_and_names_nobody`,
 `a_newcomer_follows_an_older_source_from_its_first_epoch_and_only_through_the_true_committees`, `no_byzantine_quorum_restart_or_trust_anchor_makes_a_member_commit_to_two_proposals`,

@@ -21,7 +21,7 @@ A relayer reads the 64 when it starts, after an outage, and once a minute. With 
 They are part of the ledger's state, so they survive restarts and state sync. The snapshot's version is now 4.
 
 This is weaker than the scan in one way: a forger can push its certificate out with 64 true ones while no honest relayer runs. Any record of fixed size has that limit,
-since the destination cannot tell which of many consistent certificates is false. Section 10 of `protocol.md` says so.
+since the destination cannot tell which of many consistent certificates is false. A scan of digests [has since been added](bug-known-25.md#a-false-certificate-behind-64-true-ones).
 
 ## A forged handover between true ones
 

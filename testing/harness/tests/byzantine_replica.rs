@@ -75,6 +75,7 @@ refusing! {
     claim(pb::ClaimRequest) -> pb::ClaimReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
     chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
     outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
 }

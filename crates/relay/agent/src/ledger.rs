@@ -10,11 +10,11 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::{Mutex, RwLock};
-use tidewater_connector::{InboundLane, LedgerError};
+use tidewater_connector::{BLOCKS_PER_SCAN, InboundLane, LedgerError};
 use tidewater_host::{Event, Host, HostConfig, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Digest, Genesis, Header, Height, LedgerId, LimitOrder,
-    Sequence, SignedHeader, SigningKey, Submission, VerifiedHeader, VerifyError,
+    BatchWithProof, Certificate, ConsistencyProof, Digest, Genesis, Header, Height, LedgerId,
+    LimitOrder, Sequence, SignedHeader, SigningKey, Submission, VerifiedHeader, VerifyError,
 };
 use tidewater_server::rpc::subscription;
 use tidewater_server::{
@@ -26,7 +26,7 @@ use crate::effects::{self, NoEvent};
 use crate::metrics::AgentMetrics;
 use crate::outbox::{Outbox, unavailable};
 use crate::records::{Log, Records};
-use crate::state::State;
+use crate::state::{State, StepInput};
 
 /// The newest headers that stay in memory. They include heartbeats, which are not stored.
 const RECENT_HEADERS: usize = 2048;
@@ -331,6 +331,16 @@ impl FinalChain for AgentLedger {
     fn events_at(&self, height: Height) -> Result<Vec<Event<NoEvent>>, LedgerError> {
         let (signed, events) = self.block_from(Some(height))?;
         Ok(if signed.header.height == height { events } else { Vec::new() })
+    }
+
+    /// Only the steps that delivered a message are kept.
+    fn certificates_from(&self, from: Height) -> Result<(Vec<Certificate>, Height), LedgerError> {
+        let records = &self.agent.records;
+        let steps = records.load_blocking::<StepInput>(Log::Deliveries, from.0, BLOCKS_PER_SCAN);
+        let steps = steps.map_err(unavailable)?;
+        let submissions = steps.iter().flat_map(|(_, input)| &input.submissions);
+        let next = steps.last().map_or(self.signed_height(), |(step, _)| Height(*step)).next();
+        Ok((submissions.filter_map(Submission::certificate).cloned().collect(), next))
     }
 
     fn read_messages(

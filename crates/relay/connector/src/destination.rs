@@ -8,13 +8,38 @@ use std::ops::Range;
 use futures::stream::BoxStream;
 use tidewater_net::async_trait;
 use tidewater_protocol::{
-    Certificate, Chain, Delivery, Epoch, Era, Evidence, LedgerId, Pause, Sequence, Submission,
+    Certificate, Chain, Checkpoint, Delivery, Digest, Epoch, Era, Evidence, Height, LedgerId,
+    Pause, Sequence, Submission, canonical,
 };
 
 use crate::LedgerError;
 
 /// How many of one source's handovers are in a page of [`Destination::trusted_certificates`].
 pub const HANDOVERS_PER_PAGE: usize = 16;
+
+/// How many stored blocks [`Destination::past_checkpoints`] reads at a time.
+pub const BLOCKS_PER_SCAN: u32 = 16;
+
+/// A checkpoint's place and digest, which suffice to compare it with its source's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CheckpointId {
+    /// The source.
+    pub source: LedgerId,
+    /// The source's era.
+    pub era: Era,
+    /// The height in that era.
+    pub height: Height,
+    /// The checkpoint's digest.
+    pub digest: Digest,
+}
+
+canonical!(struct CheckpointId { source, era, height, digest });
+
+impl From<&Checkpoint> for CheckpointId {
+    fn from(it: &Checkpoint) -> Self {
+        Self { source: it.source, era: it.era, height: it.height, digest: it.digest() }
+    }
+}
 
 /// A delivery with at least this many bytes of messages is submitted alone, not in a bundle.
 pub const LARGE_DELIVERY: usize = 128 << 10;
@@ -108,6 +133,20 @@ pub trait Destination: Send + Sync {
         &self,
         source: LedgerId,
         page: Range<usize>,
+    ) -> Result<Vec<Certificate>, LedgerError>;
+
+    /// Returns the checkpoints of the certificates in some retained blocks from `from` on, and the
+    /// height from which to go on. **Not verified**.
+    async fn past_checkpoints(
+        &self,
+        from: Height,
+    ) -> Result<(Vec<CheckpointId>, Height), LedgerError>;
+
+    /// Returns those blocks' certificates of the checkpoint with this `digest`. **Not verified**.
+    async fn past_certificates(
+        &self,
+        from: Height,
+        digest: Digest,
     ) -> Result<Vec<Certificate>, LedgerError>;
 
     /// Returns the handover through which the ledger learnt the committee of `epoch` in an `era` of

@@ -15,7 +15,8 @@ pub mod replicas;
 mod source;
 
 pub use destination::{
-    Destination, HANDOVERS_PER_PAGE, InboundEvent, InboundLane, LARGE_DELIVERY, SubmitResult,
+    BLOCKS_PER_SCAN, CheckpointId, Destination, HANDOVERS_PER_PAGE, InboundEvent, InboundLane,
+    LARGE_DELIVERY, SubmitResult,
 };
 pub use grpc::{GrpcLedger, Ledgers, connect_all};
 pub use source::{

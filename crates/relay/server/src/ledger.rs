@@ -10,8 +10,8 @@ use std::sync::Arc;
 use tidewater_connector::{InboundLane, LedgerError};
 use tidewater_host::{Event, Host, RelayState, ScheduledRecovery};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Encode, Genesis, Height, LedgerId, LightClient, LimitOrder,
-    Sequence, SignedHeader, Submission, VerifiedHeader, VerifyError,
+    BatchWithProof, Certificate, ConsistencyProof, Encode, Genesis, Height, LedgerId, LightClient,
+    LimitOrder, Sequence, SignedHeader, Submission, VerifiedHeader, VerifyError,
 };
 use tokio::sync::{broadcast, watch};
 
@@ -96,6 +96,10 @@ pub trait FinalChain: LiveState {
         &self,
         height: Height,
     ) -> Result<Vec<Event<<Self::Block as FinalBlock>::Transaction>>, LedgerError>;
+
+    /// Reads the certificates in up to [`BLOCKS_PER_SCAN`](tidewater_connector::BLOCKS_PER_SCAN) stored
+    /// blocks from `from` on, and returns the height after those. It may skip to the oldest block instead.
+    fn certificates_from(&self, from: Height) -> Result<(Vec<Certificate>, Height), LedgerError>;
 
     /// Reads messages to `destination`, proved under the lane's root at `size`: the first of
     /// `sequences`, and as many more as fit in `max_bytes`.

@@ -60,3 +60,29 @@ fn a_forged_handover_between_true_ones_freezes_the_lane() {
     start_relayer_on_an_empty_disk(workspace);
     workspace.wait_for("lanes", "/lanes/0/frozen", true);
 }
+
+/// The false certificate is no longer among the light client's recent ones, but only in a block.
+#[test]
+fn a_false_certificate_freezes_the_lane_after_more_true_ones_than_the_light_client_keeps() {
+    let workspace = &Workspace::new();
+    let _up = workspace.up(THREE_LEDGERS);
+    pay(workspace, 0, 1, 1, "--wait");
+    workspace.run("nodes stop relayer/0");
+    let colluders = ColludingValidators::of(workspace);
+    let last = RECENT_CERTIFICATES as u64 + 3;
+    for applied in 2..=last {
+        pay(workspace, 0, 1, 1, "");
+        eventually(|| colluders.truth().outbound[1].size == applied);
+        let mut checkpoint = colluders.truth();
+        if applied == 2 {
+            checkpoint.block = Digest::of(b"another");
+        }
+        colluders.show_until_accepted(&colluders.true_delivery(&checkpoint));
+    }
+    workspace.wait_for("lanes", "/lanes/0/applied", last);
+    workspace.run("nodes stop ledger/1/0..3");
+    workspace.run("nodes start ledger/1/0..3");
+    workspace.wait_for("lanes", "/lanes/0/frozen", false);
+    start_relayer_on_an_empty_disk(workspace);
+    workspace.wait_for("lanes", "/lanes/0/frozen", true);
+}

@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_connector::{InboundLane, LedgerError};
+use tidewater_connector::{BLOCKS_PER_SCAN, InboundLane, LedgerError};
 use tidewater_host::{Host, RelayState, ScheduledRecovery};
 use tidewater_ledger_state::{Item, LedgerEvent, TransactionEvent};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::{
-    BatchWithProof, ConsistencyProof, Genesis, Height, LedgerId, LimitOrder, Sequence,
+    BatchWithProof, Certificate, ConsistencyProof, Genesis, Height, LedgerId, LimitOrder, Sequence,
     SignedHeader, Submission, VerifiedHeader, VerifyError,
 };
 use tidewater_server::{
@@ -111,6 +111,24 @@ impl FinalChain for Replica {
 
     fn events_at(&self, height: Height) -> Result<Vec<LedgerEvent>, LedgerError> {
         Ok(self.found(self.read_store(|store| store.record(height))?)?.events)
+    }
+
+    fn certificates_from(&self, from: Height) -> Result<(Vec<Certificate>, Height), LedgerError> {
+        let (mut certificates, mut next) = (Vec::new(), from);
+        for _ in 0..BLOCKS_PER_SCAN {
+            match self.read_store(|store| store.block_at(next))? {
+                Lookup::Found(block) => {
+                    let submissions = block.items.iter().filter_map(Item::submission);
+                    certificates.extend(submissions.filter_map(Submission::certificate).cloned());
+                    next = next.next();
+                }
+                Lookup::Pruned => {
+                    return Ok((certificates, self.store().oldest().max(next.next())));
+                }
+                Lookup::NotYet => break,
+            }
+        }
+        Ok((certificates, next))
     }
 
     fn read_messages(

@@ -10,14 +10,14 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use tidewater_net::async_trait;
 use tidewater_protocol::{
-    Certificate, Chain, Decode, Delivery, Encode, Epoch, Era, Evidence, Height, LedgerId,
+    Certificate, Chain, Decode, Delivery, Digest, Encode, Epoch, Era, Evidence, Height, LedgerId,
     MAX_MEMBERS, RECENT_CERTIFICATES, Sequence, Submission,
 };
 use tokio::task::spawn_blocking;
 
 use super::{GrpcLedger, inbound::inbound, uploads::Uploads};
 use crate::{
-    Destination, HANDOVERS_PER_PAGE, InboundEvent, LedgerError, SubmitResult, pb,
+    CheckpointId, Destination, HANDOVERS_PER_PAGE, InboundEvent, LedgerError, SubmitResult, pb,
     replicas::{DEADLINE, Quorums, ReplicaError, Replicas, Route, Stub},
 };
 
@@ -116,6 +116,23 @@ impl Destination for GrpcLedger {
         decode(|| certificates.into_iter().flat_map(Certificate::from_bytes).collect()).await
     }
 
+    async fn past_checkpoints(
+        &self,
+        from: Height,
+    ) -> Result<(Vec<CheckpointId>, Height), LedgerError> {
+        let (items, next) = self.scan(from, Bytes::new()).await?;
+        Ok((items.into_iter().flat_map(CheckpointId::from_bytes).collect(), next))
+    }
+
+    async fn past_certificates(
+        &self,
+        from: Height,
+        digest: Digest,
+    ) -> Result<Vec<Certificate>, LedgerError> {
+        let (items, _) = self.scan(from, digest.to_bytes()).await?;
+        decode(|| items.into_iter().flat_map(Certificate::from_bytes).collect()).await
+    }
+
     async fn chain_link(
         &self,
         source: LedgerId,
@@ -129,6 +146,30 @@ impl Destination for GrpcLedger {
         };
         let link = self.replicas.agree(request_fn).await?;
         decode(|| Chain::with_keys_up_to(MAX_MEMBERS, link?).ok()).await
+    }
+}
+
+impl GrpcLedger {
+    /// Returns the items of `PastCertificates` that f + 1 replicas list, and the height that f + 1
+    /// have reached.
+    async fn scan(
+        &self,
+        from: Height,
+        checkpoint: Bytes,
+    ) -> Result<(Vec<Bytes>, Height), LedgerError> {
+        let (request, quorums) = (
+            &pb::PastCertificatesRequest { from_height: from.0, checkpoint },
+            self.replicas.quorums,
+        );
+        let request_fn = |stub: Stub| async move {
+            let reply = stub.relay().past_certificates(request.clone()).await?.into_inner();
+            Ok((reply.items, reply.next_height))
+        };
+        let enough = |replies: &[_]| quorums.is_quorum(replies.len());
+        let replies = self.replicas.gather_at_least(Quorums::is_quorum, request_fn, enough).await?;
+        let (lists, ends): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
+        let next = quorums.reached(ends.into_iter()).filter(|_| quorums.is_quorum(lists.len()));
+        Ok((distinct(&lists, quorums, 0), Height(next.ok_or(quorums.absence(&[]))?)))
     }
 }
 

@@ -1,12 +1,15 @@
 //! The state that a relayer's tasks share, and the events that they send each other.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tidewater_aggregator::{CommitteeHistory, SharedChain};
 use tidewater_connector::{CheckpointUpdate, Destination, InboundLane, Source};
 use tidewater_protocol::{
-    Certificate, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
+    Certificate, Digest, Evidence, Genesis, Handover, LedgerId, RecoveryProof, VerifiedCertificate,
     VerifiedHeader,
 };
 use tokio::sync::{mpsc, watch};
@@ -59,6 +62,8 @@ pub(super) struct Context {
     pub served: Vec<LedgerId>,
     pub destinations: Vec<Arc<dyn Destination>>,
     pub views: Vec<SourceView>,
+    /// The digests of checkpoints that a scan of history has found true.
+    pub confirmed: Mutex<BTreeSet<Digest>>,
     pub storage: Storage,
     pub metrics: RelayerMetrics,
     pub scheduler: mpsc::Sender<Event>,

@@ -90,6 +90,22 @@ async fn poll_recent(context: &Context, lane: Lane, reconnected: &Notify) {
     }
 }
 
+/// Like [`check`], for a certificate from the destination's blocks, which may have rejected it. It fails
+/// only if the destination does not answer.
+pub(super) async fn check_past(
+    context: &Context,
+    lane: Lane,
+    certificate: Certificate,
+) -> Result<(), LedgerError> {
+    let mut new_keys = 0;
+    let checked = check(context, lane, certificate, &mut new_keys).await;
+    sleep(TIMERS.monitor_interval.max(TIMERS.new_key_pause * new_keys)).await;
+    match checked {
+        Err(CheckError::Unavailable(error)) => Err(error),
+        _ => Ok(()),
+    }
+}
+
 /// Verifies a certificate and passes it to the monitor, unless it is known to be true.
 /// Adds to `new_keys` the keys for which only the destination vouched, since those are slow to check.
 async fn check(

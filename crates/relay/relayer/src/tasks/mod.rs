@@ -12,6 +12,7 @@ mod context;
 mod delivery;
 mod evidence_submit;
 mod fork_detector;
+mod history_scan;
 mod lane_poll;
 mod metrics;
 mod monitor;
@@ -106,6 +107,7 @@ fn start(
         served,
         destinations,
         views,
+        confirmed: Mutex::default(),
         storage,
         metrics,
         scheduler,
@@ -134,6 +136,8 @@ fn start(
         tasks.spawn(committee_changes::submit_to(context.clone(), ledger).map(Ok));
         tasks.spawn(confirmations::run(context.clone(), ledger).map(Ok));
         tasks.spawn(subscriptions::to_source(context.clone(), ledger).map(Ok));
+        let scanning = context.clone();
+        tasks.spawn(async move { history_scan::run(&scanning, ledger).await }.map(Ok));
         let subscriptions = subscriptions::to_destination(context.clone(), ledger);
         tasks.spawn(CpuShare::of_cores(CORES_PER_DESTINATION).run(subscriptions).map(Ok));
     }

@@ -152,6 +152,14 @@ impl<L: FinalChain> Relay for RelayService<L> {
         self.frontend.trusted_certificates(&connection, request).await.map(Response::new)
     }
 
+    async fn past_certificates(
+        &self,
+        request: Request<pb::PastCertificatesRequest>,
+    ) -> Reply<pb::PastCertificatesReply> {
+        let (connection, request) = self.frontend.accept(request)?;
+        self.frontend.past_certificates(&connection, request).await.map(Response::new)
+    }
+
     async fn chain_link(
         &self,
         request: Request<pb::ChainLinkRequest>,

@@ -1,15 +1,16 @@
 //! The calls that read a destination's relay state. Their replies carry no proof, so clients compare
 //! those of several replicas.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use tidewater_connector::{HANDOVERS_PER_PAGE, pb};
+use tidewater_connector::{CheckpointId, HANDOVERS_PER_PAGE, pb};
 use tidewater_net::tonic::Status;
-use tidewater_protocol::{Encode, Epoch, Era, LedgerId, Sequence};
+use tidewater_protocol::{Encode, Epoch, Era, Height, LedgerId, Sequence};
 
 use super::connection::Connection;
-use super::frontend::{Frontend, catching_up};
+use super::frontend::{Frontend, catching_up, to_status};
 use super::inbound::encode_lanes;
 use crate::ledger::{FinalBlock, FinalChain};
 
@@ -70,6 +71,26 @@ impl<L: FinalChain> Frontend<L> {
             client.trusted_certificates(page).map(Encode::to_bytes).collect()
         });
         Ok(pb::TrustedCertificatesReply { certificates: read.await?.1 })
+    }
+
+    pub(super) async fn past_certificates(
+        &self,
+        connection: &Connection,
+        request: pb::PastCertificatesRequest,
+    ) -> Result<pb::PastCertificatesReply, Status> {
+        let read = self.query(connection, move |ledger| {
+            let (certificates, next) = ledger.certificates_from(Height(request.from_height))?;
+            let items = certificates.iter().filter_map(|it| {
+                let id = CheckpointId::from(&it.checkpoint);
+                match request.checkpoint.is_empty() {
+                    true => Some(id.to_bytes()),
+                    false => (request.checkpoint == id.digest.0[..]).then(|| it.to_bytes()),
+                }
+            });
+            let items = BTreeSet::from_iter(items).into_iter().collect();
+            Ok(pb::PastCertificatesReply { next_height: next.0, items })
+        });
+        read.await?.map_err(to_status)
     }
 
     pub(super) async fn chain_link(

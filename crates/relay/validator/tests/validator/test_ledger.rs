@@ -141,6 +141,21 @@ impl Destination for Ledger {
         Ok(None)
     }
 
+    async fn past_checkpoints(
+        &self,
+        _: Height,
+    ) -> Result<(Vec<tidewater_connector::CheckpointId>, Height), LedgerError> {
+        Err(LedgerError::NotYet)
+    }
+
+    async fn past_certificates(
+        &self,
+        _: Height,
+        _: Digest,
+    ) -> Result<Vec<Certificate>, LedgerError> {
+        Err(LedgerError::NotYet)
+    }
+
     async fn chain_link(
         &self,
         _: LedgerId,

@@ -182,6 +182,14 @@ impl Falsify for pb::EvidenceReply {
     }
 }
 
+impl Falsify for pb::PastCertificatesReply {
+    fn falsify(&mut self, falsifier: &Falsifier) {
+        self.items.falsify(falsifier);
+        self.items = either(Vec::new(), self.items.clone());
+        self.next_height = either(0, u64::MAX);
+    }
+}
+
 impl Falsify for pb::TrustedCertificatesReply {
     fn falsify(&mut self, falsifier: &Falsifier) {
         self.certificates.falsify(falsifier);

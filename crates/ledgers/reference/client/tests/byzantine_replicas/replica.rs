@@ -302,6 +302,7 @@ serving! { Relay {
     limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
+    past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
     chain_link(pb::ChainLinkRequest) -> pb::ChainLinkReply;
     outcome(pb::OutcomeRequest) -> pb::OutcomeReply;
 }
