@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable
 from functools import partial
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,7 @@ from tidewater import (
     read_evidence_file,
 )
 from tidewater.checkpoint import Certificate
-from tidewater.committee_change import ApprovedProposal, CommitteeChange
+from tidewater.committee_change import ApprovedProposal, CommitteeChange, read_anchors
 from tidewater.delivery import Delivery
 from tidewater.genesis import Committee
 from tidewater.governance import LimitOrder
@@ -239,3 +240,13 @@ def test_a_light_client_takes_no_certificate_from_the_end_of_an_era_until_its_ad
     feed(adoption)
     feed(last_page)
     assert client.deliver(decode(Delivery, delivery[1:]))
+
+
+def test_a_file_of_trust_anchors_is_read_whole_or_not_at_all() -> None:
+    anchor = encode(GENESIS.committee) + encode(GENESIS.addresses)
+    contents = (7).to_bytes(8, "big") + anchor + (5).to_bytes(8, "big") + anchor
+    body = (2).to_bytes(4, "big") + GENESIS.network + len(contents).to_bytes(4, "big") + contents
+    file = sha256(body).digest() + body
+    assert read_anchors(file, GENESIS) == [(7, GENESIS.committee), (5, GENESIS.committee)]
+    with pytest.raises(VerifyError):
+        read_anchors(file[:-1], GENESIS)

@@ -84,6 +84,7 @@ canonical!(enum Offer { 0 => Proposal(proposal), 1 => Change(change), 2 => Prepa
 
 /// A validator's answer to a [`Request`].
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "the largest is the common one")]
 pub enum Reply {
     /// The requested committee is not on the validator's chain, which ends with this epoch.
     Unknown(Epoch),

@@ -17,7 +17,7 @@ fn forked(replica: u16, blocks: u64) -> TestNetwork {
     let network = TestNetwork::start(Behaviour::Forked(replica));
     let pay = |nonce, amount| vec![Item::Transaction(network.transfer(0, nonce, 0, amount))];
     network.stale_chains[0].finalize(pay(0, 2));
-    (0..blocks).for_each(|nonce| _ = network.chains[0].finalize(pay(nonce, 1)));
+    (0..blocks).for_each(|nonce| network.chains[0].finalize(pay(nonce, 1)));
     network
 }
 
