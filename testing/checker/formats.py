@@ -208,7 +208,8 @@ class Reader:
         """An undecided member's report. Any other reply gives None."""
         status = lambda: (self.hash(), self.u64(), self.maybe(lambda: (self.take(4), self.blob(), self.take(96))))
         ballot = lambda: self.maybe(lambda: (self.number(4), self.hash(), self.take(96)))
-        report = lambda: Report(self.u64(), self.hash(), self.many(status), self.number(4), ballot(), ballot(), ballot())
+        ballots = lambda: (ballot(), ballot(), ballot())
+        report = lambda: Report(self.u64(), self.hash(), self.many(status), self.number(4), *ballots())
         reply = self.choice(self.u64, report, self.committee_change)
         return reply if isinstance(reply, Report) else None
 

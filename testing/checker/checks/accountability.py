@@ -101,7 +101,9 @@ def a_void_proposal_gets_no_vote(history, tally):
     held = set()
     for _, flaw, node, proposal, data in history.notes["void proposal"]:
         if tally.expect(report := read("rotation_reply", data), node, "is not undecided after a proposal", flaw):
-            tally.expect(not (report.prepare or report.precommit or report.commit), node, "voted after a proposal", flaw)
+            tally.expect(
+                not (report.prepare or report.precommit or report.commit), node, "voted after a proposal", flaw
+            )
             held |= {flaw for digest, *_ in report.proposals if digest == proposal}
     if history.notes["retired"]:
         tally.expect(held == {"expired"}, "of the void proposals, the validators took", held)
