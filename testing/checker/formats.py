@@ -250,7 +250,15 @@ class Reader:
             lambda: (self.u16(), self.u16(), self.u64(), self.limit_change(), self.approvals()),
             self.recovery_proof,
             self.confirmation,
+            self.reconciliation,
         )
+
+    def reconciliation(self):
+        """A restored ledger's order, and the number and the two lists of one of its pages."""
+        order = self.u16(), self.u16(), [self.u64() for _ in range(5)], self.u8(), self.many(self.hash)
+        approvals, index, refusals = self.approvals(), self.u32(), self.many(lambda: (self.u64(), self.u8()))
+        send = lambda: (self.u64(), self.hash(), self.address(), self.maybe(self.value), self.maybe(self.u8))
+        return order, approvals, index, refusals, self.many(send)
 
     def confirmation(self):
         return self.u16(), self.u16(), self.finality(), self.head(), self.many(self.hash)

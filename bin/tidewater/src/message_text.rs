@@ -19,7 +19,7 @@ pub fn describe_message(MessageId { lane, .. }: MessageId, body: Option<&Message
         Kind::Refund => "a refund",
         Kind::Refusal => "a refusal",
         Kind::Reply => "a reply",
-        Kind::Announcement => return "an announcement of a new limit".into(),
+        Kind::Announcement => return "an announcement of a limit or a restore".into(),
     });
     words.extend(money.iter().map(|money| format!(" of {money}")));
     words.extend(of.map(|id| format!(" for {}", names::message(id))));

@@ -162,6 +162,12 @@ class Connector(connector_pb2_grpc.ConnectorServicer):
                 for row in list(up_to_bytes(rows, take.max_bytes)):
                     db.execute("UPDATE sends SET state = 'taken' WHERE id = ?", [row[0]])
                     result.sends.add(**dict(zip(columns, row, strict=True)))
+            # These two follow a restore from a backup. A lost payment may leave a balance below zero.
+            for item in request.recalled:
+                state = "delivered" if item.is_delivered else "in_doubt"
+                db.execute("UPDATE sends SET state = ? WHERE id = ?", [state, item.send])
+            for item in request.lost:
+                add_to_balance(db, item.sender, item.asset, -int(item.amount))
             db.execute("UPDATE agent SET last_result = ?", [result.SerializeToString()])
             return result
 

@@ -88,14 +88,14 @@ fn a_restored_ledger_goes_on_at_once_in_a_new_era_when_its_governors_order_it() 
     let _up = workspace.up(SMALL);
     restore_an_old_backup(workspace);
     workspace.run("recovery propose plan.toml");
-    for (step, ledger) in [("order", 0), ("adopt", 1)] {
+    for (step, ledger) in [("order", 0), ("reconcile", 0), ("adopt", 1)] {
         let in_effect =
             [0, 1].map(|governor| workspace.govern(step, ledger, governor)["in_effect"] == true);
         assert_eq!(in_effect, [false, true], "{step}");
     }
     pay(workspace, 1000);
-    // The payment of 10 was credited, and its debit is lost with the blocks.
-    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1001));
+    // The payment of 10 was credited, and the reconciliation has made its lost debit again.
+    workspace.wait_for("balance 0/1", "/balances/EUR", eur(OPENING_BALANCE - 1011));
     workspace.wait_for("balance 1/1", "/balances/EUR", eur(OPENING_BALANCE + 1011));
 
     // The validators' headers of the old era do not hold up the next start.

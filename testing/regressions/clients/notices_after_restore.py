@@ -35,6 +35,7 @@ with Net() as net:
         for key in net.governors(0)[1::2]:
             net.run("recovery", "order", "plan.toml", "--key", key)
         assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+        net.reconcile(0)
     notify("margin call")
     status, page = http(f"{path}?after={cursor}")
     print("all notices:", http(path), f"\nafter the cursor {cursor}:", status, page)

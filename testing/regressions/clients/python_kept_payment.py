@@ -32,6 +32,7 @@ with Net() as net:
         for key in net.governors(0)[1::2]:
             net.run("recovery", "order", "plan.toml", "--key", key)
         assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+        net.reconcile(0)
     print("the payer holds", net.balance(f"london/{alice.number}"), "of 10000.00")
     outcomes = []
     for _ in range(3):

@@ -24,10 +24,11 @@ with Net() as net:
         shutil.copytree(folder, net.root / folder.name)
     link = Cut(net, ledger=1, replica=0)
 
-    # One payment is made, and then lost with london's disks.
+    # Ten payments are made, and then lost with london's disks.
     assert net.up()
     client = Client(net.url, genesis)
-    client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
+    for _ in range(10):
+        client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
     until(lambda: False, 2)
     net.run("nodes", "stop", "ledger/0/0..3")
     for folder in data:
@@ -39,10 +40,12 @@ with Net() as net:
     for key in net.governors(0)[1::2]:
         net.run("recovery", "order", "plan.toml", "--key", key)
     assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+    net.reconcile(0)
 
-    # A new payment takes the same number. One replica of frankfurt is cut off, and the others credit it.
+    # A new payment takes the number of one of them. One replica of frankfurt is cut off, and the others credit it.
     credited = float(net.balance("frankfurt/9"))
     message = Client(net.url, genesis).pay(alice, "frankfurt/9", "50", "EUR")
+    assert message.id.sequence < 10
     link.cut()
     for ledger in (1, 2):
         for key in net.governors(ledger)[1::2]:

@@ -18,6 +18,10 @@ with Net() as net:
     assert net.up()
     assert until(lambda: net.json("health", check=False)["ledgers"][1]["not_ready"] == [], 60)
 
+    # london must not learn the outcome, or that would stand. So an earlier message to it has to wait.
+    net.run("limits", "pause", "frankfurt/london", *net.governors(0))
+    net.run("send", "notice", "--from", "frankfurt/2", "--to", "london/2", "--text", "held up")
+
     # frankfurt credits a payment. Then replica 0 is cut off, and the other three go back to a backup.
     balances = lambda: [net.balance(it) for it in ("london/1", "frankfurt/1")]
     before, expiry = balances(), time.time() + 22
@@ -39,6 +43,8 @@ with Net() as net:
         for key in net.governors(1)[1::2]:
             net.run("recovery", "order", "plan.toml", "--key", key)
         assert until(lambda: net.run("balance", "frankfurt/1", check=False).returncode == 0, 60)
+        net.reconcile(1)
+        net.run("limits", "resume", "frankfurt/london", *net.governors(0))
         for ledger in (0, 2):
             for key in net.governors(ledger)[1::2]:
                 net.run("recovery", "adopt", "plan.toml", "--from", "frankfurt", "--key", key)

@@ -22,10 +22,11 @@ with Net() as net:
     for folder in data:
         shutil.copytree(folder, net.root / folder.name)
 
-    # One payment is made, and then lost with three of london's disks. The fourth replica is paused.
+    # Ten payments are made, and then lost with three of london's disks. The fourth replica is paused.
     assert net.up()
     client = Client(net.url, genesis)
-    client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
+    for _ in range(10):
+        client.wait(client.pay(alice, "frankfurt/1", "1", "EUR"))
     until(lambda: False, 2)
     stale = net.pid("ledger/0/3")
     os.kill(stale, signal.SIGSTOP)
@@ -39,10 +40,12 @@ with Net() as net:
     for key in net.governors(0)[1::2]:
         net.run("recovery", "order", "plan.toml", "--key", key)
     assert until(lambda: net.run("balance", "london/1", check=False).returncode == 0, 60)
+    net.reconcile(0)
 
-    # A new payment takes the same number. Then the three go down, and the fourth goes on.
+    # A new payment takes the number of one of them. Then the three go down, and the fourth goes on.
     credited = float(net.balance("frankfurt/9"))
     message = Client(net.url, genesis).pay(alice, "frankfurt/9", "50", "EUR")
+    assert message.id.sequence < 10
     until(lambda: False, 2)
     net.run("nodes", "stop", "ledger/0/0..2")
     CONTROL or os.kill(stale, signal.SIGCONT)

@@ -19,6 +19,8 @@ def recovers(number):
     net.run("recovery", "propose", f"{number}.toml")
     for key in net.governors(0)[1::2]:
         net.run("recovery", "order", f"{number}.toml", "--key", key, "--timeout", "15", check=False)
+    for key in net.governors(0)[1::2]:
+        net.run("recovery", "reconcile", f"{number}.toml", "--key", key, "--timeout", "15", check=False)
     return all(send(number, "--timeout", "25").returncode == 0 for _ in range(30))
 
 

@@ -221,7 +221,12 @@ impl PostgresConnector {
             }
         };
         let CommitRequest { numbered, effects, returned, refused, settled, .. } = &request;
-        let rows = numbered.len() + effects.len() + returned.len() + refused.len() + settled.len();
+        let rows = numbered.len()
+            + effects.len()
+            + returned.len()
+            + refused.len()
+            + settled.len()
+            + request.recalled.len();
         self.holds.lock().on_success(|lane| effects.iter().any(|it| it.source == lane));
         _ = session.has_committed.set(());
         self.show(&session, request.step, rows > 0).await?;

@@ -58,6 +58,12 @@ pub(crate) fn request_json(
         }),
         "takes": list(&request.takes, |it| json!({
             "destination": it.destination, "max_sends": it.max_sends, "max_bytes": it.max_bytes,
+            "made_before_ms": it.made_before_ms,
+        })),
+        "recalled": list(&request.recalled, |it| json!({ "send": it.send, "is_delivered": it.is_delivered })),
+        "lost": list(&request.lost, |it| json!({
+            "destination": it.destination, "sequence": it.sequence, "sender": to_text(&it.sender),
+            "asset": it.asset, "amount": it.amount,
         })),
     })
     .to_string()

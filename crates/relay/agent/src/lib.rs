@@ -24,6 +24,7 @@ mod metrics;
 mod outbox;
 mod outcomes;
 mod process;
+mod recall;
 mod records;
 mod restore;
 mod retention;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_connector::api::{self, CommitRequest};
 use tidewater_host::{MessageError, Settled};
-use tidewater_protocol::{Decode, DecodeError, Encode, LedgerId, Reader, Register, canonical};
+use tidewater_protocol::{LedgerId, Register, canonical};
 
 use crate::AgentError;
 use crate::outbox::Outbox;
@@ -111,22 +111,9 @@ impl Unreported {
     }
 }
 
-/// It ends a snapshot, and is left out while it is empty, as an earlier release always left it.
-impl Encode for Unreported {
-    fn encode(&self, out: &mut Vec<u8>) {
-        if !self.is_empty() {
-            self.0.encode(out);
-        }
-    }
-}
+canonical!(struct Unreported(_));
 
-impl Decode for Unreported {
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(if reader.remaining() == 0 { Self::default() } else { Self(reader.read()?) })
-    }
-}
-
-fn snake_case(name: &str) -> String {
+pub fn snake_case(name: &str) -> String {
     let words = name.chars().flat_map(|it| [it.is_uppercase().then_some('_'), Some(it)]);
     String::from_iter(words.flatten().skip(1)).to_lowercase()
 }
@@ -136,7 +123,9 @@ mod tests {
     use std::sync::Arc;
 
     use tidewater_protocol::testing::{Testnet, replica_key};
-    use tidewater_protocol::{Digest, Frontier, Lane, MemoryTree, MessageBatchBuilder, Sequence};
+    use tidewater_protocol::{
+        Decode, Digest, Encode, Frontier, Lane, MemoryTree, MessageBatchBuilder, Sequence,
+    };
 
     use super::*;
 
@@ -159,7 +148,7 @@ mod tests {
             assert_eq!(settled, Vec::from_iter(expected.into_iter().map(range)));
             unreported = Unreported::from_bytes(unreported.to_bytes()).unwrap();
         }
-        assert!(unreported.to_bytes().is_empty());
+        assert!(unreported.is_empty());
     }
 
     #[tokio::test]

@@ -5,7 +5,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use tidewater_connector::api::{CommitRequest, Numbered, Outgoing, Returned, Take};
+use tidewater_connector::api::{CommitRequest, Numbered, Outgoing, Recalled, Returned, Take};
 use tidewater_host::{
     AccountId, BlockExecution, Host, InvalidSend, Payload, SendError, SendRequest, budget::Cost,
     send_costs,
@@ -13,6 +13,8 @@ use tidewater_host::{
 use tidewater_protocol::{AccountAddress, AssetId, LedgerId, Register, canonical};
 
 use crate::effects::NoEvent;
+use crate::outcomes::snake_case;
+use crate::recall::{Fate, Recall};
 
 /// The most bytes of a send's data, and of each of its other fields (connector.proto, `Outgoing`).
 const MAX_DATA: usize = 1 << 20;
@@ -33,7 +35,12 @@ canonical!(struct Takes { destinations, max_sends, max_bytes });
 impl Takes {
     pub fn to_request(&self) -> Vec<Take> {
         let &Self { max_sends, max_bytes, .. } = self;
-        let take = |name: &String| Take { destination: name.clone(), max_sends, max_bytes };
+        let take = |name: &String| Take {
+            destination: name.clone(),
+            max_sends,
+            max_bytes,
+            made_before_ms: 0,
+        };
         self.destinations.iter().map(take).collect()
     }
 }
@@ -129,11 +136,35 @@ impl SendQueues {
         &mut self,
         block: &mut BlockExecution<NoEvent>,
         register: &Register,
+        recall: &mut Recall,
         next: &mut CommitRequest,
     ) {
         let (own, time_ms) = (block.config().ledger, block.time_ms());
         for (queue, ledger) in self.0.iter_mut().zip(register.ledgers()) {
             while let Some(Queued { id, from, request }) = queue.sends.front() {
+                // protocol.md, section 6, "After a restore": no send leaves twice.
+                let may_leave = block.loss(request.destination).is_none();
+                let fate = may_leave.then(|| recall.fate(request.destination, &request.body(from)));
+                if let Some(fate) = fate.flatten() {
+                    let send = *id;
+                    match fate {
+                        Fate::Refused(why) => {
+                            let detail = format!("it was refused before the restore: {why}");
+                            let reason = snake_case(&format!("{why:?}"));
+                            next.returned.push(returned(send, &reason, detail));
+                        }
+                        Fate::Delivered => {
+                            next.recalled.push(Recalled { send, is_delivered: true })
+                        }
+                        Fate::InDoubt => {
+                            next.recalled.push(Recalled { send, is_delivered: false });
+                            // The ledger's owner may make it wait again.
+                            queue.last_taken.retain(|it| *it != send);
+                        }
+                    }
+                    queue.sends.pop_front();
+                    continue;
+                }
                 let requests = std::slice::from_ref(request);
                 let permit = match block.admit(SPONSOR, &send_costs(own, Cost::default(), requests))
                 {

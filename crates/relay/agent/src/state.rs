@@ -12,12 +12,14 @@ use prost::Message;
 use tidewater_connector::api::{CommitRequest, StepResult};
 use tidewater_host::{BlockOutput, Event, Host, HostConfig, HostSnapshot, Verifier};
 use tidewater_protocol::{
-    Digest, Encode, Frontier, Header, Lane, MessageId, Submission, canonical,
+    Decode, DecodeError, Digest, Encode, Frontier, Header, Lane, MessageId, Reader, Submission,
+    canonical,
 };
 
 use crate::effects::{self, NoEvent};
 use crate::outbox::Outbox;
 use crate::outcomes::{Outcomes, Unreported};
+use crate::recall::Recall;
 use crate::records::{Log, Records};
 use crate::retention::Retention;
 use crate::sends::{SendQueues, Takes};
@@ -56,7 +58,20 @@ impl StepInput {
     }
 }
 
-type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Unreported));
+type Snapshot = (HostSnapshot, SendQueues, Vec<Outbox>, (Outcomes, Retention, Tail));
+
+/// The end of a snapshot. An earlier release left out both fields, and a later one the second.
+#[derive(Default)]
+struct Tail(Unreported, Recall);
+
+impl Decode for Tail {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        fn read_or_default<T: Decode + Default>(reader: &mut Reader) -> Result<T, DecodeError> {
+            if reader.remaining() == 0 { Ok(T::default()) } else { reader.read() }
+        }
+        Ok(Self(read_or_default(reader)?, read_or_default(reader)?))
+    }
+}
 
 /// The state after some step. The step's number is the height of the host's header.
 pub struct State {
@@ -67,6 +82,7 @@ pub struct State {
     outcomes: Outcomes,
     unreported: Unreported,
     retention: Retention,
+    recall: Recall,
 
     /// The records and reports that the last step left for the next one.
     next: CommitRequest,
@@ -92,7 +108,7 @@ impl State {
         last: StepResult,
         verifier: &mut impl Verifier,
     ) -> Result<(Self, VecDeque<Header>), AgentError> {
-        let (host, queues, outboxes, (outcomes, retention, unreported)) =
+        let (host, queues, outboxes, (outcomes, retention, Tail(unreported, recall))) =
             match records.load::<Snapshot>(Log::Snapshots, 0, 1).await?.pop() {
                 None => (Host::new(config), SendQueues::default(), Vec::new(), Default::default()),
                 Some((step, (host, queues, outboxes, rest))) => {
@@ -108,6 +124,7 @@ impl State {
             outcomes,
             unreported,
             retention,
+            recall,
             next,
             result,
             since_snapshot,
@@ -175,7 +192,10 @@ impl State {
 
     /// Whether the application has yet to be told something that the last step found out.
     pub fn has_reports(&self) -> bool {
-        !(self.next.numbered.is_empty() && self.next.returned.is_empty()) || self.is_settling()
+        let CommitRequest { numbered, returned, recalled, lost, .. } = &self.next;
+        numbered.len() + returned.len() + recalled.len() + lost.len() > 0
+            || self.is_settling()
+            || !self.recall.is_empty()
     }
 
     /// Whether more sends are known to be delivered than the steps so far could report.
@@ -217,13 +237,14 @@ impl State {
     ) -> CommitRequest {
         let (step, takes) = (self.step() + 1, input.takes.to_request());
         let mut request = CommitRequest { step, takes, ..std::mem::take(&mut self.next) };
+        self.recall.restrict(&self.host, &mut request);
         if self.since_snapshot.0 >= SNAPSHOT_STEPS || self.since_snapshot.1 >= SNAPSHOT_BYTES {
             request.releases = self.retention.release(&self.host, &self.outcomes, config);
             let snapshot = (
                 self.host.snapshot(),
                 &self.queues,
                 &self.outboxes,
-                (&self.outcomes, &self.retention, &self.unreported),
+                (&self.outcomes, &self.retention, &self.unreported, &self.recall),
             );
             request.records.push(records.encode(Log::Snapshots, step - 1, &snapshot));
             request.deletions = vec![Log::Snapshots.before(step - 1), Log::Steps.before(step)];
@@ -276,11 +297,13 @@ impl State {
         let contents = (input.parent, input.time_ms, ids, Digest::of(&self.result));
         let digest = Digest::tagged("tidewater/agent-block/1", &contents.to_bytes());
 
+        self.recall.on_taken(&self.host, &input.takes, &result.sends, &mut self.next);
         self.queues.enqueue(&self.host, result.sends, &mut self.next);
         let register = self.host.register().clone();
         let mut block = self.host.begin_block(input.time_ms);
         effects::execute(&mut block, &input.submissions, planned, &result.refusals, verifier);
-        self.queues.send(&mut block, &register, &mut self.next);
+        block.take_lost_sends().into_iter().for_each(|lost| self.recall.begin(lost));
+        self.queues.send(&mut block, &register, &mut self.recall, &mut self.next);
         if input.is_first {
             block.mark_dirty();
         }

@@ -4,7 +4,7 @@
 //! all, because a compromised committee can certify anything.
 
 use tidewater_protocol::{
-    Announcement, AssetId, Budget, Decode, Digest, Encode, MAX_ADDRESS, MAX_BODY, Sequence,
+    Announcement, AssetId, Budget, Decode, Digest, Encode, Era, MAX_ADDRESS, MAX_BODY, Sequence,
 };
 
 use crate::MessageError;
@@ -221,6 +221,7 @@ impl<'a> Fields<'a> {
                 1 => Some(Sequence(self.u64()?)),
                 _ => return None,
             }),
+            3 => Announcement::Restored { era: Era(self.u64()?) },
             _ => return None,
         })
     }

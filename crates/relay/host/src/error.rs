@@ -55,7 +55,7 @@ pub enum MessageError {
     #[error("the transfer would exceed the destination's cap on its source")]
     OverCap,
     #[error(
-        "the refund is over a cap, so it went to the suspense account, which governors pay out"
+        "its value could not be credited, so it went to the suspense account, which governors pay out"
     )]
     Suspended,
     #[error("the transfer exceeds what the destination, which is the asset's home, has locked")]

@@ -75,6 +75,7 @@ impl Host {
         let (register, budget) = (&config.genesis.register, config.limits.budget);
         self.frontiers.resize_with(register.ledger_count(), Frontier::new);
         self.limits.grow(budget, register);
+        self.limits.skip_lost_orders(self.relay_state.restored_era());
         self.limiter.grow(register.ledger_count(), budget);
         self.config = config;
     }
@@ -127,8 +128,13 @@ impl Host {
         &self.limiter
     }
 
-    /// Checks that none of the lanes in `costs` has a full backlog. Unknown ledgers are ignored.
+    /// Checks that none of the lanes in `costs` has a full backlog, or waits after a restore. Unknown
+    /// ledgers are ignored.
     pub fn check_backlogs(&self, costs: &[(LedgerId, Cost)]) -> Result<(), OverLimit> {
+        // protocol.md, section 6, "After a restore": the lost history may have sent it, or spent its value.
+        if let Some(&(ledger, _)) = costs.iter().find(|it| self.relay_state.loss(it.0).is_some()) {
+            return Err(OverLimit::indefinitely(Limit::Restored { ledger }));
+        }
         let backlog = |ledger: LedgerId| self.limits.backlogs.get(ledger.index());
         match costs.iter().find(|(ledger, _)| backlog(*ledger).is_some_and(|it| it.is_full())) {
             Some(&(ledger, _)) => Err(OverLimit::indefinitely(Limit::Backlog { ledger })),
@@ -160,11 +166,15 @@ impl Host {
 
     /// Why the lane from `source` is paused, if it is.
     pub fn pause(&self, source: LedgerId) -> Option<Pause> {
+        if self.relay_state.loss(source).is_some() {
+            return Some(Pause::Restored);
+        }
         // limits.md, "The rules": refusals are exempt from the lane limit, so a source could fill the
         // disk with them. Two honest ledgers cannot both reach this bound, so they never deadlock. It
         // leaves room for announcements and disclaimers, which are exempt too: each order or adoption
-        // causes at most one.
-        let announcements = self.limits.inbound(source)?.next_order();
+        // causes at most one, and each recovery one for each asset and two more.
+        let repeated = self.relay_state.recoveries().len() * (self.register().asset_count() + 2);
+        let announcements = self.limits.inbound(source)?.executed_orders() + repeated as u64;
         let announcements = announcements.saturating_add(self.relay_state.disclaimers(source));
         let most = self.config.lane_limit.saturating_mul(2).saturating_add(announcements);
         let is_flooded = self.unacknowledged(source)? > most;
@@ -178,7 +188,8 @@ impl Host {
     pub fn limit_summaries(&self) -> Vec<LaneSummary> {
         let own = self.config.ledger;
         let sources = self.config.genesis.ledger_ids().filter(|source| *source != own);
-        sources.chain([own]).map(|source| self.limits.summary(source, self.pause(source))).collect()
+        let summary = |it| self.limits.summary(it, self.pause(it), self.relay_state.loss(it));
+        sources.chain([own]).map(summary).collect()
     }
 
     /// The number of unacknowledged messages to `destination`. `None` if there is no such lane.

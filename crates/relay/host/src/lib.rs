@@ -43,8 +43,8 @@ pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, Sen
 pub use host::Host;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
 pub use relay_state::{
-    BackupSummary, EpochChange, EraStart, History, LeafRun, RelayState, ScheduledRecovery,
-    settlement_position,
+    BackupSummary, EpochChange, EraStart, History, KEPT_REFUSALS, LeafRun, Loss, LostSends,
+    OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;

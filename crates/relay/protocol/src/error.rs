@@ -134,7 +134,9 @@ pub enum VerifyError {
     OrderAhead { found: u64, expected: u64 },
     #[error("another order has taken number {number} of its lane")]
     OrderSuperseded { number: u64 },
-    #[error("number {number} of its lane was taken too long ago to tell whether by this order")]
+    #[error(
+        "number {number} of its lane was taken too long ago, or before a restore, to tell whether by this order"
+    )]
     OrderForgotten { number: u64 },
     #[error("not yet: there is no asset {asset} in the register")]
     UnknownAsset { asset: AssetId },

@@ -40,6 +40,7 @@ mod light_client;
 mod limit_order;
 mod message;
 mod message_proof;
+mod reconciliation;
 mod recovery;
 mod register;
 mod resumption;
@@ -88,6 +89,9 @@ pub use limit_order::{
 };
 pub use message::{Bodies, MAX_BODY, Message, MessageBatch, MessageBatchBuilder};
 pub use message_proof::MessageProof;
+pub use reconciliation::{
+    LostSend, MAX_PAGE_ENTRIES, MAX_PAGES, Reconciliation, ReconciliationPage,
+};
 pub use recovery::{Abandonment, Adoption, Recovery, RecoveryProof};
 pub use register::{
     AssetInfo, LedgerInfo, LedgerKind, MAX_ADDED_BYTES, MAX_ASSETS, MAX_DECIMALS, MAX_LEDGERS,

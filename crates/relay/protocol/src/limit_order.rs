@@ -7,8 +7,8 @@ use core::ops::Range;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    AccountAddress, AssetId, Confirmation, Digest, Encode, Genesis, Lane, MAX_MEMBERS, NetworkId,
-    Sequence, Signature, SigningKey, VerifyError, canonical,
+    AccountAddress, AssetId, Confirmation, Digest, Encode, Era, Genesis, Lane, MAX_MEMBERS,
+    NetworkId, Sequence, Signature, SigningKey, VerifyError, canonical,
 };
 
 /// The largest cap. Sums of caps and positions stay far within 128 bits.
@@ -75,21 +75,26 @@ pub enum Pause {
     TooManyClaims,
     #[error("no signed header of its source has confirmed the messages that were applied")]
     Unconfirmed,
+    #[error(
+        "its destination was restored from a backup, and its governors have yet to run `tidewater recovery reconcile`"
+    )]
+    Restored,
 }
 
 canonical!(enum Pause {
     0 => Governors, 1 => UnacknowledgedRefunds, 2 => OverBudget, 3 => TooManyClaims,
-    4 => Unconfirmed,
+    4 => Unconfirmed, 5 => Restored,
 });
 
 impl Pause {
     /// Every cause, by its tag.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::Governors,
         Self::UnacknowledgedRefunds,
         Self::OverBudget,
         Self::TooManyClaims,
         Self::Unconfirmed,
+        Self::Restored,
     ];
 }
 
@@ -201,9 +206,17 @@ pub enum Announcement {
     Budget(Budget),
     /// The first message that the source is asked to keep, if any.
     HoldFrom(Option<Sequence>),
+    /// The announcer was restored from a backup, and has debited its lost messages again. Every later
+    /// message is a new one, even if it equals the lost one with its number.
+    Restored {
+        /// The era that the restore began, so that no lost message equals this one.
+        era: Era,
+    },
 }
 
-canonical!(enum Announcement { 0 => Cap { asset, cap }, 1 => Budget(budget), 2 => HoldFrom(sequence) });
+canonical!(enum Announcement {
+    0 => Cap { asset, cap }, 1 => Budget(budget), 2 => HoldFrom(sequence), 3 => Restored { era },
+});
 
 /// A signed order of the governors of `lane.destination`. The lane's source cannot affect it.
 #[derive(Clone, Debug, PartialEq, Eq)]

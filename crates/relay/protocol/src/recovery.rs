@@ -181,13 +181,17 @@ impl Adoption {
     }
 }
 
-fn add_approval(approvals: &mut Vec<(u16, Signature)>, index: u16, signature: Signature) {
+pub(crate) fn add_approval(
+    approvals: &mut Vec<(u16, Signature)>,
+    index: u16,
+    signature: Signature,
+) {
     approvals.retain(|(other, _)| *other != index);
     approvals.push((index, signature));
     approvals.sort();
 }
 
-fn verify_governors(
+pub(crate) fn verify_governors(
     genesis: &Genesis,
     ledger: LedgerId,
     digest: &Digest,

@@ -3,8 +3,8 @@
 
 use crate::{
     Abandonment, Adoption, Certificate, CommitteeChange, Confirmation, Delivery, Digest, Encode,
-    Evidence, Genesis, Handover, LimitOrder, Recovery, RecoveryProof, SignedHeader, VerifyError,
-    canonical,
+    Evidence, Genesis, Handover, LimitOrder, Reconciliation, ReconciliationPage, Recovery,
+    RecoveryProof, SignedHeader, VerifyError, canonical,
 };
 
 /// The most bytes that a ledger takes in one submission, unless it is a delivery.
@@ -45,6 +45,15 @@ pub enum Submission {
     EraEnded(RecoveryProof),
     /// Another ledger's own word on a lane between the two, after which this one may forget data.
     Confirmation(Confirmation),
+    /// This ledger's governors tell it what another ledger has recorded of its lost history.
+    Reconciliation {
+        /// The order.
+        order: Reconciliation,
+        /// The number of the page, counted from 0.
+        index: u32,
+        /// That page.
+        page: ReconciliationPage,
+    },
 }
 
 canonical!(enum Submission {
@@ -59,6 +68,7 @@ canonical!(enum Submission {
     8 => LimitOrder(order),
     9 => EraEnded(proof),
     10 => Confirmation(confirmation),
+    11 => Reconciliation { order, index, page },
 });
 
 impl Submission {

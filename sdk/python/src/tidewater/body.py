@@ -72,10 +72,15 @@ class HoldFrom:
 
 
 @dataclass(frozen=True)
-class Announcement:
-    """A destination's new limit, which it tells the source."""
+class Restored:
+    era: U64
 
-    limit: Cap | Budget | HoldFrom
+
+@dataclass(frozen=True)
+class Announcement:
+    """A destination's new limit, or its restore from a backup, which it tells the source."""
+
+    limit: Cap | Budget | HoldFrom | Restored
 
 
 @dataclass(frozen=True)

@@ -15,6 +15,7 @@ pub enum Stage {
     Delivered,
     Refused(String),
     Returned(String),
+    InDoubt,
 }
 
 /// Everything that the connector stores. A clone is a backup.
@@ -26,6 +27,7 @@ pub struct Store {
     released: BTreeMap<u32, u64>,
     /// The sends, by id.
     pub sends: Vec<(Outgoing, Stage)>,
+    made_ms: Vec<u64>,
     waiting: BTreeMap<String, VecDeque<u64>>,
     /// The sends that have a number, by destination and sequence number.
     pub numbered: BTreeMap<String, BTreeMap<u64, u64>>,
@@ -46,6 +48,7 @@ impl Store {
         let id = self.sends.len() as u64;
         self.credit(&send.sender, -amount(&send.amount));
         self.waiting.entry(send.destination.clone()).or_default().push_back(id);
+        self.made_ms.push(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
         self.sends.push((Outgoing { id, ..send }, Stage::Waiting));
         id
     }
@@ -142,11 +145,21 @@ impl Store {
                 }
             }
         }
-        for Take { destination, max_sends, max_bytes } in &request.takes {
+        for Recalled { send, is_delivered } in &request.recalled {
+            let stage = if *is_delivered { Stage::Delivered } else { Stage::InDoubt };
+            self.advance(*send, Stage::Taken, stage);
+        }
+        for lost in &request.lost {
+            self.credit(&lost.sender, -amount(&lost.amount));
+        }
+        for Take { destination, max_sends, max_bytes, made_before_ms } in &request.takes {
             let (mut count, mut bytes) = (0, 0);
             while count < *max_sends
                 && bytes < *max_bytes as usize
-                && let Some(id) = self.waiting.get_mut(destination).and_then(VecDeque::pop_front)
+                && let Some(waiting) = self.waiting.get_mut(destination)
+                && let Some(id) = waiting.pop_front_if(|it| {
+                    *made_before_ms == 0 || self.made_ms[*it as usize] < *made_before_ms
+                })
             {
                 self.advance(id, Stage::Waiting, Stage::Taken);
                 let send = self.sends[id as usize].0.clone();

@@ -65,6 +65,7 @@ fn an_agent_learns_from_the_validators_of_a_restore_and_goes_on_only_after_a_rec
     let workspace = &network.workspace;
     workspace.run("recovery propose plan.toml");
     (0..2).for_each(|governor| _ = workspace.govern("order", 0, governor));
+    (0..2).for_each(|governor| _ = workspace.govern("reconcile", 0, governor));
     adopt(&network, &applied);
     eventually(|| network.store(0).stage(waiting) == Delivered);
     assert_eq!(network.store(1).balance("bob"), 111);

@@ -46,8 +46,8 @@ pub fn await_confirmation(network: &Network, from: usize, to: usize) {
     driver::eventually(|| Some(held()).is_some_and(|it| it["confirmed"] == it["sent"]));
 }
 
-/// Both governors of `ledger` order its recovery, and those of the `others` adopt it. Returns what the
-/// last is told.
+/// Both governors of `ledger` order and reconcile its recovery, and those of the `others` adopt it.
+/// Returns what the last is told.
 pub fn recover(
     network: &Network,
     ledger: usize,
@@ -58,8 +58,8 @@ pub fn recover(
     driver::eventually(|| network.condition(ledger).is_some_and(|it| it.lost.is_some()));
     workspace.run(&format!("recovery propose {plan}"));
     let key = |of: usize, governor| format!("--key .tidewater/faucet/governor-{of}-{governor}.key");
-    for governor in 0..2 {
-        workspace.run(&format!("recovery order {plan} --timeout 180 {}", key(ledger, governor)));
+    for (step, governor) in [("order", 0), ("order", 1), ("reconcile", 0), ("reconcile", 1)] {
+        workspace.run(&format!("recovery {step} {plan} --timeout 180 {}", key(ledger, governor)));
     }
     let mut told = serde_json::Value::Null;
     for (other, governor) in others.iter().flat_map(|it| [(*it, 0), (*it, 1)]) {

@@ -46,6 +46,7 @@ fn after_a_restore_the_agent_refuses_to_sign_until_the_runbook_is_followed() {
     workspace.run("recovery propose plan.toml");
     assert_eq!((last_step(), status(&london, "new")), (step, "waiting".into()));
     (0..2).for_each(|governor| _ = workspace.govern("order", 0, governor));
+    (0..2).for_each(|governor| _ = workspace.govern("reconcile", 0, governor));
     let adopt = |governor| {
         let key = format!(".tidewater/faucet/governor-1-{governor}.key");
         workspace.run(&format!("recovery adopt plan.toml --from 0 --key {key} {LONG_TIMEOUT}"))

@@ -1,12 +1,12 @@
-//! `tidewater limits claims`: who is owed the refunds in a lane's suspense accounts.
+//! `tidewater limits claims`: who is owed the value in a lane's suspense accounts.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tidewater_cli::Output;
 use tidewater_ledger_client::Client;
-use tidewater_ledger_state::limits::{Claim, ClaimsPage};
+use tidewater_ledger_state::limits::{Cause, Claim, ClaimsPage};
 use tidewater_protocol::{Lane, MessageId};
 
 use crate::connection::{retry, with_client};
@@ -34,22 +34,57 @@ pub fn list(lane: &str, dir_arg: &NetworkDirArg, out: Output) -> Result<()> {
         }
         let (mut table, mut rows) =
             (Table::new(["claim", "account", "amount", "transfer"]), vec![]);
-        for (number, Claim { account, asset, amount, transfer }) in claims {
-            let transfer = transfer.map(|sequence| MessageId { lane: lane.reverse(), sequence });
+        let mut advices = BTreeSet::new();
+        for (number, Claim { account, asset, amount, cause }) in claims {
+            let (transfer, cause, advice) = explain(cause, lane);
+            advices.extend(advice);
             table.row([
                 number.to_string(),
                 account.to_string(),
                 register.money(asset, amount),
-                transfer.map(names::message).unwrap_or_default(),
+                transfer.map(names::message).unwrap_or_default()
+                    + &advice.map(|_| format!(" ({cause})")).unwrap_or_default(),
             ]);
             rows.push(json!({
                 "claim": number, "account": account.to_string(), "asset": register.asset_name(asset),
-                "amount": register.decimal(asset, amount), "transfer": transfer,
+                "amount": register.decimal(asset, amount), "transfer": transfer, "cause": cause,
             }));
         }
-        let text = if rows.is_empty() { "No claim is open.".into() } else { table.to_string() };
+        let mut text = if rows.is_empty() { "No claim is open.".into() } else { table.to_string() };
+        text.extend(advices.iter().map(|it| format!("\n{it}")));
         out.result(&json!({ "lane": lane, "claims": rows }), text)
     })
+}
+
+/// The transfer that a claim on `lane` concerns, a word for its cause, and what resolves it.
+fn explain(cause: Cause, lane: Lane) -> (Option<MessageId>, &'static str, Option<&'static str>) {
+    let [inbound, outbound] =
+        [lane, lane.reverse()].map(|lane| move |sequence| Some(MessageId { lane, sequence }));
+    match cause {
+        Cause::Earlier => (None, "refund", None),
+        Cause::Refund(of) => (outbound(of), "refund", None),
+        Cause::Delivered(it) => (
+            inbound(it),
+            "delivered",
+            Some(
+                "delivered: its sender was told so before the restore. Pay it with `tidewater limits pay-out`.",
+            ),
+        ),
+        Cause::InDoubt(it) => (
+            inbound(it),
+            "in_doubt",
+            Some(
+                "in_doubt: ask the source's operators. If its sender was refunded, `tidewater limits dismiss` it, and otherwise `tidewater limits pay-out`.",
+            ),
+        ),
+        Cause::LostRefund(of) => (
+            outbound(of),
+            "lost_refund",
+            Some(
+                "lost_refund: that payment was sent after the backup, and refused. `tidewater limits pay-out` it if this ledger still has its debit, and otherwise `tidewater limits dismiss` it.",
+            ),
+        ),
+    }
 }
 
 /// The open claim that has this `number`.

@@ -103,7 +103,8 @@ pub async fn run(
         let pages = client.resumption(&examination, sent).await?;
         adoption.resumption = pages[0].clone();
         let unlisted = adoption.resumption.list_from.0 - adoption.resumption.from.size;
-        let report = Report::of(&examination);
+        let report =
+            Report::of(&examination).of_restore(plan.abandons.contains(&examination.lane.source));
         ask_to_sign(
             &(std::mem::take(&mut contents) + &describe(&adoption, &report, unlisted)),
             out,

@@ -8,6 +8,7 @@
 mod adopt;
 mod order;
 mod plan;
+mod reconcile;
 mod report;
 mod survey;
 mod trust;
@@ -76,6 +77,15 @@ enum Subcommand {
     },
     /// As a governor, sign the order that starts a new era on your ledger with the plan's committee
     Order(SigningArgs),
+    /// As a governor of a ledger that was restored from a backup, sign what the other ledgers have
+    /// recorded of its lost history. Its lanes wait for that
+    Reconcile {
+        #[command(flatten)]
+        signing: SigningArgs,
+        /// Read only these ledgers, so that the others need not be reachable [default: all]
+        #[arg(long, value_name = "LEDGERS", num_args = 1..)]
+        with: Vec<String>,
+    },
     /// As a governor, sign your ledger's adoption of other ledgers' recoveries, which unfreezes
     /// their lanes
     Adopt {
@@ -130,6 +140,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             Subcommand::Trust(args) => trust::run(&args, dir, out),
             Subcommand::Order(signing) => {
                 order::run(&signing, governance, client, &dir_arg, out).await
+            }
+            Subcommand::Reconcile { signing, with } => {
+                let with = sources(dir, &with)?;
+                reconcile::run(&signing, &with, governance, client, &dir_arg, out).await
             }
             Subcommand::Adopt { signing, from } => {
                 adopt::run(&signing, &sources(dir, &from)?, governance, client, out).await

@@ -121,6 +121,13 @@ pub async fn run(
     text += &format!(
         " its messages wait until each other ledger's governors have adopted the recovery:\n  {adopt}"
     );
+    if plan.abandons.contains(&source) {
+        let reconcile =
+            dir_arg.suggest(&format!("recovery reconcile {} --key GOVERNOR_KEY", file.display()));
+        text += &format!(
+            "\nIts lanes also wait until its own governors have signed what the other ledgers know of the lost blocks. Do that first, before they prune it:\n  {reconcile}"
+        );
+    }
     let in_effect = due_ms.is_none();
     out.result(
         &json!({ "ledger": source, "era": era, "in_effect": in_effect, "due_ms": due_ms, "abandons_up_to": lost_height }),

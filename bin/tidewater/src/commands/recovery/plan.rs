@@ -14,8 +14,8 @@ use tidewater_net::{
     LedgerEntry, ValidatorEntry, committee_of, durable_file, keyfile, versioned_toml,
 };
 use tidewater_protocol::{
-    Addresses, AssetInfo, Committee, Digest, Epoch, Era, Genesis, LedgerId, NetworkId, Signature,
-    SigningKey, VerifyingKey,
+    Addresses, AssetInfo, Committee, Decode, Digest, Encode, Epoch, Era, Genesis, Lane, LedgerId,
+    NetworkId, Reconciliation, ReconciliationPage, Signature, SigningKey, VerifyingKey,
 };
 use tidewater_validator::ProposalFile;
 
@@ -45,6 +45,10 @@ pub struct Plan {
     eras: Vec<(LedgerId, Era)>,
     #[serde(default)]
     signatures: Vec<Signed>,
+    /// Each reconciliation that a governor has signed, with its pages, in hexadecimal. The next governor
+    /// needs it if its records have been pruned meanwhile.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    reconciliations: Vec<String>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -53,6 +57,15 @@ struct Signed {
     ledger: LedgerId,
     governor: u16,
     signature: Signature,
+}
+
+type Draft = (Reconciliation, Vec<ReconciliationPage>);
+
+/// `None` unless the pages, which a governor is shown, are those that the order names.
+fn parse_draft(text: &str) -> Option<Draft> {
+    let (order, pages) = Draft::from_bytes(hex::decode(text).ok()?.into()).ok()?;
+    let is_named = pages.iter().map(ReconciliationPage::digest).eq(order.pages.iter().copied());
+    (is_named && !pages.is_empty()).then_some((order, pages))
 }
 
 /// One of a ledger's governors, with the secret key.
@@ -87,8 +100,19 @@ impl Plan {
     pub fn new(chain: &CommitteeChain, members: Vec<ValidatorEntry>) -> Self {
         let ProposalFile { network, epoch, ledgers, assets, .. } =
             ProposalFile::unchanged(chain, chain.epoch(), 0);
-        let (earlier_eras, abandons, eras, signatures) = Default::default();
-        Self { network, epoch, members, ledgers, assets, earlier_eras, abandons, eras, signatures }
+        let (earlier_eras, abandons, eras, signatures, reconciliations) = Default::default();
+        Self {
+            network,
+            epoch,
+            members,
+            ledgers,
+            assets,
+            earlier_eras,
+            abandons,
+            eras,
+            signatures,
+            reconciliations,
+        }
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {
@@ -133,6 +157,18 @@ impl Plan {
     /// Whether `ledger` had already begun `era` when this plan was written.
     pub fn postdates(&self, ledger: LedgerId, era: Era) -> bool {
         self.earlier_eras.iter().any(|&(of, reached)| of == ledger && era <= reached)
+    }
+
+    /// The unsigned reconciliation of `lane` after the restore that began `era`, with its pages.
+    pub fn reconciliation(&self, lane: Lane, era: Era) -> Option<Draft> {
+        let mut drafts = self.reconciliations.iter().filter_map(|it| parse_draft(it));
+        drafts.find(|(order, _)| (order.lane, order.era) == (lane, era))
+    }
+
+    /// Keeps an unsigned reconciliation, in place of any other for its lane.
+    pub fn set_reconciliation(&mut self, order: &Reconciliation, pages: &[ReconciliationPage]) {
+        self.reconciliations.retain(|it| parse_draft(it).is_some_and(|it| it.0.lane != order.lane));
+        self.reconciliations.push(hex::encode((order, pages).to_bytes()));
     }
 
     /// All that the plan names: each member, compared with the `sitting` ones if those are known, and each entry that

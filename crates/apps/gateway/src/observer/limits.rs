@@ -67,8 +67,8 @@ pub struct AssetLimits {
 /// Why a lane is paused.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Paused {
-    /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget`, `too_many_claims`
-    /// or `unconfirmed`.
+    /// The cause as a code: `governors`, `unacknowledged_refunds`, `over_budget`, `too_many_claims`,
+    /// `unconfirmed` or `restored`.
     pub cause: &'static str,
     /// The cause as a sentence.
     pub reason: String,
@@ -82,6 +82,7 @@ impl From<Pause> for Paused {
             Pause::OverBudget => "over_budget",
             Pause::TooManyClaims => "too_many_claims",
             Pause::Unconfirmed => "unconfirmed",
+            Pause::Restored => "restored",
         };
         Self { cause, reason: pause.to_string() }
     }

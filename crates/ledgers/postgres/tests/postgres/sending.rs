@@ -86,7 +86,8 @@ async fn a_send_that_commits_late_is_taken_later_and_delays_no_other() {
     run(&ledger.app, &["a", "b", "c"].map(|key| pay(key, "alice", "1")).join(";")).await;
     run(&ledger.app, &pay("d", "alice", "1")).await;
     assert_eq!(references(&ledger.agent.take(2).await), ["a", "b"]);
-    let one_byte = Take { destination: "paris".into(), max_sends: 9, max_bytes: 1 };
+    let one_byte =
+        Take { destination: "paris".into(), max_sends: 9, max_bytes: 1, made_before_ms: 0 };
     let result = ledger.agent.step(CommitRequest { takes: vec![one_byte], ..Default::default() });
     assert_eq!(references(&result.await.sends), ["c"]);
     assert_eq!(references(&ledger.agent.take(9).await), ["d"]);

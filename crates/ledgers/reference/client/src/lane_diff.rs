@@ -228,7 +228,11 @@ impl Client {
         Ok((Sequence(start), tree))
     }
 
-    async fn oldest_block(&self, ledger: LedgerId, tip: Height) -> Result<Height, Error> {
+    pub(crate) async fn oldest_block(
+        &self,
+        ledger: LedgerId,
+        tip: Height,
+    ) -> Result<Height, Error> {
         let (mut pruned, mut held, mut probe) = (0, tip.0, 1);
         while pruned + 1 < held {
             match self.blocks(ledger, Some(Height(probe)))?.next().await {
@@ -242,7 +246,10 @@ impl Client {
 }
 
 /// Ends a stream after its first block at or above `end`, without waiting for another.
-fn until(blocks: BoxStream<'static, FinalBlock>, end: Height) -> impl Stream<Item = FinalBlock> {
+pub(crate) fn until(
+    blocks: BoxStream<'static, FinalBlock>,
+    end: Height,
+) -> impl Stream<Item = FinalBlock> {
     stream::unfold(Some(blocks), move |blocks| async move {
         let mut blocks = blocks?;
         let block = blocks.next().await?;

@@ -1,8 +1,9 @@
 //! Reads a ledger's limits, as f + 1 replicas report them.
 
 use tidewater_connector::{pb, replicas::Stub};
-use tidewater_ledger_state::LeafRun;
 use tidewater_ledger_state::limits::{ClaimsPage, LaneSummary};
+use tidewater_ledger_state::{LeafRun, OutcomeLog};
+use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{Decode, Height, Lane, LedgerId, Sequence};
 
 use crate::{Client, Error};
@@ -15,6 +16,18 @@ impl Client {
             Ok((Height(reply.height), Vec::from_bytes(reply.answer)?))
         };
         Ok(self.ledger(ledger)?.agree(request_fn).await?)
+    }
+
+    /// Returns what the source of `lane` has learnt of its messages' outcomes.
+    pub(crate) async fn outcome_log(&self, lane: Lane) -> Result<OutcomeLog, Error> {
+        let outcomes_to = Some(lane.destination.0.into());
+        let request_fn = |stub: Stub| async move {
+            let request = pb::LimitsRequest { outcomes_to, ..Default::default() };
+            let mut stub = stub.max_decoding_message_size(MAX_FRAME).relay();
+            let reply = stub.limits(request).await?.into_inner();
+            Ok((Height(reply.height), OutcomeLog::from_bytes(reply.answer)?))
+        };
+        Ok(self.ledger(lane.source)?.agree(request_fn).await?)
     }
 
     /// Returns the first open claims on the suspense accounts of `lane`, from number `first_claim` on.

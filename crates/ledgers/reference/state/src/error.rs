@@ -17,6 +17,10 @@ pub enum InvalidTransaction {
     WrongKey { account: AccountId },
     #[error("nonce {nonce} is used")]
     NonceUsed { nonce: u64 },
+    #[error(
+        "cannot tell whether nonce {nonce} was used: the ledger has lost blocks since, and no longer takes it. Check whether the payment was made, and sign anything new with the account's next nonce"
+    )]
+    NonceInDoubt { nonce: u64 },
     #[error("it sends no message")]
     Empty,
     #[error(transparent)]

@@ -46,6 +46,18 @@ impl Nonces {
         ranges.map(|(_, it)| it.end).rfind(|end| *end < NEXT_NONCE_LIMIT).unwrap_or(self.floor)
     }
 
+    /// The nonce after the greatest used one among `valid`, or else the first of those.
+    pub fn next_within(&self, valid: Range<u64>) -> u64 {
+        let ranges = self.ranges.iter().flat_map(|ranges| ranges.range(..valid.end));
+        let end = ranges.map(|(_, it)| it.end).rfind(|end| *end < valid.end);
+        end.unwrap_or(self.floor).max(valid.start)
+    }
+
+    /// Whether every gap below `nonce` is closed.
+    pub fn has_retired(&self, nonce: u64) -> bool {
+        self.floor >= nonce
+    }
+
     /// The number of ranges of unused nonces below the greatest used one.
     pub fn gaps(&self) -> usize {
         self.ranges.as_ref().map_or(0, |ranges| ranges.len())

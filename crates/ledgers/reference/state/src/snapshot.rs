@@ -28,6 +28,7 @@ impl LedgerState {
         contracts.save(&mut out);
         (limiter, Vec::from_iter(sponsors.iter())).encode(&mut out);
         quotas.save(&mut out);
+        self.application.restore.as_ref().inspect(|it| it.encode(&mut out));
         out.into()
     }
 
@@ -46,12 +47,14 @@ impl LedgerState {
         let contracts = Contracts::load(&mut reader)?;
         let (limiter, created): (_, Vec<_>) = reader.read()?;
         let quotas = Quotas::load(&config, &mut reader)?;
+        let restore = (reader.remaining() > 0).then(|| reader.read()).transpose()?;
         reader.finish()?;
         let mut sponsors = Sponsors::new(config.accounts() as usize);
         created.into_iter().for_each(|sponsor| sponsors.push(sponsor));
         let host = HostSnapshot { tip, lanes, history, limits, limiter };
         let (host, notices) = (Host::restore(config.host(), host)?, Vec::new());
-        let application = Application { config, accounts, contracts, sponsors, quotas, notices };
+        let application =
+            Application { config, accounts, contracts, sponsors, quotas, notices, restore };
         Ok(Self { host, application, since_snapshot })
     }
 }

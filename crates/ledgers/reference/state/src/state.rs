@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidewater_host::{BlockOutput, Host, InvalidSend, PREFETCH_MESSAGES};
 use tidewater_protocol::{
     Digest, Header, LedgerId, LightClient, LimitOrder, MAX_ASSETS, MAX_LEDGERS, MessageBatch,
-    MessageId, Pause, VerifyError, VerifyingKey, canonical,
+    MessageId, Pause, Submission, VerifyError, VerifyingKey, canonical,
 };
 
 use crate::limits::{LaneSummary, Limits};
@@ -82,12 +82,28 @@ impl LedgerState {
     ) -> ExecutedBlock {
         let (application, parent) = (&mut self.application, self.host.header().clone());
         let mut execution = self.host.begin_block(block.time_ms);
+        // protocol.md, section 6, "After a restore": no item may come before the order, or a leader
+        // could have the lost history's transactions and deliveries executed again.
+        let abandoning = |item: &Item| match item {
+            Item::Submission(it) => matches!(**it, Submission::Recovery { lost: Some(_), .. }),
+            Item::Transaction(_) => false,
+        };
+        for item in block.items.iter().filter(|it| abandoning(it)) {
+            let Item::Submission(order) = item else { continue };
+            _ = execution.apply(order, application, verifier);
+            application.on_restored_era(execution.restored_era());
+        }
         for items in block.items.chunks(PREFETCH_MESSAGES) {
             application.prefetch_senders(items);
             for item in items {
                 match item {
                     Item::Transaction(it) => application.execute(it, &mut execution, verifier),
-                    Item::Submission(it) => _ = execution.apply(it, application, verifier),
+                    Item::Submission(_) if abandoning(item) => {}
+                    Item::Submission(it) => {
+                        _ = execution.apply(it, application, verifier);
+                        let lost = execution.take_lost_sends();
+                        lost.iter().for_each(|it| application.debit_lost_sends(it));
+                    }
                 }
             }
         }
@@ -134,6 +150,8 @@ impl LedgerState {
     /// already have that state.
     pub fn may_become_valid(&self, transaction: &Transaction, error: InvalidTransaction) -> bool {
         let can_be_added = match error {
+            // It never becomes valid, but it may have been executed, whatever its deadline.
+            InvalidTransaction::NonceInDoubt { .. } => return true,
             InvalidTransaction::UnknownAccount { account } => {
                 account.0 < self.config().accounts().saturating_add(max_created(self.config()))
             }
@@ -208,7 +226,10 @@ impl LedgerState {
 
     /// The account or contract with this number.
     pub fn account(&self, account: AccountId) -> Option<Account> {
-        let next_nonce = self.application.accounts.nonces(account)?.next();
+        let (nonces, restore) =
+            (self.application.accounts.nonces(account)?, &self.application.restore);
+        let next_nonce =
+            restore.as_ref().map_or_else(|| nonces.next(), |it| nonces.next_within(it.nonces()));
         let balances = self
             .host
             .register()

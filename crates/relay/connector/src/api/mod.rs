@@ -14,8 +14,8 @@ mod generated {
 
 pub use generated::{
     AssetInfo, CommitRequest, Effect, EffectKind, EffectRefusal, LedgerInfo, LoadReply,
-    LoadRequest, LogPrefix, Numbered, OpenRequest, Outgoing, PollReply, PollRequest, Record,
-    RefusalReason, Refused, Returned, Settled, StepResult, Take,
+    LoadRequest, LogPrefix, LostPayment, Numbered, OpenRequest, Outgoing, PollReply, PollRequest,
+    Recalled, Record, RefusalReason, Refused, Returned, Settled, StepResult, Take,
 };
 pub use tonic::async_trait;
 

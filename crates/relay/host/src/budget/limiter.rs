@@ -28,6 +28,8 @@ pub enum Limit {
     Backlog { ledger: LedgerId },
     #[error("the room that transfers in flight leave under the cap of ledger {ledger}")]
     Room { ledger: LedgerId },
+    #[error("what may leave for ledger {ledger} until the governors have reconciled the restore")]
+    Restored { ledger: LedgerId },
     /// A limit of the embedding ledger, with its description.
     #[error("{0}")]
     Ledger(&'static str),

@@ -17,13 +17,15 @@ pub(super) struct Called {
 }
 
 impl<T> BlockExecution<'_, T> {
-    /// Runs the contract that `body` is addressed to.
+    /// Runs the contract that `body` is addressed to. If `is_answered`, a lost history has run this
+    /// call, and its source has applied whatever that sent back.
     pub(super) fn call(
         &mut self,
         id: MessageId,
         body: &Body,
         input: Bytes,
         hops: u8,
+        is_answered: bool,
         ledger: &mut impl Ledger,
     ) -> Result<Called, MessageError> {
         let (source, fuel) = (id.lane.source, body.content.fuel());
@@ -33,7 +35,12 @@ impl<T> BlockExecution<'_, T> {
         self.burned.add(source, burned.into());
         let CallOutput { writes, outgoing } = output?;
 
-        let sent = outgoing.map(|outgoing| {
+        // protocol.md, section 6, "After a restore": the source is not answered twice.
+        let is_sent = |it: &Outgoing| match it {
+            Outgoing::Reply(_) => is_answered,
+            Outgoing::Call { ledger, .. } => is_answered && *ledger == source,
+        };
+        let sent = outgoing.filter(|it| !is_sent(it)).map(|outgoing| {
             let fuel = fuel - burned;
             let hops = hops.min(MAX_HOPS).checked_sub(1).ok_or(MessageError::Trapped)?;
             let (destination, to, content) = match &outgoing {

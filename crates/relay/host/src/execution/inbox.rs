@@ -11,7 +11,8 @@ use tidewater_protocol::{
 
 use super::{BlockExecution, calls::Called, prefix_roots::PrefixRoots};
 use crate::budget::{Cost, MessageCost, Response};
-use crate::limits::Claim;
+use crate::limits::{Cause, Claim};
+use crate::relay_state::LostOutcome;
 use crate::{
     AccountAddress, Applied, AssetId, Body, Content, Event, Ledger, MessageError, MessageFailure,
     PREFETCH_MESSAGES, Recipient, Verifier,
@@ -64,7 +65,9 @@ impl<T> BlockExecution<'_, T> {
                 let body = Body::parse(bytes);
                 self.refuse(id, body, reason, &mut roots);
                 // Nor may this ledger, if the first copy was a refusal that came early.
-                if let Some(Content::Refusal { of, .. }) = body.map(|it| it.content) {
+                if let Some(Content::Refusal { of, .. }) = body.map(|it| it.content)
+                    && self.host.relay_state.answers_lost_message(source, sequence, of).is_none()
+                {
                     self.host.relay_state.withhold(source, of);
                 }
                 self.skip_applied(&mut applied);
@@ -76,13 +79,30 @@ impl<T> BlockExecution<'_, T> {
             let (id, body) = (MessageId { lane, sequence }, Body::parse(bytes));
             let readable = body.as_ref().ok_or(MessageError::Malformed);
             applied.sequences.end = sequence.next();
-            if let Some(Content::Refusal { of, root, reason, .. }) = body.map(|it| it.content) {
-                is_contradicted |= self.host.relay_state.contradicts(source, of, reason);
-                settled.extend(self.host.relay_state.on_refusal(source, of, root, reason));
-            }
             let malformed = || MessageCost::new(bytes.len() as u64, 0, Response::Refusal);
             cost_bytes += body.map_or_else(malformed, |body| body.content.cost()).total.bytes;
-            match readable.and_then(|body| Ok((body, self.receive(id, body, batch, ledger)?))) {
+            // Section 6, "After a restore": the refusal of a lost message says nothing of the message
+            // that has its number now, and its refund undoes a debit that this ledger no longer has.
+            if let Some(body @ Body { content: Content::Refusal { of, root, reason, .. }, .. }) =
+                body
+            {
+                let state = &mut self.host.relay_state;
+                if let Some(is_listed) = state.answers_lost_message(source, sequence, of) {
+                    let held = (!is_listed).then(|| self.hold(id, &body, Cause::LostRefund(of)));
+                    let reason = held.flatten().unwrap_or(MessageError::Declined);
+                    applied.failures.push(MessageFailure::unanswered(sequence, reason));
+                    if self.is_paused(source) {
+                        break;
+                    }
+                    continue;
+                }
+                is_contradicted |= state.contradicts(source, of, reason);
+                settled.extend(state.on_refusal(source, of, root, reason));
+            }
+            let is_answer = body.is_some_and(|it| it.content.is_answer());
+            let lost = self.host.relay_state.lost_outcome(source, sequence).filter(|_| !is_answer);
+            match readable.and_then(|body| Ok((body, self.receive(id, body, lost, batch, ledger)?)))
+            {
                 Ok((body, called)) => {
                     if let Some(Called { burned, sent }) = called {
                         applied.burned.push((sequence, burned));
@@ -93,7 +113,10 @@ impl<T> BlockExecution<'_, T> {
                     }
                 }
                 Err(reason) => {
-                    applied.failures.push(self.refuse(id, body, reason, &mut roots));
+                    applied.failures.push(match lost {
+                        None => self.refuse(id, body, reason, &mut roots),
+                        Some(lost) => self.uphold(id, body, lost, reason, &mut roots),
+                    });
                     // Within a delivery, only a failure can pause the lane.
                     if self.is_paused(source) {
                         break;
@@ -168,6 +191,29 @@ impl<T> BlockExecution<'_, T> {
         MessageFailure { sequence: id.sequence, reason, refusal, is_refunded }
     }
 
+    /// Ends a message that has failed for `reason`, so that the outcome which its source has from the
+    /// lost history stays true (protocol.md, section 6, "After a restore").
+    fn uphold(
+        &mut self,
+        id: MessageId,
+        body: Option<Body>,
+        lost: LostOutcome,
+        reason: MessageError,
+        roots: &mut PrefixRoots,
+    ) -> MessageFailure {
+        let cause = match lost {
+            // The source has had the refund, so this refusal carries none.
+            LostOutcome::Refused(reason) => {
+                let body = body.map(|it| Body { content: Content::Notice { text: &[] }, ..it });
+                return self.refuse(id, body, reason, roots);
+            }
+            LostOutcome::Delivered => Cause::Delivered(id.sequence),
+            LostOutcome::Unknown => Cause::InDoubt(id.sequence),
+        };
+        let held = body.and_then(|body| self.hold(id, &body, cause));
+        MessageFailure::unanswered(id.sequence, held.unwrap_or(reason))
+    }
+
     /// Skips a message that was applied before an adoption, and so already has a receipt. Emits
     /// `applied`, and restarts it after that message.
     fn skip_applied(&mut self, applied: &mut Applied) {
@@ -186,10 +232,20 @@ impl<T> BlockExecution<'_, T> {
         &mut self,
         id: MessageId,
         body: &Body,
+        lost: Option<LostOutcome>,
         batch: &MessageBatch,
         ledger: &mut impl Ledger,
     ) -> Result<Option<Called>, MessageError> {
-        let is_expired = body.expires_ms.is_some_and(|last| self.time_ms > last);
+        // Section 6, "After a restore": what the lost history decided is not decided again.
+        match lost {
+            Some(LostOutcome::Refused(reason)) => return Err(reason),
+            Some(LostOutcome::Unknown) if body.content.value().is_some() => {
+                return Err(MessageError::Suspended);
+            }
+            Some(_) if !ledger.is_in_backup(body.to) => return Err(MessageError::UnknownRecipient),
+            _ => {}
+        }
+        let is_expired = lost.is_none() && body.expires_ms.is_some_and(|last| self.time_ms > last);
         let (source, assets) = (id.lane.source, self.host.register().asset_count());
         match (body.content, ledger.recipient(body.to)) {
             // limits.md, "The rules": a refund is never sent back. It is credited or suspended.
@@ -199,7 +255,7 @@ impl<T> BlockExecution<'_, T> {
             {
                 if self.credit(id, body, asset, amount, ledger).is_err() {
                     let account = AccountAddress::new(body.to).or(Err(MessageError::Malformed))?;
-                    let claim = Claim { account, asset, amount, transfer: Some(of) };
+                    let claim = Claim { account, asset, amount, cause: Cause::Refund(of) };
                     self.host.limits.inbound_mut(source).suspend(claim);
                     return Err(MessageError::Suspended);
                 }
@@ -208,6 +264,9 @@ impl<T> BlockExecution<'_, T> {
             (Content::Refusal { .. }, _) => return Err(MessageError::Malformed),
             (Content::Announcement(Announcement::HoldFrom(sequence)), _) => {
                 self.host.relay_state.hold(source).from = sequence;
+            }
+            (Content::Announcement(Announcement::Restored { .. }), _) => {
+                self.host.relay_state.on_source_restored(source);
             }
             (Content::Announcement(announcement), _) => {
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
@@ -230,7 +289,7 @@ impl<T> BlockExecution<'_, T> {
                 Some(Recipient::Contract),
             ) => {
                 let input = batch.packed().slice_ref(input);
-                return self.call(id, body, input, hops, ledger).map(Some);
+                return self.call(id, body, input, hops, lost.is_some(), ledger).map(Some);
             }
             _ => return Err(MessageError::WrongRecipient),
         }

@@ -10,12 +10,13 @@ mod inbox;
 mod limit_orders;
 mod outbox;
 mod prefix_roots;
+mod restore;
 mod send;
 
 use tidewater_protocol::{MessageBatchBuilder, Submission, VerifyError};
 
 use crate::budget::{Cost, Limiter, MessageCost};
-use crate::{Event, Host, HostConfig, Ledger, Verifier};
+use crate::{Event, Host, HostConfig, Ledger, LostSends, Verifier};
 pub use block_fuel::BlockFuel;
 pub use header::BlockOutput;
 pub use send::SendPermit;
@@ -37,6 +38,7 @@ pub struct BlockExecution<'a, T> {
     events: Vec<Event<T>>,
     /// By source, whether the lane is paused, after [`Self::defer_pauses`].
     fixed_pauses: Option<Vec<bool>>,
+    lost_sends: Vec<LostSends>,
 }
 
 impl Host {
@@ -51,7 +53,16 @@ impl Host {
         }
         let (outbox, burned) = (outbox::open(self), BlockFuel::new(self.frontiers.len()));
         let (events, fixed_pauses) = (Vec::new(), None);
-        BlockExecution { host: self, time_ms, submissions: 0, outbox, burned, events, fixed_pauses }
+        BlockExecution {
+            host: self,
+            time_ms,
+            submissions: 0,
+            outbox,
+            burned,
+            events,
+            fixed_pauses,
+            lost_sends: Vec::new(),
+        }
     }
 }
 
@@ -90,6 +101,14 @@ impl<T> BlockExecution<'_, T> {
             Submission::Delivery(delivery) => self.deliver(delivery, ledger, verifier),
             Submission::LimitOrder(order) => self.execute_limit_order(order, ledger),
             Submission::Adoption(it) => self.adopt(submission, it.proof.recovery.source, verifier),
+            Submission::Reconciliation { order, index, page } => {
+                self.reconcile(order, *index, page)
+            }
+            Submission::Recovery { .. } => {
+                let is_new = self.host.relay_state.apply(submission, verifier, &mut self.events);
+                self.host.limits.skip_lost_orders(self.host.relay_state.restored_era());
+                is_new
+            }
             other => self.host.relay_state.apply(other, verifier, &mut self.events),
         }
     }

@@ -11,27 +11,46 @@ use tidewater_protocol::{AccountAddress, AssetId, MAX_AMOUNT, Sequence, VerifyEr
 /// The number of open claims at which a lane pauses.
 pub const MAX_CLAIMS: usize = 65_536;
 
-/// A refund that went to the suspense account.
+/// Value that went to the suspense account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Claim {
-    /// The account that the refund was for.
+    /// The account that it was for.
     pub account: AccountAddress,
-    /// The refund's asset.
+    /// Its asset.
     pub asset: AssetId,
-    /// The refund's amount.
+    /// Its amount.
     pub amount: u128,
-    /// The refused transfer's number on the reverse lane. `None`, with an empty account, for the sum
-    /// that an earlier release left in the suspense account.
-    pub transfer: Option<Sequence>,
+    /// Why it was not credited.
+    pub cause: Cause,
 }
 
-canonical!(struct Claim { account, asset, amount, transfer });
+canonical!(struct Claim { account, asset, amount, cause });
+
+/// The origin of a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The sum that an earlier release left in the suspense account. Its account is empty.
+    Earlier,
+    /// The refund of this transfer of the reverse lane.
+    Refund(Sequence),
+    /// This transfer of the lane, which a lost history delivered, and the restored ledger cannot credit.
+    Delivered(Sequence),
+    /// This transfer of the lane, which a lost history either delivered or refunded.
+    InDoubt(Sequence),
+    /// The refund of this transfer of a lost history, whose sender may not have been debited.
+    LostRefund(Sequence),
+}
+
+canonical!(enum Cause {
+    0 => Earlier, 1 => Refund(of), 2 => Delivered(sequence), 3 => InDoubt(sequence),
+    4 => LostRefund(of),
+});
 
 impl Claim {
     /// Whether a pay-out of `amount` may settle this claim. Only an earlier release's sum, which may
     /// be owed to several accounts, can be paid in part.
     pub fn is_settled_by(&self, amount: u128) -> bool {
-        let least = if self.transfer.is_some() { self.amount } else { 1 };
+        let least = if self.cause == Cause::Earlier { 1 } else { self.amount };
         (least..=self.amount.min(MAX_AMOUNT)).contains(&amount)
     }
 }

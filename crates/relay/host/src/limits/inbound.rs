@@ -7,15 +7,19 @@ use std::{
 };
 
 use tidewater_protocol::{
-    AssetId, Budget, Decode, DecodeError, Digest, Encode, LimitChange, Pause, Reader, VerifyError,
+    AssetId, Budget, Decode, DecodeError, Digest, Encode, Era, LimitChange, Pause, Reader,
+    VerifyError,
 };
 
 use super::in_flight::InFlight;
-use super::{AssetLimits, Claim, Claims, LimitsConfig};
+use super::{AssetLimits, Cause, Claim, Claims, LimitsConfig};
 use crate::budget::Meter;
 
 /// How many of a lane's orders are remembered, so that their governors can learn how they ended.
 pub const REMEMBERED_ORDERS: usize = 4096;
+
+/// After a restore that begins era e, a lane's orders are numbered from e times this.
+const ORDERS_PER_ERA: u64 = 1 << 32;
 
 /// The first tag of the current layout. An earlier release stored only whether the lane is paused in
 /// that byte, and kept no claims and one order.
@@ -104,6 +108,21 @@ impl InboundLimits {
         self.next_order
     }
 
+    /// How many of the lane's orders this ledger has executed.
+    pub(crate) fn executed_orders(&self) -> u64 {
+        self.next_order % ORDERS_PER_ERA
+    }
+
+    /// limits.md, "Orders": after a restore that begins `era`, no order that was signed before is valid,
+    /// and whether it was executed is forgotten.
+    pub(super) fn skip_lost_orders(&mut self, era: Era) {
+        // A connector stores an order's number as a signed integer.
+        let first = era.0.min(i32::MAX as u64) * ORDERS_PER_ERA;
+        if self.next_order < first {
+            (self.next_order, self.orders) = (first + self.executed_orders(), Arc::default());
+        }
+    }
+
     /// Whether the order with this `number` and `digest` is the lane's next. False if it has been
     /// executed.
     pub(super) fn is_next(&self, number: u64, digest: Digest) -> Result<bool, VerifyError> {
@@ -164,7 +183,7 @@ impl Decode for InboundLimits {
                 let mut claims = Claims::default();
                 for (asset, limits) in (0..).map(AssetId).zip(&assets) {
                     let (account, amount) = (Default::default(), limits.suspense);
-                    claims.push(Claim { account, asset, amount, transfer: None });
+                    claims.push(Claim { account, asset, amount, cause: Cause::Earlier });
                 }
                 (Arc::new(last_order.into_iter().collect()), claims, BTreeMap::new())
             }

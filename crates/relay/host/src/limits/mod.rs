@@ -10,15 +10,16 @@ mod inbound;
 mod summary;
 
 use tidewater_protocol::{
-    Announcement, AssetId, Budget, Genesis, Lane, LedgerId, LimitChange, LimitOrder, MAX_AMOUNT,
-    MAX_CAP, MAX_SHARES, Pause, Register, VerifyError, canonical,
+    Announcement, AssetId, Budget, Era, Genesis, Lane, LedgerId, LimitChange, LimitOrder,
+    MAX_AMOUNT, MAX_CAP, MAX_SHARES, Pause, Register, VerifyError, canonical,
 };
 
 pub use asset::AssetLimits;
-pub use claims::{Claim, Claims, ClaimsPage, MAX_CLAIMS};
+pub use claims::{Cause, Claim, Claims, ClaimsPage, MAX_CLAIMS};
 pub use inbound::{InboundLimits, REMEMBERED_ORDERS};
 pub use summary::LaneSummary;
 
+use crate::Loss;
 use crate::budget::{Backlog, Limiter};
 
 /// The limits with which every lane and asset starts.
@@ -126,17 +127,27 @@ impl Limits {
                 (cap <= MAX_CAP).then(|| limits.announced_cap = cap)
             }
             Announcement::Budget(budget) => limiter.set_budget(destination, budget),
-            // The relay state keeps a hold.
-            Announcement::HoldFrom(_) => Some(()),
+            // The relay state deals with these.
+            Announcement::HoldFrom(_) | Announcement::Restored { .. } => Some(()),
         }
     }
 
     /// A summary of the limits on `source`, which may be this ledger itself.
-    pub(crate) fn summary(&self, source: LedgerId, pause: Option<Pause>) -> LaneSummary {
+    pub(crate) fn summary(
+        &self,
+        source: LedgerId,
+        pause: Option<Pause>,
+        loss: Option<Loss>,
+    ) -> LaneSummary {
         let lane = &self.inbound[source.index()];
         let assets = self.inbound(source).map_or_else(Vec::new, |lane| lane.assets().to_vec());
         let (next_order, budget) = (lane.next_order(), lane.meter.budget());
-        LaneSummary { source, pause, next_order, budget, assets }
+        LaneSummary { source, pause, next_order, budget, assets, loss }
+    }
+
+    /// Moves every lane's next order above the numbers that a lost history before `era` can have used.
+    pub(crate) fn skip_lost_orders(&mut self, era: Era) {
+        self.inbound.iter_mut().for_each(|lane| lane.skip_lost_orders(era));
     }
 
     /// Verifies `order` (limits.md, "Orders"). Returns false if it has been executed.

@@ -3,6 +3,7 @@
 use tidewater_protocol::{Budget, LedgerId, Pause, canonical};
 
 use super::AssetLimits;
+use crate::Loss;
 
 /// The state of the limits on one inbound lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +18,8 @@ pub struct LaneSummary {
     pub budget: Budget,
     /// The limits by asset. Empty if the source is the ledger itself.
     pub assets: Vec<AssetLimits>,
+    /// What the reverse lane has lost, while both lanes wait for their reconciliation.
+    pub loss: Option<Loss>,
 }
 
-canonical!(struct LaneSummary { source, pause, next_order, budget, assets });
+canonical!(struct LaneSummary { source, pause, next_order, budget, assets, loss });

@@ -4,11 +4,12 @@
 //! because the proof cannot be made again.
 
 use tidewater_protocol::{
-    Abandonment, Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Digest, Encode,
-    Epoch, Era, Genesis, Handover, Header, Height, MAX_MEMBERS, Recovery, RecoveryProof,
-    SignedHeader, VerifiedEvidence, VerifyError, canonical,
+    Abandonment, Addresses, Certificate, Checkpoint, Committee, CommitteeChange, Decode,
+    DecodeError, Digest, Encode, Epoch, Era, Genesis, Handover, Header, Height, MAX_MEMBERS,
+    Reader, Recovery, RecoveryProof, SignedHeader, VerifiedEvidence, VerifyError, canonical,
 };
 
+use super::restore::Restores;
 use crate::{HostConfig, Verifier};
 
 /// The most members that one day's new committees may have in total, which allows about 400 changes
@@ -103,9 +104,36 @@ pub(super) struct Epochs {
     pub outbound_frozen: bool,
     /// The last block's height.
     height: Height,
+    /// What the recoveries that abandoned lost blocks have left to do.
+    pub restores: Restores,
 }
 
-canonical!(struct Epochs { epoch_changes, recoveries, pending, decided, outbound_frozen, height });
+/// Added to the byte of `outbound_frozen` if `restores` follows. An earlier release had no such field.
+const HAS_RESTORES: u8 = 2;
+
+impl Encode for Epochs {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { epoch_changes, recoveries, pending, decided, outbound_frozen, height, restores } =
+            self;
+        let restores = Some(restores).filter(|it| **it != Restores::default());
+        let flags = u8::from(*outbound_frozen) + restores.map_or(0, |_| HAS_RESTORES);
+        (epoch_changes, recoveries, pending, decided, (flags, height)).encode(out);
+        restores.inspect(|it| it.encode(out));
+    }
+}
+
+impl Decode for Epochs {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (epoch_changes, recoveries, pending, decided, (flags, height)) = reader.read()?;
+        let restores = match flags {
+            ..HAS_RESTORES => Restores::default(),
+            HAS_RESTORES | 3 => reader.read()?,
+            tag => return Err(DecodeError::UnknownTag(tag)),
+        };
+        let outbound_frozen = flags % 2 == 1;
+        Ok(Self { epoch_changes, recoveries, pending, decided, outbound_frozen, height, restores })
+    }
+}
 
 impl Epochs {
     pub fn era(&self) -> Era {

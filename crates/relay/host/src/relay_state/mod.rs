@@ -10,7 +10,9 @@ mod epochs;
 mod evidence_log;
 mod history;
 mod hold;
+mod outcome_log;
 mod outcomes;
+mod restore;
 mod submissions;
 mod unconfirmed;
 
@@ -30,8 +32,11 @@ use epochs::Epochs;
 pub use epochs::{EpochChange, EraStart, ScheduledRecovery};
 use evidence_log::EvidenceLog;
 pub use history::History;
+pub use outcome_log::{KEPT_REFUSALS, OutcomeLog};
 use outcomes::LaneOutcomes;
 pub use outcomes::settlement_position;
+pub(crate) use restore::LostOutcome;
+pub use restore::{Loss, LostSends};
 pub use unconfirmed::LeafRun;
 
 /// The state against which submissions are verified. Cloning is cheap.

@@ -38,7 +38,21 @@ impl RelayState {
             Submission::Recovery { recovery, lost } => {
                 // Section 6, "Recovery": only this ledger's own governors can recover it.
                 expect_ledger(recovery.source, *ledger)?;
-                self.epochs.recover(recovery, lost.as_ref(), &config)
+                let is_new = self.epochs.recover(recovery, lost.as_ref(), &config)?;
+                // Section 6, "After a restore": the lanes wait from this moment on, and so do those
+                // that the recovery's register adds.
+                if is_new && lost.is_some() {
+                    let ledgers = (0..).map(LedgerId).take(genesis.lane_count(&recovery.committee));
+                    let sent = |it: LedgerId| self.sent.get(it.index()).copied().unwrap_or(0);
+                    let others =
+                        ledgers.filter(|it| it != ledger).map(|it| (it, Sequence(sent(it))));
+                    let backup_era = self.era();
+                    self.epochs.restores.begin(backup_era, recovery.era, others);
+                }
+                Ok(is_new)
+            }
+            Submission::Reconciliation { order, index, page } => {
+                self.reconcile(order, *index, page).map(|(is_new, _)| is_new)
             }
             Submission::EraEnded(proof) => {
                 self.client(proof.recovery.source)?.end_era(proof, genesis)
@@ -112,6 +126,7 @@ impl RelayState {
         events.extend(self.settle(certified.certificate()));
         events.extend(earlier.and_then(|certificate| self.settle(&certificate)));
         events.extend(self.settle_passed(start, proven));
+        self.epochs.restores.forget_before(proven.messages().lane().source, end);
     }
 
     fn acknowledge<T>(
@@ -187,6 +202,8 @@ impl RelayState {
         events.push(Event::HandoverFollowed { source, epoch: client.epoch() });
         self.on_resumed(source, passes_over);
         self.reset_refusals(source, passes_over);
+        let sent = Sequence(adoption.proof.signed_header.header.lane_head(config.ledger).size);
+        self.epochs.restores.on_adoption(source, adoption.proof.recovery.era, sent);
         // Section 7, "evidence": a fork of the new era that was recorded before the adoption
         // freezes the lane now.
         let (client, era) = (&mut self.clients[source.index()], adoption.proof.recovery.era);

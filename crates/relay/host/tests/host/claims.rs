@@ -1,6 +1,6 @@
 //! Claims on a suspense account, and what governors learn of their orders.
 
-use tidewater_host::limits::{Claim, InboundLimits, MAX_CLAIMS, REMEMBERED_ORDERS};
+use tidewater_host::limits::{Cause, Claim, InboundLimits, MAX_CLAIMS, REMEMBERED_ORDERS};
 use tidewater_host::*;
 use tidewater_protocol::*;
 
@@ -42,8 +42,8 @@ fn check(net: &Network, number: u64, change: LimitChange) -> Result<bool, Verify
 #[test]
 fn a_claim_is_paid_once_and_in_full() {
     let mut net = with_claims(&[20, 0, 20]);
-    let (account, transfer) = (BOB.into(), Some(Sequence(0)));
-    let claim = Claim { account, asset: AssetId(0), amount: 20, transfer };
+    let (account, cause) = (BOB.into(), Cause::Refund(Sequence(0)));
+    let claim = Claim { account, asset: AssetId(0), amount: 20, cause };
     assert_eq!(lane(&net).claims().page(0).claims, [(0, claim.clone()), (1, claim)]);
     for wrong in [pay_out(0, 19), pay_out(0, 40)] {
         assert_eq!(check(&net, 0, wrong), Err(VerifyError::WrongClaim));
@@ -117,7 +117,8 @@ fn an_earlier_releases_suspense_account_becomes_one_claim() {
     let last_order = order(&net, 0, LimitChange::Pause).digest(net.keys.genesis.network);
     let stored = [&assets[..], &[1], &now[assets.len() + 1..][..56], &last_order.0].concat();
     let read = InboundLimits::from_bytes(stored.into()).unwrap();
-    let sum = Claim { account: Default::default(), asset: AssetId(0), amount: 50, transfer: None };
+    let sum =
+        Claim { account: Default::default(), asset: AssetId(0), amount: 50, cause: Cause::Earlier };
     assert_eq!(read.claims().page(0).claims, [(0, sum)]);
     assert_eq!((read.pause(), read.next_order()), (Some(Pause::Governors), 1));
 

@@ -46,6 +46,7 @@ pub fn submit(
         Submission::Adoption(adoption) => client.adopt(&adoption, genesis)?,
         Submission::CommitteeChange(_)
         | Submission::Recovery { .. }
+        | Submission::Reconciliation { .. }
         | Submission::Header(_)
         | Submission::Confirmation(_)
         | Submission::LimitOrder(_) => {

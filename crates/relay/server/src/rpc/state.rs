@@ -39,7 +39,7 @@ impl<L: FinalChain> Frontend<L> {
         let ledger = |field: Option<u32>| field.map(|it| self.other_ledger(it)).transpose();
         let (claims, leaves) =
             (ledger(request.claims_of_source)?, ledger(request.unconfirmed_of_source)?);
-        let backups = ledger(request.backups_of)?;
+        let (backups, outcomes) = (ledger(request.backups_of)?, ledger(request.outcomes_to)?);
         let read = self.query_host(connection, move |host| {
             Some(if let Some(source) = claims {
                 host.limits().inbound(source)?.claims().page(request.first_claim).to_bytes()
@@ -49,6 +49,8 @@ impl<L: FinalChain> Frontend<L> {
                     .to_bytes()
             } else if let Some(other) = backups {
                 host.relay_state().backup_summary(other).to_bytes()
+            } else if let Some(destination) = outcomes {
+                host.relay_state().outcome_log(destination, host.header()).to_bytes()
             } else {
                 host.limit_summaries().to_bytes()
             })

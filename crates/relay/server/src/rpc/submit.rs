@@ -128,7 +128,10 @@ impl<L: FinalChain> SubmitStream<L> {
     async fn submit(&self, submission: Submission) -> Result<(SubmitResult, Reputation), Status> {
         let is_governance = matches!(
             submission,
-            Submission::LimitOrder(_) | Submission::Recovery { .. } | Submission::Adoption(_)
+            Submission::LimitOrder(_)
+                | Submission::Recovery { .. }
+                | Submission::Adoption(_)
+                | Submission::Reconciliation { .. }
         );
         let chunk = match &submission {
             Submission::Delivery(it) if is_large(it) => Some((it.lane().source, it.range().start)),

@@ -40,7 +40,12 @@ async fn order(cluster: &Cluster, era: Era, replicas: &[u16]) {
 }
 
 async fn assert_goes_on(cluster: &mut Cluster, index: u16, era: Era) {
-    cluster.pay(index, 10_000).await.unwrap_or_else(|state| panic!("{state}"));
+    let end_ms = cluster.now_ms() + 10_000;
+    if era > Era(0) {
+        cluster.reconcile(era, 10_000).await;
+    }
+    let left_ms = end_ms.saturating_sub(cluster.now_ms());
+    cluster.pay(index, left_ms).await.unwrap_or_else(|state| panic!("{state}"));
     assert_eq!(cluster.tip(index).unwrap().era, era);
 }
 

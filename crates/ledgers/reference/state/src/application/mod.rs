@@ -2,6 +2,7 @@
 //!
 //! This module applies inbound messages for the host, and its submodules execute transactions.
 
+mod restore;
 mod state_growth;
 mod transactions;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use tidewater_host::{Call, CallOutput, Ledger, PREFETCH_MESSAGES, Recipient};
 use tidewater_protocol::{Bodies, LimitChange, MessageId, VerifyError};
 
+use self::restore::Restore;
 use crate::contracts::{CallContext, Contracts, Draft, Program};
 use crate::{AccountId, AssetId, Body, Content, LedgerConfig, MessageError, Sponsors};
 use crate::{accounts::Accounts, quotas::Quotas};
@@ -26,6 +28,8 @@ pub(crate) struct Application {
     pub quotas: Quotas,
     /// The notices and replies of the current block. It is empty between blocks.
     pub notices: Vec<(AccountId, MessageId)>,
+    /// What is left of the last restore from a backup, if there was one.
+    pub restore: Option<Restore>,
 }
 
 impl Application {
@@ -39,7 +43,7 @@ impl Application {
             contracts.install(account, account, program);
         }
         let quotas = Quotas::new(&config);
-        Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new() }
+        Self { config, accounts, contracts, sponsors, quotas, notices: Vec::new(), restore: None }
     }
 
     /// The account with this address, or else a number that no account has.
@@ -65,13 +69,20 @@ impl Ledger for Application {
         (account.index() < self.accounts.len()).then_some(kind)
     }
 
+    fn is_in_backup(&self, address: &[u8]) -> bool {
+        self.restore.as_ref().is_none_or(|it| it.has(self.number(address)))
+    }
+
     fn sponsor(&self, contract: &[u8]) -> AccountId {
         self.sponsors.of(self.number(contract))
     }
 
     #[inline]
     fn credit(&mut self, to: &[u8], asset: AssetId, amount: u128) -> Result<(), MessageError> {
-        self.accounts.mint(self.number(to), asset, amount).ok_or(MessageError::Overflow)
+        let account = self.number(to);
+        self.accounts.mint(account, asset, amount).ok_or(MessageError::Overflow)?;
+        self.collect_debt(account, asset);
+        Ok(())
     }
 
     fn store_notice(&mut self, id: MessageId, body: &Body) {

@@ -26,6 +26,14 @@ impl Application {
             return Err(InvalidTransaction::WrongLedger { found, expected });
         }
         let nonces = self.accounts.nonces(account);
+        // ledger.md, "After a restore": a lost block may have executed this very transaction, so it is
+        // neither executed nor called invalid. A nonce that the backup has used has its receipt.
+        if let Some(valid) = self.restore.as_ref().map(|it| it.nonces())
+            && !valid.contains(&nonce)
+            && !nonces.is_some_and(|it| it.is_used(nonce) && !it.has_retired(valid.start))
+        {
+            return Err(InvalidTransaction::NonceInDoubt { nonce });
+        }
         let nonces = nonces.ok_or(InvalidTransaction::UnknownAccount { account })?;
         if self.accounts.key(&self.config, account).as_ref() != Some(transaction.key()) {
             return Err(InvalidTransaction::WrongKey { account });

@@ -11,6 +11,7 @@ mod hostile_accounts;
 mod lanes;
 mod limit_orders;
 mod network;
+mod restore;
 mod signatures;
 mod snapshots;
 mod transactions;

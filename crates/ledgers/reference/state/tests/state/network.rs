@@ -70,6 +70,9 @@ pub fn reasons(executed: &ExecutedBlock) -> Vec<MessageError> {
     applied(executed).failures.iter().map(|failure| failure.reason).collect()
 }
 
+/// A ledger's state, and what it had sent.
+pub struct Backup(LedgerState, TestSource);
+
 pub struct Network {
     pub keys: Testnet,
     state: Vec<LedgerState>,
@@ -101,6 +104,24 @@ impl Network {
 
     pub fn of(&self, ledger: LedgerId) -> &LedgerState {
         &self.state[ledger.index()]
+    }
+
+    pub fn back_up(&self, ledger: LedgerId) -> Backup {
+        Backup(self.of(ledger).clone(), self.outboxes[ledger.index()].clone())
+    }
+
+    pub fn restore(&mut self, ledger: LedgerId, Backup(state, outbox): Backup) {
+        (self.state[ledger.index()], self.outboxes[ledger.index()]) = (state, outbox);
+    }
+
+    /// The tree of all that `source` has sent to `destination`.
+    pub fn leaves(&self, source: LedgerId, destination: LedgerId) -> MemoryTree {
+        let size = self.sent(source, destination);
+        self.outboxes[source.index()]
+            .batch(destination, 0..size, size)
+            .messages
+            .leaf_hashes()
+            .collect()
     }
 
     pub fn verifier(&self) -> UncachedVerifier {

@@ -1,0 +1,284 @@
+//! `tidewater recovery reconcile`: signs, as one governor of a restored ledger, what each other ledger
+//! has recorded of its lost history (protocol.md, section 6, "After a restore").
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use serde_json::json;
+use tidewater_cli::Output;
+use tidewater_gateway::Contents;
+use tidewater_ledger_client::{Client, LostHistory};
+use tidewater_ledger_state::Loss;
+use tidewater_protocol::{
+    Bytes, Committee, Decimal, Digest, Epoch, Lane, LedgerId, LedgerKind, MessageId,
+    Reconciliation, ReconciliationPage, RecoveryProof, Sequence, Submission,
+};
+
+use super::plan::Plan;
+use super::{REPEAT_ADVICE, SigningArgs};
+use crate::connection::retry;
+use crate::consent::ask_to_sign;
+use crate::governance::GovernanceClient;
+use crate::message_text::describe_message;
+use crate::names;
+use crate::network_dir::NetworkDirArg;
+use crate::sender::is_transient;
+
+/// What an order says of one pair of lanes.
+#[derive(Serialize)]
+struct Report {
+    /// How many of the other ledger's messages are delivered again with the outcome that it has.
+    known: u64,
+    /// How many of those it knows to be refused.
+    refused: usize,
+    /// How many are delivered again although it has pruned their outcomes.
+    in_doubt: u64,
+    /// Whether `lost` has every lost transfer and notice that it has applied.
+    is_complete: bool,
+    lost: Vec<Row>,
+    /// The value that it has credited for those, by the asset's name.
+    worth: BTreeMap<String, Decimal>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    message: MessageId,
+    sender: String,
+    is_delivered: bool,
+    /// Absent if the other ledger has pruned it since the first governor signed.
+    contents: Option<Contents>,
+    #[serde(skip)]
+    words: String,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "stage", rename_all = "lowercase")]
+enum Stage {
+    Unanswered { why: String },
+    Signed { signed: usize, needed: usize, report: Report },
+    Reconciled { report: Option<Report> },
+}
+
+pub async fn run(
+    signing: &SigningArgs,
+    with: &[LedgerId],
+    governance: &GovernanceClient,
+    client: &Client,
+    dir_arg: &NetworkDirArg,
+    out: Output,
+) -> Result<()> {
+    let (mut plan, governor) = signing.open(&governance.genesis)?;
+    let (ledger, timeout) = (governor.ledger, signing.wait.timeout);
+    let name = names::ledger(ledger);
+    let unread = || format!("cannot read ledger {name}, which must have begun its new era first");
+    let lanes = retry(timeout, is_transient, async || client.limits(ledger).await).await;
+    let lanes = lanes.with_context(unread)?;
+    let (mut stages, mut text) = (Vec::new(), String::new());
+    for summary in lanes.iter().filter(|it| it.source != ledger && with.contains(&it.source)) {
+        let (lane, other) =
+            (Lane { source: summary.source, destination: ledger }, names::ledger(summary.source));
+        let Some(loss) = summary.loss else {
+            writeln!(
+                text,
+                "The lanes to and from ledger {other} do not wait for a reconciliation."
+            )?;
+            stages.push((lane, Stage::Reconciled { report: None }));
+            continue;
+        };
+        let (history, cursor) = match read(lane, loss, &plan, signing, governance, client).await {
+            Ok(read) => read,
+            Err(error) => {
+                writeln!(
+                    text,
+                    "Nothing was signed about ledger {other}, so its lanes wait: {error:#}"
+                )?;
+                stages.push((lane, Stage::Unanswered { why: format!("{error:#}") }));
+                continue;
+            }
+        };
+        let LostHistory { order, pages, bodies } = history;
+        let (mut order, pages, warning) = match plan.reconciliation(lane, loss.new_era) {
+            // Records are pruned all the time, so the first governor may have seen more of them.
+            Some((earlier, pages)) if !order.has_all_sends && earlier != order => {
+                let warning = format!(
+                    "Ledger {other} has pruned records, so these lists, which are from the plan, could not be checked.\n"
+                );
+                (earlier, pages, warning)
+            }
+            _ => (order, pages, String::new()),
+        };
+        let report = Report::of(&order, &pages, &bodies, cursor);
+        ask_to_sign(&(report.describe(lane, governance, dir_arg)? + &warning), out)?;
+        plan.set_reconciliation(&order, &pages);
+        order.approvals = plan.sign(&governor, order.digest(governance.genesis.network));
+        plan.save(&signing.plan)?;
+        let (signed, needed) = (order.approvals.len(), governor.quorum);
+        if signed < needed {
+            writeln!(
+                text,
+                "The reconciliation with ledger {other} has {signed} of the {needed} signatures that it needs. \
+                 Pass the plan on to another of ledger {name}'s governors."
+            )?;
+            stages.push((lane, Stage::Signed { signed, needed, report }));
+            continue;
+        }
+        for (index, page) in (0..).zip(pages) {
+            let page = Submission::Reconciliation { order: order.clone(), index, page };
+            let submitted = governance.submit_until_executed(ledger, page, signing.wait).await;
+            submitted.map_err(|error| error.advising(|| REPEAT_ADVICE.into()))?;
+        }
+        writeln!(text, "Ledger {name} is reconciled with ledger {other}.")?;
+        stages.push((lane, Stage::Reconciled { report: Some(report) }));
+    }
+    #[derive(Serialize)]
+    struct Outcome {
+        lane: Lane,
+        #[serde(flatten)]
+        stage: Stage,
+    }
+    let in_effect = stages.iter().all(|(_, it)| matches!(it, Stage::Reconciled { .. }));
+    let lanes = Vec::from_iter(stages.into_iter().map(|(lane, stage)| Outcome { lane, stage }));
+    out.result(&json!({ "lanes": lanes, "in_effect": in_effect }), text)
+}
+
+/// Reads the records of the lane's source once they are final, and the lane's cursor.
+async fn read(
+    lane: Lane,
+    loss: Loss,
+    plan: &Plan,
+    signing: &SigningArgs,
+    governance: &GovernanceClient,
+    client: &Client,
+) -> Result<(LostHistory, Sequence)> {
+    let timeout = signing.wait.timeout;
+    let proof = async || -> Result<RecoveryProof> {
+        match governance.history(lane.destination).await?.recovery() {
+            Some(proof) if proof.recovery.era >= loss.new_era => Ok(proof.clone()),
+            _ => bail!("the recovery cannot be read yet"),
+        }
+    };
+    let proof = retry(timeout, |_| true, proof).await?;
+    // Until it knows that the era has ended, a relayer could still bring it more of the lost history.
+    governance
+        .submit_until_executed(lane.source, Submission::EraEnded(proof), signing.wait)
+        .await?;
+    let committees = known_committees(plan, governance).await?;
+    let read = async || {
+        let cursor = Sequence(client.newest(lane.destination).await?.header().cursor(lane.source));
+        Ok((client.lost_history(lane, loss, &committees).await?, cursor))
+    };
+    Ok(retry(timeout, |_: &tidewater_ledger_client::Error| true, read).await?)
+}
+
+async fn known_committees(plan: &Plan, governance: &GovernanceClient) -> Result<Vec<Committee>> {
+    governance.histories().await;
+    let chain = governance.chain().await?;
+    let on_chain = (0..=chain.epoch().0).rev().map_while(|it| chain.committee(Epoch(it)).cloned());
+    Ok(on_chain.chain([plan.committee()?.0, governance.genesis.committee.clone()]).collect())
+}
+
+impl Report {
+    fn of(
+        order: &Reconciliation,
+        pages: &[ReconciliationPage],
+        bodies: &[Bytes],
+        cursor: Sequence,
+    ) -> Self {
+        let (register, mut worth) = (names::register(), BTreeMap::<_, u128>::new());
+        let bodies = BTreeMap::from_iter(bodies.iter().map(|it| (Digest::of(it), it)));
+        let sends = || pages.iter().flat_map(|page| &page.sends);
+        for (asset, amount) in sends().filter_map(|it| it.paid()) {
+            let sum = worth.entry(asset).or_default();
+            *sum = sum.saturating_add(amount);
+        }
+        let lost = sends().map(|send| {
+            let message = MessageId { lane: order.lane.reverse(), sequence: send.sequence };
+            let contents = bodies.get(&send.body).map(|it| Contents::of(message, it, &register));
+            let mut words = match send.value {
+                Some((asset, amount)) => {
+                    format!("{} from {}", register.money(asset, amount), send.from)
+                }
+                None => format!("a notice from {}", send.from),
+            };
+            // The order debits the sender and the value that it names, whatever the body says.
+            words.extend(
+                contents
+                    .iter()
+                    .map(|it| format!(": {}", describe_message(message, it.body.as_ref()))),
+            );
+            let (sender, is_delivered) = (send.from.to_string(), send.refusal.is_none());
+            Row { message, sender, is_delivered, contents, words }
+        });
+        let worth = worth.into_iter();
+        Self {
+            known: order.decided.0.saturating_sub(order.known_from.max(cursor).0),
+            refused: pages
+                .iter()
+                .flat_map(|page| &page.refusals)
+                .filter(|it| it.0 >= cursor)
+                .count(),
+            in_doubt: order.known_from.0.saturating_sub(cursor.0),
+            is_complete: order.has_all_sends,
+            lost: lost.collect(),
+            worth: worth
+                .map(|(it, sum)| (register.asset_name(it), register.decimal(it, sum)))
+                .collect(),
+        }
+    }
+
+    fn describe(
+        &self,
+        lane: Lane,
+        governance: &GovernanceClient,
+        dir_arg: &NetworkDirArg,
+    ) -> Result<String> {
+        let Self { known, refused, in_doubt, is_complete, lost, worth } = self;
+        let [other, name] = [lane.source, lane.destination].map(names::ledger);
+        let claims = dir_arg.suggest(&format!("limits claims {other}/{name}"));
+        let mut text = format!(
+            "Lane {other}/{name}: {known} messages are delivered again, and keep the outcomes that ledger {other} has. {refused} of them were refused.\n"
+        );
+        if *in_doubt > 0 {
+            writeln!(
+                text,
+                "Ledger {other} has pruned the outcomes of {in_doubt} earlier ones. Their transfers are in doubt, and will be held."
+            )?;
+        }
+        writeln!(
+            text,
+            "`{claims}` will list whatever is held, with the command that resolves it."
+        )?;
+        writeln!(
+            text,
+            "Lane {name}/{other}: ledger {other} has applied {} lost transfers and notices.",
+            lost.len()
+        )?;
+        for Row { message, is_delivered, words, .. } in lost {
+            let outcome = if *is_delivered { "delivered" } else { "refused" };
+            writeln!(text, "  {} {outcome}, {words}", names::message(*message))?;
+        }
+        for (asset, sum) in worth {
+            writeln!(text, "It has credited {sum:#} {asset} for them.")?;
+        }
+        let is_reference =
+            governance.genesis.ledger(lane.destination)?.kind == LedgerKind::Reference;
+        text += match is_reference {
+            true => "This order debits their senders again.\n",
+            false => {
+                "Sends that wait in the restored store and are among them do not leave again. The ledger's owner must debit the senders of the others, which PostgreSQL will list in tidewater_private.lost_payments.\n"
+            }
+        };
+        if !is_complete {
+            writeln!(
+                text,
+                "Ledger {other} may have applied others, which it can no longer prove. Settle those with its operators."
+            )?;
+            if !is_reference {
+                text += "Every other send that waits in the restored store is in doubt, until the owner resolves it: in PostgreSQL, with tidewater_private.resolve.\n";
+            }
+        }
+        Ok(text)
+    }
+}

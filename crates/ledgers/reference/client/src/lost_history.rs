@@ -1,0 +1,166 @@
+//! Reads what another ledger has recorded of a restored ledger's lost history (protocol.md,
+//! section 6, "After a restore").
+//!
+//! Outcomes rest on that ledger's own word, since they concern only its own messages. A lost
+//! message is debited again, so it also needs the certificate under which it was delivered.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt};
+use tidewater_connector::{LedgerError, replicas::Replicas};
+use tidewater_ledger_state::{Applied, Body, Content, LedgerEvent, Loss, MessageError};
+use tidewater_protocol::{
+    AccountAddress, Bytes, Committee, Delivery, Digest, Encode, Era, Header, Height, Lane,
+    LedgerId, LostSend, Reconciliation, ReconciliationPage, Sequence,
+};
+
+use crate::blocks::deliveries;
+use crate::lane_diff::until;
+use crate::{Client, Error, FinalBlock};
+
+const CONCURRENT_BLOCKS: usize = 32;
+
+/// One other ledger's records.
+pub struct LostHistory {
+    /// The unsigned order that states them.
+    pub order: Reconciliation,
+    /// Its pages.
+    pub pages: Vec<ReconciliationPage>,
+    /// The bodies of the pages' lost messages, in the same order.
+    pub bodies: Vec<Bytes>,
+}
+
+/// The lost messages that one block applied.
+#[derive(Default)]
+struct Found {
+    sends: Vec<(LostSend, Bytes)>,
+    /// One past the last refusal that they caused.
+    answers_end: Sequence,
+    /// Whether some have no certificate of a known committee.
+    has_unproved: bool,
+}
+
+impl Client {
+    /// Reads the blocks of `lane.source`, where `lane.destination` has had this `loss`. The source must already know that the lost eras have ended, or it could go on
+    /// applying their messages. `committees` are those that may have certified them.
+    pub async fn lost_history(
+        &self,
+        lane: Lane,
+        loss: Loss,
+        committees: &[Committee],
+    ) -> Result<LostHistory, Error> {
+        let (restored, replicas) = (lane.destination, &**self.ledger(lane.source)?);
+        let tip = self.newest(lane.source).await?.header().clone();
+        let oldest = self.oldest_block(lane.source, tip.height).await?;
+        let outcomes = self.outcome_log(lane).await?;
+        let mut order = Reconciliation {
+            lane,
+            era: loss.new_era,
+            source_era: tip.era,
+            known_from: outcomes.known_from,
+            decided: outcomes.decided,
+            answers_end: Sequence(0),
+            has_all_sends: true,
+            pages: Vec::new(),
+            approvals: Vec::new(),
+        };
+        let mut previous = None::<Header>;
+        let blocks = until(self.blocks(lane.source, Some(oldest))?, tip.height);
+        let found = blocks.map(|FinalBlock { finality, entries }| {
+            let header = finality.header();
+            if previous.is_none() && oldest > Height(1) {
+                allow_for_pruned(&mut order, header, loss);
+            }
+            let may_have_lost = adopted(header, restored) >= loss.backup_era
+                && previous.as_ref().is_none_or(|it| adopted(it, restored) < loss.new_era);
+            let applied = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
+                LedgerEvent::Applied(it) if it.source == restored && may_have_lost => {
+                    (it.sequences.end > loss.sent).then_some(it)
+                }
+                _ => None,
+            }));
+            previous = Some(header.clone());
+            lost_in_block(replicas, header.height, applied, loss, committees)
+        });
+        let found: Vec<Found> = found.buffered(CONCURRENT_BLOCKS).try_collect().await?;
+        if previous.is_none_or(|it| it.height < tip.height) {
+            return Err(LedgerError::Pruned.into());
+        }
+        let (mut sends, mut bodies) = (Vec::new(), Vec::new());
+        for block in found {
+            order.answers_end = order.answers_end.max(block.answers_end);
+            order.has_all_sends &= !block.has_unproved;
+            for (send, body) in block.sends {
+                sends.push(send);
+                bodies.push(body);
+            }
+        }
+        let refusals = BTreeMap::from_iter(outcomes.refusals().map(|it| (it.0, tag(it.1))));
+        let pages = ReconciliationPage::split(&Vec::from_iter(refusals), &sends);
+        order.pages = pages.iter().map(ReconciliationPage::digest).collect();
+        Ok(LostHistory { order, pages, bodies })
+    }
+}
+
+fn adopted(header: &Header, source: LedgerId) -> Era {
+    header.adopted.get(source.index()).copied().unwrap_or_default()
+}
+
+fn tag(reason: MessageError) -> u8 {
+    reason.to_bytes()[0]
+}
+
+/// Widens `order` by whatever the blocks before `oldest` may have held.
+fn allow_for_pruned(order: &mut Reconciliation, oldest: &Header, loss: Loss) {
+    let restored = order.lane.destination;
+    if (adopted(oldest, restored), oldest.cursor(restored)) > (loss.backup_era, loss.sent.0) {
+        order.has_all_sends = false;
+        order.answers_end = Sequence(oldest.lane_head(restored).size);
+    }
+}
+
+/// The lost messages among those that the block at `height` has `applied`.
+async fn lost_in_block(
+    replicas: &Replicas,
+    height: Height,
+    applied: Vec<Applied>,
+    loss: Loss,
+    committees: &[Committee],
+) -> Result<Found, LedgerError> {
+    let mut found = Found::default();
+    if applied.is_empty() {
+        return Ok(found);
+    }
+    let deliveries = deliveries(replicas, height).await?;
+    for event in applied {
+        let is_certified = |it: &&Delivery| {
+            let named = |by: &&Committee| by.digest() == it.certificate.checkpoint.committee;
+            event.is_carried_by(it, replicas.ledger)
+                && committees.iter().find(named).is_some_and(|by| it.certificate.verify(by).is_ok())
+        };
+        let delivery = deliveries.iter().find(is_certified);
+        let era = delivery.map(|it| it.certificate.checkpoint.era);
+        if era.is_some_and(|it| !(loss.backup_era..loss.new_era).contains(&it)) {
+            continue;
+        }
+        let answers = event.failures.iter().filter_map(|it| Some(it.refusal?.0.saturating_add(1)));
+        found.answers_end = answers.map(Sequence).fold(found.answers_end, Ord::max);
+        found.has_unproved |= delivery.is_none();
+        let messages = delivery.into_iter().flat_map(|it| it.batch.messages.iter());
+        let lost = messages.filter(|(it, _)| *it >= loss.sent && event.sequences.contains(it));
+        found.sends.extend(lost.filter_map(|(sequence, bytes)| {
+            let body = Body::parse(bytes)?;
+            matches!(body.content, Content::Transfer { .. } | Content::Notice { .. })
+                .then_some(())?;
+            let send = LostSend {
+                sequence,
+                body: Digest::of(bytes),
+                from: AccountAddress::new(body.from).ok()?,
+                value: body.content.value(),
+                refusal: event.failure(sequence).map(|it| tag(it.reason)),
+            };
+            Some((send, Bytes::copy_from_slice(bytes)))
+        }));
+    }
+    Ok(found)
+}

@@ -1,0 +1,85 @@
+//! The accounts' part in a restore from a backup (ledger.md, "After a restore").
+//!
+//! The lost blocks used nonces, debited senders and gave out account numbers. The ledger no longer
+//! knows which, so it takes only nonces that no earlier era can have suggested.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use tidewater_host::LostSends;
+use tidewater_protocol::{Era, canonical};
+
+use super::Application;
+use crate::{AccountId, AssetId};
+
+/// The nonces of the restored eras begin here: above any time in microseconds, and far enough below
+/// 2^53 that JavaScript can hold those of 4,095 eras.
+const FIRST_NONCE: u64 = 1 << 52;
+const NONCES_PER_ERA: u64 = 1 << 40;
+/// Later eras share this one's nonces, so that all stay below 2^62.
+const LAST_ERA: u64 = 1 << 21;
+
+/// What the last restore has left.
+#[derive(Clone)]
+pub(crate) struct Restore {
+    /// The era that it began.
+    era: Era,
+    /// The number of accounts in the backup.
+    accounts: u64,
+    /// The lost payments that their senders' balances did not cover. Later credits repay them.
+    debts: Arc<BTreeMap<(AccountId, AssetId), u128>>,
+}
+
+canonical!(struct Restore { era, accounts, debts });
+
+impl Restore {
+    /// The only nonces that new transactions may have.
+    pub fn nonces(&self) -> Range<u64> {
+        let first = FIRST_NONCE + self.era.0.min(LAST_ERA) * NONCES_PER_ERA;
+        first..first + NONCES_PER_ERA
+    }
+
+    /// Whether the backup had this account.
+    pub fn has(&self, account: AccountId) -> bool {
+        account.0 < self.accounts
+    }
+}
+
+impl Application {
+    /// Notes that the last restore began `era`, which is 0 if there was none.
+    pub fn on_restored_era(&mut self, era: Era) {
+        if era > self.restore.as_ref().map_or(Era(0), |it| it.era) {
+            let debts = self.restore.take().map(|it| it.debts).unwrap_or_default();
+            self.restore = Some(Restore { era, accounts: self.accounts.len() as u64, debts });
+        }
+    }
+
+    /// Debits the senders of lost payments again. An account that the backup lacks owes nothing: all
+    /// that it had received is in suspense accounts, and its number may be another's now.
+    pub fn debit_lost_sends(&mut self, lost: &LostSends) {
+        for send in &lost.sends {
+            let account = self.number(&send.from);
+            if let Some((asset, amount)) = send.paid()
+                && let Some(restore) = self.restore.as_mut().filter(|it| it.has(account))
+            {
+                let debt = Arc::make_mut(&mut restore.debts).entry((account, asset)).or_default();
+                *debt = debt.saturating_add(amount);
+                self.collect_debt(account, asset);
+            }
+        }
+    }
+
+    /// Takes as much of an account's debt as its balance covers.
+    #[inline]
+    pub(super) fn collect_debt(&mut self, account: AccountId, asset: AssetId) {
+        let Some(Restore { debts, .. }) = &mut self.restore else { return };
+        let Some(&debt) = debts.get(&(account, asset)) else { return };
+        let taken = self.accounts.balance(account, asset).unwrap_or(0).min(debt);
+        if taken > 0 {
+            self.accounts.burn(account, asset, taken);
+        }
+        match debt - taken {
+            0 => Arc::make_mut(debts).remove(&(account, asset)),
+            rest => Arc::make_mut(debts).insert((account, asset), rest),
+        };
+    }
+}

@@ -1,0 +1,156 @@
+//! A ledger that is restored from a backup, and what its lost history had decided.
+
+use tidewater_ledger_state::limits::Cause;
+use tidewater_ledger_state::*;
+use tidewater_protocol::testing::{abandonment, adoption, finalize, governor_key};
+use tidewater_protocol::*;
+
+use crate::network::*;
+
+/// Restores B, and returns the order that abandons its lost blocks.
+fn restore(net: &mut Network, backup: Backup) -> (Recovery, Submission) {
+    let lost = finalize(net.of(B).header());
+    net.restore(B, backup);
+    let era = lost.header.era.next();
+    let recovery = net.keys.recovery(B, era, Epoch(0), &net.keys.genesis.committee);
+    let lost = Some(abandonment(&recovery, lost));
+    (recovery.clone(), Submission::Recovery { recovery, lost })
+}
+
+/// The order for what A's state records, and for these lost `sends`.
+fn reconciliation(net: &Network, governors: u16, sends: &[LostSend]) -> Submission {
+    let log = net.of(A).relay_state().outcome_log(B, net.of(A).header());
+    let refusals = Vec::from_iter(log.refusals().map(|it| (it.0, it.1.to_bytes()[0])));
+    let page = ReconciliationPage::split(&refusals, sends).remove(0);
+    let mut order = Reconciliation {
+        lane: Lane { source: A, destination: B },
+        era: net.of(B).header().era,
+        source_era: Era(0),
+        known_from: log.known_from,
+        decided: log.decided,
+        answers_end: Sequence(0),
+        has_all_sends: true,
+        pages: vec![page.digest()],
+        approvals: Vec::new(),
+    };
+    (0..governors).for_each(|it| order.approve(net.keys.genesis.network, it, &governor_key(B, it)));
+    Submission::Reconciliation { order, index: 0, page }
+}
+
+fn paid(from: AccountId, amount: u128) -> LostSend {
+    let (from, value) = (from.address(), Some((AssetId(0), amount)));
+    LostSend { sequence: Sequence(0), body: Digest::default(), from, value, refusal: None }
+}
+
+fn set_cap(net: &Network, number: u64, cap: u128) -> LimitOrder {
+    let change = LimitChange::SetCap { asset: AssetId(0), cap };
+    let mut order = LimitOrder::new(Lane { source: A, destination: B }, number, change);
+    (0..2).for_each(|it| order.approve(net.keys.genesis.network, it, &governor_key(B, it)));
+    order
+}
+
+#[test]
+fn a_message_that_is_delivered_again_keeps_the_outcome_that_its_source_has() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    let opened = net.act(B, Action::Open { key: key(NOBODY).verifying_key() });
+    let &TransactionResult::Opened(newcomer) = result(&opened) else { panic!() };
+    let expiring = SendRequest { expires_ms: Some(net.time_ms), ..transfer(B, BOB, 1) };
+    net.send(
+        A,
+        [expiring, transfer(B, newcomer, 20), transfer(B, BOB, 300), transfer(B, NOBODY, 4)],
+    );
+    net.execute(B, Submission::LimitOrder(set_cap(&net, 0, 100)));
+    assert_eq!(
+        reasons(&net.deliver_all(A, B)),
+        [MessageError::OverCap, MessageError::UnknownRecipient]
+    );
+    let lost = net.deliver_all(B, A);
+    assert_eq!((net.balance(A, ALICE), reasons(&lost)), (OPENING - 21, vec![]));
+    let applied = net.leaves(B, A);
+
+    let (recovery, order) = restore(&mut net, backup);
+    net.time_ms += 1;
+    let signed_header = finalize(&net.execute(B, order).header);
+    assert_eq!(net.deliver_all(A, B).events, [], "the lane waits for its reconciliation");
+    // Another user now gets the number of the account that was lost.
+    assert_eq!(
+        result(&net.act(B, Action::Open { key: key(BOB).verifying_key() })),
+        result(&opened)
+    );
+    net.execute(B, reconciliation(&net, 2, &[]));
+    net.deliver_all(A, B);
+    let start = Resumption::at(TreeHead::empty(), ConsistencyProof::default(), Sequence(0));
+    let resumption = start.pages(&applied, applied.size()).expect("it has every leaf").remove(0);
+    net.execute(
+        A,
+        Submission::Adoption(adoption(A, &RecoveryProof { recovery, signed_header }, resumption)),
+    );
+    net.deliver_all(B, A);
+
+    assert_eq!(net.cursor(B, A), net.sent(B, A));
+    let balances = [(A, ALICE), (B, BOB), (B, newcomer)].map(|(on, of)| net.balance(on, of));
+    assert_eq!(balances, [OPENING - 21, OPENING + 1, 0]);
+    let claims = net.of(B).limits().inbound(A).expect("a lane").claims().page(0).claims;
+    let claims = Vec::from_iter(claims.iter().map(|(_, it)| (it.account, it.amount, it.cause)));
+    assert_eq!(claims, [(newcomer.address(), 20, Cause::Delivered(Sequence(1)))]);
+}
+
+#[test]
+fn nobody_can_replay_a_lost_transaction_or_order_and_neither_is_called_invalid() {
+    let mut net = Network::new();
+    let kept = net.sign(B, ALICE, 0, Action::Send(vec![transfer(A, BOB, 1)]));
+    net.execute(B, kept.clone());
+    let (backup, order) = (net.back_up(B), set_cap(&net, 0, 7));
+    let open = Action::Open { key: key(NOBODY).verifying_key() };
+    let lost = [1, 1 << 60].map(|nonce| net.sign(B, ALICE, nonce, open.clone()));
+    let mut items = Vec::from_iter(lost.iter().cloned().map(Item::from));
+    items.push(Submission::LimitOrder(order.clone()).into());
+    assert_eq!(net.execute_block(B, true, items.clone()).events.len(), 3);
+
+    // A Byzantine leader puts them before the recovery, and a stranger sends them after it.
+    let (_, recovery) = restore(&mut net, backup);
+    assert_eq!(
+        net.execute_block(B, true, [items.clone(), vec![recovery.into()]].concat()).events,
+        []
+    );
+    assert_eq!(net.execute_block(B, true, items).events, []);
+    let state = net.of(B);
+    for it in &lost {
+        let error = state.check_transaction(it).unwrap_err();
+        assert_eq!(error, InvalidTransaction::NonceInDoubt { nonce: it.nonce() });
+        assert!(state.may_become_valid(it, error));
+    }
+    assert_eq!(state.check_transaction(&kept), Err(InvalidTransaction::NonceUsed { nonce: 0 }));
+    assert!(!state.check_limit_order(&order).unwrap_err().voids_order());
+    let next = state.limit_summaries()[0].next_order;
+    assert_eq!(state.check_limit_order(&set_cap(&net, next, 7)), Ok(true));
+    (0..2).for_each(|_| {
+        assert!(matches!(result(&net.act(B, open.clone())), TransactionResult::Opened(_)))
+    });
+}
+
+#[test]
+fn a_lost_payment_is_debited_once_on_its_own_governors_word_and_a_shortfall_later() {
+    let mut net = Network::new();
+    let backup = net.back_up(B);
+    net.execute_block(B, true, Vec::new());
+    let (_, order) = restore(&mut net, backup);
+    net.execute(B, order);
+    assert_eq!(net.send(B, [transfer(A, BOB, 1)]).events, [], "no send leaves before the debits");
+
+    let refused = LostSend { refusal: Some(1), ..paid(ALICE, 500) };
+    let sends = [paid(ALICE, 10), refused, paid(BOB, OPENING + 5)];
+    assert!(net.would_apply(B, &reconciliation(&net, 1, &sends)).is_err());
+    let Submission::Reconciliation { order, index, .. } = reconciliation(&net, 2, &[]) else {
+        panic!()
+    };
+    let page = ReconciliationPage::split(&[], &sends).remove(0);
+    assert!(net.would_apply(B, &Submission::Reconciliation { order, index, page }).is_err());
+    (0..2).for_each(|_| _ = net.execute(B, reconciliation(&net, 2, &sends)));
+    assert_eq!([ALICE, BOB].map(|it| net.balance(B, it)), [OPENING - 10, 0]);
+    assert_eq!(net.of(B).limit_summaries()[0].assets[0].position, -(OPENING as i128) - 15);
+    net.send(A, [transfer(B, BOB, 8)]);
+    net.deliver_all(A, B);
+    assert_eq!(net.balance(B, BOB), 3);
+}

@@ -1,0 +1,121 @@
+//! The sends of a restored store, which the lost history may have sent already (protocol.md, section 6,
+//! "After a restore").
+//!
+//! Once a lane is reconciled, each send from before the recovery is compared with the lost messages
+//! that the destination applied. Equal bodies are interchangeable, so they are matched as a multiset.
+//! When no such send is left, the unmatched payments are reported, for the ledger's owner to debit.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_connector::api::{CommitRequest, LostPayment, Outgoing};
+use tidewater_host::{Body, Host, LostSends, MessageError};
+use tidewater_protocol::{Decode, Digest, Encode, LedgerId, LostSend, canonical};
+
+use crate::sends::{self, Takes};
+
+/// The most lost payments that one step reports.
+const REPORTED_PER_STEP: usize = 4096;
+
+/// What the lost history did with a send.
+pub enum Fate {
+    Delivered,
+    Refused(MessageError),
+    /// The destination has pruned the records that would tell.
+    InDoubt,
+}
+
+/// The lost messages of one lane that no send has matched.
+#[derive(Clone, Default)]
+struct Lane {
+    unmatched: Arc<BTreeMap<Digest, VecDeque<LostSend>>>,
+    is_incomplete: bool,
+}
+
+canonical!(struct Lane { unmatched, is_incomplete });
+
+#[derive(Clone, Default)]
+pub struct Recall {
+    /// By destination, the lanes whose sends are still being compared.
+    lanes: BTreeMap<LedgerId, Lane>,
+    /// The unmatched payments of the other lanes, which are yet to be reported.
+    unreported: VecDeque<(LedgerId, LostSend)>,
+}
+
+canonical!(struct Recall { lanes, unreported });
+
+impl Recall {
+    /// Whether nothing is left to compare or to report.
+    pub fn is_empty(&self) -> bool {
+        self.lanes.is_empty() && self.unreported.is_empty()
+    }
+
+    /// Begins to compare one lane's sends.
+    pub fn begin(&mut self, LostSends { destination, sends, is_complete }: LostSends) {
+        let lane = self.lanes.entry(destination).or_default();
+        lane.is_incomplete |= !is_complete;
+        let unmatched = Arc::make_mut(&mut lane.unmatched);
+        sends.into_iter().for_each(|it| unmatched.entry(it.body).or_default().push_back(it));
+    }
+
+    /// The fate of the next send to `destination`, or `None` if it is to leave.
+    pub fn fate(&mut self, destination: LedgerId, body: &Body) -> Option<Fate> {
+        let lane = self.lanes.get_mut(&destination)?;
+        let equal = Arc::make_mut(&mut lane.unmatched).get_mut(&Digest::of(&body.to_bytes()));
+        let Some(lost) = equal.and_then(VecDeque::pop_front) else {
+            return lane.is_incomplete.then_some(Fate::InDoubt);
+        };
+        let reason = |tag| MessageError::from_bytes(vec![tag].into());
+        let reason = lost.refusal.map(|tag| reason(tag).unwrap_or(MessageError::Declined));
+        Some(reason.map_or(Fate::Delivered, Fate::Refused))
+    }
+
+    /// Restricts a request's takes from the lanes that are being compared to sends from before the
+    /// recovery.
+    pub fn restrict(&self, host: &Host, request: &mut CommitRequest) {
+        let Some(start) = host.relay_state().recoveries().last() else { return };
+        for take in &mut request.takes {
+            let lane = sends::destination(host.register(), host.config().ledger, &take.destination);
+            if lane.is_some_and(|it| self.lanes.contains_key(&it)) {
+                take.made_before_ms = start.header.time_ms;
+            }
+        }
+    }
+
+    /// Ends the comparison on each lane from which a step's `takes` found nothing to take, and adds
+    /// some unmatched payments to the `next` step.
+    pub fn on_taken(
+        &mut self,
+        host: &Host,
+        takes: &Takes,
+        taken: &[Outgoing],
+        next: &mut CommitRequest,
+    ) {
+        let register = host.register();
+        let name = |id: LedgerId| &register.ledgers()[id.index()].name;
+        // A lane that waits again, after another restore, has yet to learn more lost messages.
+        let is_drained = |id: &LedgerId, _: &mut Lane| {
+            takes.destinations.contains(name(*id))
+                && taken.iter().all(|it| it.destination != *name(*id))
+                && host.relay_state().loss(*id).is_none()
+        };
+        for (id, lane) in self.lanes.extract_if(.., is_drained) {
+            let paid = lane.unmatched.values().flatten().filter(|it| it.paid().is_some());
+            let mut paid = Vec::from_iter(paid.map(|it| (id, it.clone())));
+            paid.sort_by_key(|(_, it)| it.sequence);
+            self.unreported.extend(paid);
+        }
+        let reported = self.unreported.drain(..self.unreported.len().min(REPORTED_PER_STEP));
+        next.lost.extend(reported.filter_map(|(id, send)| {
+            let (asset, amount) = send.paid()?;
+            Some(LostPayment {
+                destination: name(id).clone(),
+                sequence: send.sequence.0.min(i64::MAX as u64),
+                sender: Bytes::copy_from_slice(&send.from),
+                asset: register.asset_name(asset),
+                amount: amount.to_string(),
+            })
+        }));
+    }
+}

@@ -1,0 +1,83 @@
+//! The execution of a reconciliation, and of the messages that a lost history had applied
+//! (protocol.md, section 6, "After a restore").
+
+use tidewater_protocol::{
+    Announcement, AssetId, Era, LedgerId, MAX_AMOUNT, MessageId, Reconciliation,
+    ReconciliationPage, VerifyError,
+};
+
+use super::BlockExecution;
+use crate::limits::{Cause, Claim};
+use crate::{AccountAddress, Body, Loss, LostSends, MessageError};
+
+impl<T> BlockExecution<'_, T> {
+    /// The lost messages that reconciliations have brought since the last call. A ledger must deal
+    /// with them before it sends anything more.
+    pub fn take_lost_sends(&mut self) -> Vec<LostSends> {
+        std::mem::take(&mut self.lost_sends)
+    }
+
+    /// See [`RelayState::restored_era`](crate::RelayState::restored_era).
+    pub fn restored_era(&self) -> Era {
+        self.host.relay_state.restored_era()
+    }
+
+    /// See [`RelayState::loss`](crate::RelayState::loss).
+    pub fn loss(&self, other: LedgerId) -> Option<Loss> {
+        self.host.relay_state.loss(other)
+    }
+
+    pub(super) fn reconcile(
+        &mut self,
+        order: &Reconciliation,
+        index: u32,
+        page: &ReconciliationPage,
+    ) -> Result<bool, VerifyError> {
+        let (is_new, lost) = self.host.relay_state.reconcile(order, index, page)?;
+        let Some(mut lost) = lost else { return Ok(is_new) };
+        let assets = self.host.register().asset_count();
+        lost.sends.retain(|it| {
+            it.value.is_none_or(|(asset, amount)| asset.index() < assets && amount <= MAX_AMOUNT)
+        });
+        // limits.md, "Position": that value has left this ledger.
+        for (asset, amount) in lost.sends.iter().filter_map(|it| it.paid()) {
+            self.host.limits.asset_mut(lost.destination, asset).record_debit(amount);
+        }
+        // Section 6, "After a restore": the announcement comes before any new send. The lost history may
+        // have announced other limits.
+        let restored = Announcement::Restored { era: order.era };
+        self.append(lost.destination, &Body::announcing(restored));
+        self.announce_limits(lost.destination);
+        self.lost_sends.push(lost);
+        Ok(true)
+    }
+
+    /// Tells `source` every cap and the budget that this ledger has set on it.
+    pub(super) fn announce_limits(&mut self, source: LedgerId) {
+        let Some(lane) = self.host.limits.inbound(source) else { return };
+        let caps = (0..).map(AssetId).zip(lane.assets());
+        let caps = caps.map(|(asset, limits)| Announcement::Cap { asset, cap: limits.cap });
+        for it in Vec::from_iter(caps.chain([Announcement::Budget(lane.meter.budget())])) {
+            self.append(source, &Body::announcing(it));
+        }
+    }
+
+    /// Puts the value of message `id` in the suspense account, as a claim of its recipient. Returns the
+    /// reason for the message's receipt, or `None` if it has no value that this ledger could hold.
+    pub(super) fn hold(
+        &mut self,
+        id: MessageId,
+        body: &Body,
+        cause: Cause,
+    ) -> Option<MessageError> {
+        let (asset, amount) = body.content.value()?;
+        (asset.index() < self.host.register().asset_count() && amount <= MAX_AMOUNT)
+            .then_some(())?;
+        let (source, account) = (id.lane.source, AccountAddress::new(body.to).ok()?);
+        self.host.limits.inbound_mut(source).suspend(Claim { account, asset, amount, cause });
+        if !body.content.is_answer() {
+            self.host.limits.asset_mut(source, asset).record_transfer(amount);
+        }
+        Some(MessageError::Suspended)
+    }
+}

@@ -1,0 +1,238 @@
+//! What a restored ledger knows of its lost history (protocol.md, section 6, "After a restore").
+//!
+//! The other ledgers have acted on what that history decided, so nothing may be decided again. Each
+//! pair of lanes waits until the governors have brought the other ledger's records. Those are kept
+//! until the cursor has passed every message that they concern.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_protocol::{
+    Decode, Digest, Era, Genesis, LedgerId, LostSend, Reconciliation, ReconciliationPage, Sequence,
+    VerifyError, canonical,
+};
+
+use super::{OutcomeLog, RelayState};
+use crate::MessageError;
+
+/// Where the lost history of one outbound lane begins and ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loss {
+    /// The era of the backup.
+    pub backup_era: Era,
+    /// The lane's size in the backup. Every later message of an era before `new_era` is lost.
+    pub sent: Sequence,
+    /// The era that began when the lost blocks were abandoned.
+    pub new_era: Era,
+}
+
+canonical!(struct Loss { backup_era, sent, new_era });
+
+/// The lost messages that one destination has applied. The ledger must debit their senders, except
+/// where it still holds the send, and must not send those again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostSends {
+    /// The ledger that applied them.
+    pub destination: LedgerId,
+    /// The messages, in the order in which they were applied.
+    pub sends: Vec<LostSend>,
+    /// False if the destination may have applied others, whose records it has pruned.
+    pub is_complete: bool,
+}
+
+/// What the source of an inbound message has recorded of the lost history's decision on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LostOutcome {
+    /// It was delivered.
+    Delivered,
+    /// It was refused, and any refund has been made.
+    Refused(MessageError),
+    /// It had an outcome, whose record has been pruned.
+    Unknown,
+}
+
+/// The state that this ledger's own restores have left, and that which those of others would need.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct Restores {
+    /// The era that the last restore began. It is 0 if there was none.
+    era: Era,
+    /// By the other ledger, the pairs of lanes that wait for their reconciliation.
+    waiting: BTreeMap<LedgerId, Waiting>,
+    /// By source, the records that concern messages at or after the cursor, oldest first.
+    records: BTreeMap<LedgerId, Vec<Record>>,
+    /// By destination, what this ledger would tell it after a restore of its own.
+    pub outcomes: BTreeMap<LedgerId, OutcomeLog>,
+}
+
+canonical!(struct Restores { era, waiting, records, outcomes });
+
+#[derive(Clone, PartialEq, Eq)]
+struct Waiting {
+    loss: Loss,
+    /// The pages so far, by the digest of their order. Governors may give one order up for another.
+    pages: BTreeMap<Digest, Vec<Arc<ReconciliationPage>>>,
+}
+
+canonical!(struct Waiting { loss, pages });
+
+/// The fields of a [`Reconciliation`] that has taken effect.
+#[derive(Clone, PartialEq, Eq)]
+struct Record {
+    source_era: Era,
+    known_from: Sequence,
+    decided: Sequence,
+    refusals: Arc<BTreeMap<Sequence, MessageError>>,
+    /// The first lost message of the reverse lane.
+    lost_from: Sequence,
+    answers_end: Sequence,
+    has_all_sends: bool,
+}
+
+canonical!(struct Record {
+    source_era, known_from, decided, refusals, lost_from, answers_end, has_all_sends
+});
+
+impl Restores {
+    /// Makes the lanes to and from each of the `others` wait, given the size of the outbound one.
+    pub fn begin(
+        &mut self,
+        backup_era: Era,
+        new_era: Era,
+        others: impl Iterator<Item = (LedgerId, Sequence)>,
+    ) {
+        self.era = new_era;
+        for (other, sent) in others {
+            // A backup that was taken while a lane waited lacks all that the one before it lacked.
+            let loss = self.waiting.get(&other).map(|it| Loss { new_era, ..it.loss });
+            let loss = loss.unwrap_or(Loss { backup_era, sent, new_era });
+            self.waiting.insert(other, Waiting { loss, pages: BTreeMap::new() });
+        }
+    }
+
+    /// Stores one page of `order`, and returns whether it was new. After the last page it returns the
+    /// lost messages too, and the lanes no longer wait.
+    pub fn reconcile(
+        &mut self,
+        order: &Reconciliation,
+        index: u32,
+        page: &ReconciliationPage,
+        genesis: &Genesis,
+    ) -> Result<(bool, Option<LostSends>), VerifyError> {
+        // Section 6, "After a restore": an order is for one restore, and a lane is reconciled once.
+        if order.era != self.era {
+            return Err(VerifyError::OtherEra { found: order.era, current: self.era });
+        }
+        let (source, digest) = (order.lane.source, order.digest(genesis.network));
+        let Some(waiting) = self.waiting.get_mut(&source) else { return Ok((false, None)) };
+        // Section 6, "After a restore": each page is taken once, in order.
+        let (found, expected) =
+            (index.into(), waiting.pages.get(&digest).map_or(0, Vec::len) as u64);
+        if found < expected {
+            return Ok((false, None));
+        }
+        if found > expected {
+            return Err(VerifyError::OrderAhead { found, expected });
+        }
+        // Section 6, "After a restore": this ledger's own governors approved that very page.
+        order.verify(index, page, genesis)?;
+        let pages = waiting.pages.entry(digest).or_default();
+        pages.push(Arc::new(page.clone()));
+        if pages.len() < order.pages.len() {
+            return Ok((true, None));
+        }
+        let reason = |tag: u8| MessageError::from_bytes(vec![tag].into());
+        let refusals = pages.iter().flat_map(|page| &page.refusals);
+        let refusals = refusals.map(|it| (it.0, reason(it.1).unwrap_or(MessageError::Declined)));
+        let Reconciliation { source_era, known_from, decided, answers_end, has_all_sends, .. } =
+            *order;
+        self.records.entry(source).or_default().push(Record {
+            source_era,
+            known_from,
+            decided,
+            refusals: Arc::new(refusals.collect()),
+            lost_from: waiting.loss.sent,
+            answers_end,
+            has_all_sends,
+        });
+        let sends = pages.iter().flat_map(|page| page.sends.iter().cloned()).collect();
+        self.waiting.remove(&source);
+        Ok((true, Some(LostSends { destination: source, sends, is_complete: has_all_sends })))
+    }
+
+    /// Drops the records of `source` that concern only messages before `cursor`.
+    pub fn forget_before(&mut self, source: LedgerId, cursor: Sequence) {
+        if let Some(records) = self.records.get_mut(&source) {
+            records.retain(|it| cursor < it.decided.max(it.answers_end));
+        }
+    }
+
+    /// Notes that `source` began `era` with a lane of `sent` messages. Later numbers are of new
+    /// messages, about which older records say nothing.
+    pub fn on_adoption(&mut self, source: LedgerId, era: Era, sent: Sequence) {
+        let records = self.records.get_mut(&source).into_iter().flatten();
+        for record in records.filter(|it| it.source_era < era) {
+            record.decided = record.decided.min(sent);
+            record.answers_end = record.answers_end.min(sent);
+        }
+    }
+
+    fn records(&self, source: LedgerId) -> impl Iterator<Item = &Record> {
+        self.records.get(&source).into_iter().flatten()
+    }
+}
+
+impl RelayState {
+    /// The era that this ledger began when it last abandoned lost blocks. It is 0 if it never has.
+    pub fn restored_era(&self) -> Era {
+        self.epochs.restores.era
+    }
+
+    /// What the lane to `other` has lost, while that lane and its reverse wait for a reconciliation.
+    pub fn loss(&self, other: LedgerId) -> Option<Loss> {
+        self.epochs.restores.waiting.get(&other).map(|it| it.loss)
+    }
+
+    /// The lost history's decision on message `sequence` from `source`, if the source has learnt it.
+    pub(crate) fn lost_outcome(&self, source: LedgerId, sequence: Sequence) -> Option<LostOutcome> {
+        let records = self.epochs.restores.records(source).filter(|it| sequence < it.decided);
+        let outcomes = records.map(|record| match record.refusals.get(&sequence) {
+            Some(reason) => LostOutcome::Refused(*reason),
+            None if sequence < record.known_from => LostOutcome::Unknown,
+            None => LostOutcome::Delivered,
+        });
+        outcomes.min_by_key(|it| *it == LostOutcome::Unknown)
+    }
+
+    /// If message `sequence` from `source`, which refuses number `of`, answers a lost message:
+    /// whether that message is known to be among those that the governors listed.
+    pub(crate) fn answers_lost_message(
+        &self,
+        source: LedgerId,
+        sequence: Sequence,
+        of: Sequence,
+    ) -> Option<bool> {
+        let mut records = self.epochs.restores.records(source);
+        records
+            .find(|it| sequence < it.answers_end && of >= it.lost_from)
+            .map(|it| it.has_all_sends)
+    }
+
+    /// Notes that every later message of `source` is a new one, whatever its lost history sent.
+    pub(crate) fn on_source_restored(&mut self, source: LedgerId) {
+        self.clients[source.index()].forget_reopened(Sequence(u64::MAX));
+    }
+
+    /// Applies one page of a reconciliation: see [`Restores::reconcile`].
+    pub(crate) fn reconcile(
+        &mut self,
+        order: &Reconciliation,
+        index: u32,
+        page: &ReconciliationPage,
+    ) -> Result<(bool, Option<LostSends>), VerifyError> {
+        // Section 6, "After a restore": it is for one of this ledger's inbound lanes.
+        self.config.genesis.ledger(order.lane.source)?;
+        let client = self.light_client(order.lane.source).filter(|it| it.lane() == order.lane);
+        client.ok_or(VerifyError::WrongLane { found: order.lane })?;
+        self.epochs.restores.reconcile(order, index, page, &self.config.genesis)
+    }
+}

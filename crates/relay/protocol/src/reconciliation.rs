@@ -1,0 +1,130 @@
+//! The order by which a restored ledger learns what its lost history did on one pair of lanes
+//! (protocol.md, section 6, "After a restore").
+//!
+//! The ledger has forgotten how it answered the other ledger's messages, and what it sent there. The
+//! other ledger has acted on both. The restored ledger's governors read that from the other's signed
+//! blocks, and sign it. The lists may be long, so they come in pages under one set of approvals.
+
+use alloc::vec::Vec;
+
+use crate::recovery::{add_approval, verify_governors};
+use crate::{
+    AccountAddress, AssetId, Digest, Encode, Era, Genesis, Lane, MAX_MEMBERS, NetworkId, Sequence,
+    Signature, SigningKey, VerifyError, canonical,
+};
+
+/// The most entries in each list of a page, which must fit in a block.
+pub const MAX_PAGE_ENTRIES: usize = 4096;
+/// The most pages of one order.
+pub const MAX_PAGES: usize = 16_384;
+
+/// What another ledger has recorded of a restored ledger's lost history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reconciliation {
+    /// The inbound lane of the restored ledger.
+    pub lane: Lane,
+    /// The era that the restored ledger began when it abandoned its lost blocks.
+    pub era: Era,
+    /// The era of the lane's source, to which the following numbers refer.
+    pub source_era: Era,
+    /// The source has pruned the outcomes of its messages before this one.
+    pub known_from: Sequence,
+    /// The source has recorded no outcome of this message, or of a later one.
+    pub decided: Sequence,
+    /// The source's refusals of lost messages all come before this message of the lane.
+    pub answers_end: Sequence,
+    /// Whether the pages list every lost transfer and notice that the source has applied.
+    pub has_all_sends: bool,
+    /// The digests of the pages.
+    pub pages: Vec<Digest>,
+    /// The restored ledger's governors' indices, ascending, and their signatures.
+    pub approvals: Vec<(u16, Signature)>,
+}
+
+canonical!(struct Reconciliation {
+    lane, era, source_era, known_from, decided, answers_end, has_all_sends, pages <= MAX_PAGES,
+    approvals <= MAX_MEMBERS
+});
+
+/// A part of the lists of a [`Reconciliation`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReconciliationPage {
+    /// The source's messages that it knows to be refused, each with the tag of its reason.
+    pub refusals: Vec<(Sequence, u8)>,
+    /// The lost messages that the source has applied, in that order.
+    pub sends: Vec<LostSend>,
+}
+
+canonical!(struct ReconciliationPage { refusals <= MAX_PAGE_ENTRIES, sends <= MAX_PAGE_ENTRIES });
+
+/// A transfer or a notice that a lost history sent, and that its destination has applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LostSend {
+    /// Its number in the lost history.
+    pub sequence: Sequence,
+    /// The SHA-256 of its body.
+    pub body: Digest,
+    /// Its sender.
+    pub from: AccountAddress,
+    /// A transfer's asset and amount.
+    pub value: Option<(AssetId, u128)>,
+    /// The tag of the reason for which the destination refused it, if it did.
+    pub refusal: Option<u8>,
+}
+
+canonical!(struct LostSend { sequence, body, from, value, refusal });
+
+impl LostSend {
+    /// The value that the destination has credited, and that the sender therefore owes.
+    pub fn paid(&self) -> Option<(AssetId, u128)> {
+        self.value.filter(|_| self.refusal.is_none())
+    }
+}
+
+impl ReconciliationPage {
+    /// Splits the lists into pages. There is always at least one.
+    pub fn split(refusals: &[(Sequence, u8)], sends: &[LostSend]) -> Vec<Self> {
+        let count = refusals.len().max(sends.len()).div_ceil(MAX_PAGE_ENTRIES).max(1);
+        let (mut refusals, mut sends) =
+            (refusals.chunks(MAX_PAGE_ENTRIES), sends.chunks(MAX_PAGE_ENTRIES));
+        let page = |_| Self {
+            refusals: refusals.next().unwrap_or_default().into(),
+            sends: sends.next().unwrap_or_default().into(),
+        };
+        (0..count).map(page).collect()
+    }
+
+    /// The digest by which an order names this page.
+    pub fn digest(&self) -> Digest {
+        Digest::tagged("tidewater/reconciliation-page/1", &self.to_bytes())
+    }
+}
+
+impl Reconciliation {
+    /// The digest that a governor signs.
+    pub fn digest(&self, network: NetworkId) -> Digest {
+        let subject = (network, self.lane, self.era, self.source_era);
+        let bounds = (self.known_from, self.decided, self.answers_end, self.has_all_sends);
+        Digest::tagged("tidewater/reconciliation/1", &(subject, bounds, &self.pages).to_bytes())
+    }
+
+    /// Adds the approval of the restored ledger's governor number `index`.
+    pub fn approve(&mut self, network: NetworkId, index: u16, key: &SigningKey) {
+        let signature = key.sign_digest(&self.digest(network));
+        add_approval(&mut self.approvals, index, signature);
+    }
+
+    /// Checks that `page` is the order's page number `index`, and that enough of the restored
+    /// ledger's governors approved.
+    pub fn verify(
+        &self,
+        index: u32,
+        page: &ReconciliationPage,
+        genesis: &Genesis,
+    ) -> Result<(), VerifyError> {
+        let digest = self.digest(genesis.network);
+        verify_governors(genesis, self.lane.destination, &digest, &self.approvals)?;
+        let is_named = self.pages.get(index as usize) == Some(&page.digest());
+        is_named.then_some(()).ok_or(VerifyError::WrongRoot)
+    }
+}
