@@ -11,8 +11,9 @@ use tidewater_aggregator::{
 };
 use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
+use tidewater_gateway::Observer;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Genesis, LedgerId, Submission};
+use tidewater_protocol::{Genesis, LedgerId, Submission, VerifiedHeader};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, seconds};
@@ -85,6 +86,25 @@ impl GovernanceClient {
                 Successor::Decided => {}
                 last => return Ok((chain, last)),
             }
+        }
+    }
+
+    /// The newest header that `ledger` is known to have made final, and to have lost.
+    pub async fn lost_header(
+        &self,
+        ledger: LedgerId,
+        observer: &Observer,
+    ) -> Option<VerifiedHeader> {
+        let sitting = async || {
+            // The other ledgers supply the committee changes that lead to the sitting committee.
+            self.histories().await;
+            let members =
+                self.chain().await.map(|it| it.validators(it.epoch())).unwrap_or_default();
+            Vec::from_iter(members.iter().map(|it| self.dialer.channel(&it.contact())))
+        };
+        match observer.lost_header(ledger).await {
+            Some(reported) => Some(reported),
+            None => observer.header_beyond_waiting(ledger, sitting).await,
         }
     }
 

@@ -339,7 +339,7 @@ async fn keep_lease(records: &Records, lease: u64) -> Result<Infallible, Connect
 async fn check_alone(gate: Arc<RestoreGate>) {
     while gate.is_starting() {
         let gate = gate.clone();
-        _ = tokio::task::spawn_blocking(move || gate.on_reports(&[], 0)).await;
+        _ = tokio::task::spawn_blocking(move || gate.on_reports(&Default::default())).await;
         sleep(RETRY).await;
     }
 }

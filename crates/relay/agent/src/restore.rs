@@ -14,7 +14,7 @@ use tidewater_connector::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
 use tidewater_protocol::{Digest, Encode, Era, Height, Submission, VerifiedHeader};
-use tidewater_server::restore_check::{self, HeaderId, Report, RestoreCheck};
+use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
 use tidewater_server::{FinalChain, LiveState, PollListener};
 use tokio::sync::watch;
 
@@ -94,19 +94,19 @@ impl PollListener for RestoreGate {
         self.ledger.clock_correction_ms.store(correction_ms, Ordering::Relaxed);
     }
 
-    fn on_reports(&self, reports: &[Report], quorum: usize) {
+    fn on_reports(&self, polls: &Polls) {
         // The agent's own report can prove a loss, but does not count towards the quorum.
         let own = Report { signed: None, finality: self.last_signed.clone(), retired: true };
+        let mut polls = polls.clone();
+        polls.own.reports.push(own);
         let has_failed = std::cell::Cell::new(false);
         let has = |id| self.has(id).inspect_err(|_| has_failed.set(true)).unwrap_or(false);
-        let check_in = |era| restore_check::check(reports.iter().chain([&own]), quorum, era, has);
-        let check = check_in(self.ledger.with_host(|host| host.header().era));
+        let check = polls.check(self.ledger.with_host(|host| host.header().era), has);
         let recoveries = self.ledger.with_pool(|pool| Vec::from_iter(pool.recoveries().cloned()));
         let first_step = match check {
             RestoreCheck::Current => Some(Vec::new()),
             _ if recoveries.is_empty() => None,
-            _ => matches!(check_in(self.era_after(&recoveries)), RestoreCheck::Current)
-                .then_some(recoveries),
+            _ => polls.permit_recovery(self.era_after(&recoveries), has).then_some(recoveries),
         };
         if has_failed.get() || !self.is_starting() {
             return;

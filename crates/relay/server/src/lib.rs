@@ -8,7 +8,7 @@
 //! 2. fills each block from [`SubmissionPool::select`], and reports each executed block to
 //!    [`SubmissionPool::on_executed`];
 //! 3. runs [`submit_conflicts`] and [`submit_handover_proofs`] as background tasks;
-//! 4. runs [`poll_validators`], and signs nothing until [`restore_check::check`] has passed.
+//! 4. runs [`poll_validators`], and signs nothing until [`restore_check::Polls::check`] has passed.
 //!
 //! Everything outside [`rpc`] reaches clocks and threads only through [`Runtime`], so the simulation
 //! runs it unchanged.

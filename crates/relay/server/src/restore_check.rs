@@ -49,10 +49,51 @@ pub enum RestoreCheck {
     Lacks(VerifiedHeader),
 }
 
+/// The reports of one committee's members.
+#[derive(Clone, Debug, Default)]
+pub struct Poll {
+    /// The reports so far.
+    pub reports: Vec<Report>,
+    /// The committee's quorum.
+    pub quorum: usize,
+}
+
+/// All that the validators have reported to a starting ledger.
+#[derive(Clone, Debug, Default)]
+pub struct Polls {
+    /// The committee that the ledger has.
+    pub own: Poll,
+    /// The committee that a waiting recovery names, if that is another. The ledger's own may have
+    /// retired since the backup.
+    pub ordered: Option<Poll>,
+}
+
+impl Polls {
+    /// Checks a ledger that goes on in its own `era`.
+    pub fn check(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> RestoreCheck {
+        self.check_by(&self.own, era, &has)
+    }
+
+    /// Whether the ledger may begin `era` by the waiting recovery. Either committee can confirm that.
+    pub fn permit_recovery(&self, era: Era, has: impl Fn(HeaderId) -> bool) -> bool {
+        let mut polls = [&self.own].into_iter().chain(&self.ordered);
+        polls.any(|poll| matches!(self.check_by(poll, era, &has), RestoreCheck::Current))
+    }
+
+    /// Only `poll` counts towards the quorum, but a signed header proves a loss whoever has it.
+    fn check_by(&self, poll: &Poll, era: Era, has: &impl Fn(HeaderId) -> bool) -> RestoreCheck {
+        let all = self.own.reports.iter().chain(self.ordered.iter().flat_map(|it| &it.reports));
+        match check(all, usize::MAX, era, has) {
+            RestoreCheck::Undecided => check(poll.reports.iter(), poll.quorum, era, has),
+            lacks => lacks,
+        }
+    }
+}
+
 /// Checks a replica whose next header will be in `era`, and which `has` certain headers. Headers of
 /// earlier eras are ignored, since they conflict with nothing that it will sign (protocol.md,
 /// section 6).
-pub fn check<'a>(
+fn check<'a>(
     reports: impl Iterator<Item = &'a Report> + Clone,
     quorum: usize,
     era: Era,
@@ -72,8 +113,8 @@ pub fn check<'a>(
 
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::LedgerId;
     use tidewater_protocol::testing::{Testnet, finalize};
+    use tidewater_protocol::{Header, LedgerId};
 
     use super::*;
 
@@ -96,6 +137,20 @@ mod tests {
         assert!(matches!(understated, RestoreCheck::Undecided));
         let retired = decide(&[(26, signed(5)), (14, Report { retired: true, ..signed(0) })], 0, 9);
         assert!(matches!(retired, RestoreCheck::Undecided));
+    }
+
+    #[test]
+    fn the_committee_of_a_recovery_confirms_only_its_era_and_hides_no_signed_header() {
+        let network = Testnet::new(4, 2);
+        let header = Header { era: Era(1), ..network.source(LedgerId(0)).cut() };
+        let finality = Some(finalize(&header).verify(&network.genesis).unwrap());
+        let own = Poll { reports: vec![Report { retired: true, ..signed(0) }; 3], quorum: 3 };
+        let mut polls =
+            Polls { own, ordered: Some(Poll { reports: vec![signed(0); 3], quorum: 3 }) };
+        assert!(matches!(polls.check(Era(0), |_| true), RestoreCheck::Undecided));
+        assert!(polls.permit_recovery(Era(1), |_| false));
+        polls.own.reports[0].finality = finality;
+        assert_eq!([1, 2].map(|era| polls.permit_recovery(Era(era), |_| false)), [false, true]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! start and then once a minute. The headers are the input of the [restore check](crate::restore_check).
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -9,10 +10,10 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use tidewater_connector::pb::{self, validator_client::ValidatorClient};
 use tidewater_net::{Contact, Dialer};
-use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, faults, quorum};
+use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, Submission, faults, quorum};
 
 use crate::ledger::LiveState;
-use crate::restore_check::Report;
+use crate::restore_check::{Poll, Polls, Report};
 use crate::runtime::Runtime;
 use crate::timing::{RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT};
 
@@ -52,7 +53,7 @@ pub trait PollListener: Send + Sync + 'static {
     fn on_clock_offset(&self, offset_ms: i64);
 
     /// Passes all reports so far, repeatedly while the ledger is starting. This call may block.
-    fn on_reports(&self, reports: &[Report], quorum: usize);
+    fn on_reports(&self, polls: &Polls);
 
     /// Reports that the ledger has caught up to a later committee, so the earlier reports are void.
     fn on_committee_changed(&self);
@@ -69,31 +70,37 @@ pub async fn poll_validators(
     }
 }
 
-/// Asks each member until it answers. Returns after [`VALIDATOR_POLL`], or when the committee changes.
+/// Asks each member until it answers, and those that a waiting recovery names. Returns after
+/// [`VALIDATOR_POLL`], or when either committee changes.
 async fn poll_once(
     ledger: &impl LiveState,
     listener: &Arc<dyn PollListener>,
     validators: &dyn Validators,
 ) {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
+    let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
+    let asked = Vec::from_iter(members.iter().chain(ordered.iter().flatten()));
     let end = runtime.now() + VALIDATOR_POLL;
     let answer = async |index: usize| loop {
-        match ask(ledger, &**listener, validators, &members[index]).await {
+        match ask(ledger, &**listener, validators, asked[index]).await {
             Some(answer) => return (index, answer),
             None if listener.is_starting() => runtime.sleep(VALIDATOR_RETRY).await,
             None => runtime.sleep(VALIDATOR_POLL / 6).await,
         }
     };
-    let mut pending = FuturesUnordered::from_iter((0..members.len()).map(answer));
-    let (mut reports, mut offsets_ms) = (BTreeMap::new(), Vec::new());
+    let mut pending = FuturesUnordered::from_iter((0..asked.len()).map(answer));
+    let (mut reports, mut offsets_ms) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
     while runtime.now() < end {
         let is_starting = listener.is_starting();
         tokio::select! {
             biased;
             Some((index, (report, offset_ms))) = pending.next() => {
                 reports.insert(index, report);
+                let is_own = index < members.len();
+                let size = if is_own { members.len() } else { asked.len() - members.len() };
+                let offsets_ms = &mut offsets_ms[usize::from(is_own)];
                 offsets_ms.push(offset_ms);
-                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), members.len()) {
+                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
                     listener.on_clock_offset(median_ms);
                 }
                 continue;
@@ -101,15 +108,22 @@ async fn poll_once(
             () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
         }
         if is_starting {
-            let (reports, quorum) =
-                (Vec::from_iter(reports.values().cloned()), quorum(members.len()));
+            let poll = |seats: Range<usize>| Poll {
+                quorum: quorum(seats.len()),
+                reports: reports.range(seats).map(|(_, it): (_, &Report)| it.clone()).collect(),
+            };
+            let second = ordered.as_ref().map(|_| poll(members.len()..asked.len()));
+            let polls = Polls { own: poll(0..members.len()), ordered: second };
             let (handle, receiver) = (ledger.clone(), listener.clone());
             let members_now = runtime.run_blocking(move || {
-                receiver.on_reports(&reports, quorum);
+                receiver.on_reports(&polls);
                 committee(&handle)
             });
             if members_now.await != members {
                 return listener.on_committee_changed();
+            }
+            if ordered_committee(ledger, &members) != ordered {
+                return;
             }
         }
     }
@@ -119,6 +133,17 @@ fn committee(ledger: &impl LiveState) -> Vec<Contact> {
     ledger.with_host(|host| {
         Contact::of_committee(host.relay_state().committee(), host.relay_state().addresses())
     })
+}
+
+/// The members of the recovery that waits to abandon lost blocks, unless they are the `own` ones.
+fn ordered_committee(ledger: &impl LiveState, own: &[Contact]) -> Option<Vec<Contact>> {
+    let ordered = ledger.with_pool(|pool| match pool.recoveries().next()? {
+        Submission::Recovery { recovery, .. } => {
+            Some(Contact::of_committee(&recovery.committee, &recovery.addresses))
+        }
+        _ => None,
+    });
+    ordered.filter(|it| it != own)
 }
 
 /// Returns a validator's report and how far its clock is ahead of ours, or `None` if it gives no

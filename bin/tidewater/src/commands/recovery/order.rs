@@ -39,8 +39,8 @@ pub async fn run(
             (newest.max(history.era()), scheduled, None)
         }
         Err(error) => {
-            let lost =
-                Observer::new(&governance.network, &governance.dialer).lost_header(source).await;
+            let observer = Observer::new(&governance.network, &governance.dialer);
+            let lost = governance.lost_header(source, &observer).await;
             let lost = lost.ok_or(error)?.proof().clone();
             (lost.header.era, None, Some(lost))
         }

@@ -69,9 +69,11 @@ impl Survey {
         let holding = async |ledger| {
             let ask = async || match client.newest(ledger).await {
                 Ok(newest) => Ok(Holding::of(&newest, false)),
-                Err(_) => {
-                    observer.lost_header(ledger).await.map(|it| Holding::of(&it, true)).ok_or(())
-                }
+                Err(_) => governance
+                    .lost_header(ledger, &observer)
+                    .await
+                    .map(|it| Holding::of(&it, true))
+                    .ok_or(()),
             };
             retry(timeout, |()| true, ask).await.ok()
         };

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
+use tidewater_connector::pb::{LatestRequest, validator_client::ValidatorClient};
 use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
-use tidewater_protocol::{Decode, LedgerId, SignedHeader, VerifiedHeader};
+use tidewater_protocol::{Decode, LedgerId, SignedHeader, VerifiedHeader, quorum};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -62,6 +63,30 @@ impl Observer {
         let proofs = self.conditions.read().await.into_iter().filter_map(|it| it.lost);
         let own = proofs.filter(|proof| proof.header().ledger == ledger);
         own.max_by_key(|proof| (proof.header().era, proof.header().height))
+    }
+
+    /// The newest header of `ledger` that one of `validators` holds, if a quorum of its replicas wait for
+    /// the validators at a lower height. The committee of their backup may be gone, so that they never
+    /// learn of the loss themselves.
+    pub async fn header_beyond_waiting(
+        &self,
+        ledger: LedgerId,
+        validators: impl AsyncFnOnce() -> Vec<Channel>,
+    ) -> Option<VerifiedHeader> {
+        let needed = quorum(self.network.replica_contacts(ledger).len());
+        let mut waiting = self.conditions.read().await;
+        waiting.retain(|it| it.ledger == ledger.0 && it.awaits_validators);
+        (waiting.len() >= needed).then_some(())?;
+        let latest = async |channel| {
+            let (mut stub, source) = (ValidatorClient::new(channel), ledger.0.into());
+            let reply = timeout(TIMEOUT, stub.latest(LatestRequest { source })).await.ok()?.ok()?;
+            let header = SignedHeader::from_bytes(reply.into_inner().finality?).ok()?;
+            header.verify(self.network.genesis()).ok().filter(|it| it.header().ledger == ledger)
+        };
+        let headers = join_all(validators().await.into_iter().map(latest)).await;
+        let newest = headers.into_iter().flatten().max_by_key(|it| it.header().position())?;
+        let lacking = waiting.iter().filter(|it| it.height < newest.header().height.0);
+        (lacking.count() >= needed).then_some(newest)
     }
 }
 

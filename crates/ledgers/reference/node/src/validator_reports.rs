@@ -8,7 +8,7 @@ use tidewater_ledger_state::{Block, Item};
 use tidewater_ledger_store::Lookup;
 use tidewater_protocol::Era;
 use tidewater_server::PollListener;
-use tidewater_server::restore_check::{self, HeaderId, Report, RestoreCheck};
+use tidewater_server::restore_check::{HeaderId, Polls, RestoreCheck};
 
 use crate::execution::candidate::{Candidate, era_after};
 use crate::replica::Replica;
@@ -39,7 +39,7 @@ impl PollListener for ReportListener {
         self.findings.lock().check = RestoreCheck::Undecided;
     }
 
-    fn on_reports(&self, reports: &[Report], quorum: usize) {
+    fn on_reports(&self, polls: &Polls) {
         let Self { replica, findings } = self;
         let has = |id: HeaderId| match replica.ledger.store.header(id.height) {
             Ok(Lookup::Found(header)) => header.digest() == id.digest,
@@ -50,11 +50,9 @@ impl PollListener for ReportListener {
                 false
             }
         };
-        let check_in = |era| restore_check::check(reports.iter(), quorum, era, has);
         let era = replica.ledger.state.read().header().era;
-        let check = check_in(era);
-        let passes =
-            |later: &Era| *later > era && matches!(check_in(*later), RestoreCheck::Current);
+        let check = polls.check(era, has);
+        let passes = |later: &Era| *later > era && polls.permit_recovery(*later, has);
         let recovery = era_after_waiting_submissions(replica).filter(passes);
         let mut findings = findings.lock();
         (findings.check, findings.recovery) = (check, recovery);

@@ -18,8 +18,8 @@ use std::time::Duration;
 use tidewater_connector::InboundLane;
 use tidewater_host::BlockFuel;
 use tidewater_protocol::{
-    Checkpoint, Delivery, Digest, Header, Height, Lane, LedgerId, MessageBatch, ProvenDelivery,
-    Sequence, Submission, VerifyingKey,
+    Checkpoint, Delivery, Digest, Era, Header, Height, Lane, LedgerId, MessageBatch,
+    ProvenDelivery, Sequence, Submission, VerifyingKey,
 };
 
 pub use lane::{Admission, LaneQueue};
@@ -95,7 +95,7 @@ impl SubmissionPool {
         (batch.end() >= range.end).then(|| batch.skip_to(range.start).split_at(range.end).0)
     }
 
-    /// Returns the waiting governance recoveries that abandon lost blocks. No other may let a ledger go
+    /// Returns the waiting governance recovery that abandons lost blocks, if any. No other may let a ledger go
     /// on without those, even if it would take effect at once.
     pub fn recoveries(&self) -> impl Iterator<Item = &Submission> {
         self.control.iter().filter(|it| matches!(it, Submission::Recovery { lost: Some(_), .. }))
@@ -120,6 +120,15 @@ impl SubmissionPool {
                 Some((_, known, _)) if *known > count => {}
                 Some(slot) => *slot = (lane, count, submission),
                 None => self.confirmations.push((lane, count, submission)),
+            }
+            return true;
+        }
+        // Anybody can replay an earlier order that abandons blocks, with any lost header. The host lets
+        // the greatest era win, so only that one waits, and it needs no room.
+        if let Some(era) = abandoning_era(&submission) {
+            if self.control.iter().all(|it| abandoning_era(it) < Some(era)) {
+                self.control.retain(|it| abandoning_era(it).is_none());
+                self.control.insert(0, submission);
             }
             return true;
         }
@@ -260,6 +269,11 @@ fn class(submission: &Submission) -> (Discriminant<Submission>, Option<LedgerId>
         _ => ended_era_source(submission),
     };
     (discriminant(submission), source)
+}
+
+fn abandoning_era(submission: &Submission) -> Option<Era> {
+    let Submission::Recovery { recovery, lost: Some(_) } = submission else { return None };
+    Some(recovery.era)
 }
 
 fn ended_era_source(submission: &Submission) -> Option<LedgerId> {
