@@ -6,8 +6,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 | --- | --- | --- | --- |
 | safety-20, safety-21, safety-22, stall-20 | Testers of outcomes and of validators | The fixes of users-8, safety-5, known-21, agreement-3, safety-6 and plain-6 changed execution, and the new rules also apply when old blocks and steps are replayed. The logs are converted before the replay. | Make the rules part of the state, so that the new ones begin at a block that says so. Convert the logs only after the replay. |
 | safety-23 | A tester of outcomes | An old snapshot gives an empty `in_flight`, while a replay from an earlier one fills it. A voting replica whose header differs from the quorum's neither stops nor says so. | The same, and stop such a replica. |
-| clients-50 | A tester of the last fixes | `as_sent` in the gateway reads the source under a tip that needs no quorum, and may be of the lost era. | Read under a quorum's newest header when the source's word is required. |
-| clients-34 | A tester of the clients | Since the fix of clients-5, Python refuses every receipt of an earlier era. | Prove the kept message under a header of the current era. |
 | stall-22 | A tester of validators | A change is held back only if the pending recovery names exactly the sitting committee. | Hold any change that drops a key which the recovery names. |
 | governors-14 | A tester of the operator's tools | From epoch 1 every address comes from the decision, which has the private ones. | Let the local file override an address wherever a node is dialled. |
 | governors-21 | A tester of the operator's tools | A newcomer follows only its folder's chain, and drops other changes without a word. | Fail in `ledger candidate`, and say to copy the anchor file. |

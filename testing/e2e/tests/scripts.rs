@@ -428,6 +428,15 @@ scripts! {
     // clients-33
     endless_headers_hold_no_python_request:
         "clients/python_endless_headers.py";
+    // clients-34
+    python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
+        "clients/python_kept_payment.py";
+    // clients-50
+    one_stale_replica_of_a_source_makes_no_payment_displaced:
+        "clients/stale_source_confirms.py";
+    // known-23
+    a_stream_of_receipts_tells_of_a_restore:
+        "clients/stream_through_restore.py";
     // clients-35
     a_reader_of_notices_skips_none_after_a_restore:
         "clients/notices_after_restore.py";
@@ -481,9 +490,6 @@ scripts! {
 /// The README's known issues.
 mod open {
     scripts! {
-        // Known issue clients-50
-        one_stale_replica_of_a_source_makes_no_payment_displaced:
-            "clients/stale_source_confirms.py" or "call a payment displaced that was then credited";
         // Known issue governors-4
         #[should_panic(expected = "they wait to be admitted")]
         a_joined_ledger_restarts_after_a_recovery_of_the_committee:
@@ -524,10 +530,6 @@ mod open {
         #[should_panic(expected = "still wait for their admission")]
         a_ledger_can_join_after_a_recovery_of_the_committee:
             "governors/join_after_recovery.py";
-        // Known issue clients-34
-        #[should_panic(expected = "is undecided for ever")]
-        python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
-            "clients/python_kept_payment.py";
         // Known issue stall-22
         #[should_panic(expected = "erased their keys, and its lane stands")]
         leavers_erase_no_key_that_a_pending_plan_names:

@@ -24,12 +24,13 @@ from .errors import Displaced, Invalid, NonceTaken, NotSent, TooOldToSettle, Und
 from .evidence import VerifiedEvidence, read_evidence_file
 from .gateway import PAUSE_S, Gateway, Problem, TooOld, hexadecimal
 from .genesis import Genesis
-from .header import SignedHeader
+from .header import Header, SignedHeader
 from .keys import Key
 from .outcome import BatchWithProof, BoundReceipt, OutcomeProof, read_proof_file
 from .receipt import REASONS, Accepted, Applied, Executed, Receipt, Verdict
 from .status import Status
 from .transaction import Account, Action, Call, Notice, Order, Send, Transaction, Transfer
+from .tree import Consistency, verify_consistency
 from .units import Units, address
 from .verify_error import VerifyError, require
 
@@ -168,11 +169,14 @@ class Client:
             receipt, entry = self._user_of_nonce(transaction)
             # No history that was lost before this call can hold bytes that nobody had seen.
             if not (is_first_try and entry.hash == transaction.hash()):
-                self._require_current_era(receipt, asked_ms)
+                self._require_kept(receipt, entry, asked_ms)
         except TooOld as error:
             raise TooOldToSettle(transaction, error) from error
         except Exception as error:
             if not (isinstance(error, Problem) and error.kind in ("invalid", "malformed")):
+                # After a restore the account has other nonces, so the next payment asks again.
+                with self._nonce_lock:
+                    self._last_signed_s.pop((transaction.ledger, transaction.account), None)
                 raise Undecided(transaction, error) from error
             with self._nonce_lock:
                 self._called_invalid[transaction.id()] = transaction
@@ -275,11 +279,16 @@ class Client:
         """A lane's outcomes from `start` on, for ever: in order, each once, none left out.
 
         They are by number, and show no bytes. A sender learns of its own message from `wait`.
+        A recovery of either ledger may reuse numbers, so it ends in a `Problem` of kind `recovered`.
         """
         source, destination = self.units.ledger(source), self.units.ledger(destination)
         path = f"/v1/lanes/{source}/{destination}/receipts"
+        header = self._newest(destination)[0]
+        # With these a new connection, too, hears of a recovery since this call.
+        adopted = header.adopted[source] if source < len(header.adopted) else 0
         while True:
-            for answer in self._gateway.events(path, **{"from": start}):
+            query = {"from": start, "era": header.era, "adopted": adopted}
+            for answer in self._gateway.events(path, **query):
                 for outcome in self._outcomes(answer, MessageId(source, destination, start)):
                     start += 1
                     yield outcome
@@ -346,10 +355,11 @@ class Client:
             raise VerifyError("WrongEntry", "a receipt for something else")
         return receipt, entry
 
-    def _require_current_era(self, receipt: Receipt, since_ms: int) -> None:
-        """Requires a header of the receipt's era that is no older than `since_ms`.
+    def _require_kept(self, receipt: Receipt, entry: Executed, since_ms: int) -> None:
+        """Requires a header no older than `since_ms` that shows the receipt's block to be kept.
 
         A receipt from before a restore still verifies, though the ledger may have lost its block.
+        So the header must be of its era, or else have the messages that its transaction sent.
         """
         header = newest = receipt.signed_header.header
         deadline = time.monotonic() + self._patience_s
@@ -358,12 +368,27 @@ class Client:
                 if time.monotonic() > deadline:
                     raise TimeoutError("the ledger shows no block as new as this machine's clock")
                 time.sleep(PAUSE_S / 10)
-            answer = self._gateway.ask(f"/v1/ledgers/{header.ledger}/header")
-            signed = decode(SignedHeader, hexadecimal(answer, "header"))
-            signed.verify(self.genesis)
-            newest = signed.header
-            require(newest.ledger == header.ledger, "WrongLedger", newest.ledger)
-            require(newest.era <= header.era, "OtherEra", "a receipt from before a recovery")
+            newest = self._newest(header.ledger)[0]
+        if newest.era <= header.era:
+            return
+        if not isinstance(entry.verdict, Accepted):
+            raise VerifyError("OtherEra", "a receipt from before a recovery")
+        # A restored ledger's lanes go on with an announcement that no lost history can have.
+        destination = entry.verdict.spans[0].destination
+        old = header.outbound[destination]
+        later, answer = self._newest(header.ledger, extending=f"{destination:04x}{encode(old).hex()}")
+        is_shown = later.era >= newest.era and "consistency" in answer
+        require(is_shown, "OtherEra", "a receipt from before a recovery, which may have lost it")
+        proof = decode(Consistency, hexadecimal(answer, "consistency"))
+        verify_consistency(old, later.outbound[destination], proof)
+
+    def _newest(self, ledger: int, **query: str) -> tuple[Header, dict[str, Any]]:
+        """A verified header, which the gateway says is the newest, and its whole answer."""
+        answer = self._gateway.ask(f"/v1/ledgers/{ledger}/header", **query)
+        signed = decode(SignedHeader, hexadecimal(answer, "header"))
+        signed.verify(self.genesis)
+        require(signed.header.ledger == ledger, "WrongLedger", signed.header.ledger)
+        return signed.header, answer
 
     def _outcomes(self, answer: dict[str, Any], first: MessageId) -> Iterator[Outcome]:
         """Of `first`, which the receipt must cover, and of those after it in the receipt."""

@@ -1,10 +1,10 @@
 //! Routes about a lane: its messages, and the stream of its receipts.
 //!
 //! A stream reads many receipts in one round trip, so it catches up even with a distant ledger. Its
-//! only state is its cursor, so it can resume on any gateway, and a slow reader delays nobody. It
-//! does not rewind if a governance recovery moves the lane's cursor back.
+//! only state is its cursor, so it can resume on any gateway, and a slow reader delays nobody. A
+//! governance recovery may move the lane's cursor back, so it ends the stream with an error.
 
-use std::iter;
+use std::{future::ready, iter, time::Duration};
 
 use axum::{
     Extension, Json,
@@ -18,11 +18,12 @@ use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::Error;
-use tidewater_protocol::{MessageId, Sequence};
+use tidewater_protocol::{Era, Header, Lane, MessageId, Sequence};
+use tokio::time::sleep;
 use utoipa::IntoParams;
 
 use super::{
-    Shared,
+    Gateway, Shared,
     bulkheads::Bulkhead,
     extractors::{LanePath, Path, Query},
     paging::{Page, Paging},
@@ -31,6 +32,8 @@ use super::{
 use crate::{Contents, MessageReceipt, observer::applied};
 
 const PAGE_BYTES: usize = 256 << 10;
+/// The interval at which a stream looks for a recovery.
+const ERA_POLL: Duration = Duration::from_secs(1);
 
 /// A lane's messages, in order. This list's cursor is a sequence number, so it can start anywhere.
 #[utoipa::path(
@@ -68,6 +71,10 @@ pub async fn messages(
 pub struct Start {
     /// The first sequence number wanted. By default, the next to be applied.
     from: Option<u64>,
+    /// With `adopted`: the destination's era when the reader began. By default, its era now.
+    era: Option<u64>,
+    /// With `era`: the source's era that the destination had adopted then.
+    adopted: Option<u64>,
 }
 
 /// A lane's receipts as server-sent events, in order and without a gap.
@@ -83,7 +90,7 @@ pub struct Start {
 pub async fn receipts(
     Extension(gateway): Shared,
     Path(path): Path<LanePath>,
-    Query(Start { from }): Query<Start>,
+    Query(Start { from, era, adopted }): Query<Start>,
     headers: HeaderMap,
 ) -> HttpResult<impl IntoResponse> {
     let lane = path.on(&gateway.observer.network)?;
@@ -98,6 +105,9 @@ pub async fn receipts(
         None => applied(&*gateway.observer.tip(lane.destination).await?, lane.source),
     };
     let place = gateway.bulkheads.take(Bulkhead::Waiting(lane.destination), 1)?;
+    let (watcher, began) = (gateway.clone(), era.map(Era).zip(adopted.map(Era)));
+    let recovered = stream::once(async move { watcher.recovery_of(lane, began).await });
+    let problem = |it: Problem| vec![Event::default().event("problem").json_data(it)];
     let events = stream::unfold(Some((gateway, place, first)), move |state| async move {
         let (gateway, place, next) = state?;
         let id = MessageId { lane, sequence: Sequence(next) };
@@ -110,8 +120,39 @@ pub async fn receipts(
                 };
                 (receipts.iter().map(event).collect(), Some((gateway, place, receipts.last()?.end)))
             }
-            Err(problem) => (vec![Event::default().event("problem").json_data(problem)], None),
+            Err(error) => (problem(error), None),
         })
     });
+    // Whichever of the two ends first ends both.
+    let end = || stream::once(ready(None));
+    let recovered = recovered.map(problem).map(Some).chain(end());
+    let events =
+        stream::select(events.map(Some).chain(end()), recovered).scan((), |_, it| ready(it));
     Ok(Sse::new(events.flat_map(stream::iter)).keep_alive(KeepAlive::default()))
+}
+
+impl Gateway {
+    /// Waits until the destination of `lane` has begun a later era than those with which a reader
+    /// `began`, or has adopted a later one of the source.
+    async fn recovery_of(&self, lane: Lane, mut began: Option<(Era, Era)>) -> Problem {
+        let eras = |it: &Header| {
+            (it.era, it.adopted.get(lane.source.index()).copied().unwrap_or_default())
+        };
+        let last = self.observer.last_tip(lane.destination);
+        if began.is_none() {
+            // One stale replica must not make an old recovery look new.
+            let newest = self.observer.client.newest(lane.destination).await;
+            began = newest.ok().map(|it| eras(it.header())).or(last.map(|it| eras(&it)));
+        }
+        loop {
+            if let Ok(tip) = self.observer.tip(lane.destination).await
+                && eras(&tip) > *began.get_or_insert(eras(&tip))
+            {
+                return ProblemKind::Recovered.because(
+                    "a governance recovery may have reused this lane's numbers: ask again from the first that you are unsure of",
+                );
+            }
+            sleep(ERA_POLL).await;
+        }
+    }
 }

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
+use tidewater_connector::LedgerError;
 use tidewater_net::LedgerEntry;
 use tidewater_protocol::{AccountAddress, AssetInfo, Digest, Encode, LedgerKind};
+use tidewater_protocol::{Decode, Lane, LedgerId, TreeHead};
 use utoipa::{IntoParams, ToSchema};
 
+use super::problem::ProblemKind;
 use super::{
     Shared,
     extractors::{Path, Query},
@@ -96,22 +99,47 @@ pub struct LedgerPath {
 pub struct NewestHeader {
     /// The `SignedHeader`, in hex.
     header: String,
+    /// If it was asked for, the consistency proof from the given head of a lane to the header's, in hex.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    consistency: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct EarlierHead {
+    /// A destination's number and an earlier `TreeHead` of the lane to it, in hex. A proof that the
+    /// header extends that head shows that no restore has lost its messages.
+    extending: Option<String>,
 }
 
 /// A ledger's newest header. Its era tells a current receipt from one of a history that was lost.
 #[utoipa::path(
     get,
     path = "/v1/ledgers/{ledger}/header",
-    params(LedgerPath),
+    params(LedgerPath, EarlierHead),
     responses((status = OK, body = NewestHeader))
 )]
 pub async fn header(
     Extension(gateway): Shared,
     Path(path): Path<LedgerPath>,
+    Query(EarlierHead { extending }): Query<EarlierHead>,
 ) -> HttpResult<Json<NewestHeader>> {
     let ledger = gateway.observer.network.register().parse_ledger(&path.ledger)?;
     let newest = gateway.observer.client.newest(ledger).await?;
-    Ok(Json(NewestHeader { header: hex::encode(newest.proof().to_bytes()) }))
+    let mut consistency = None;
+    if let Some(text) = extending {
+        let head = hex::decode(text).ok().and_then(|it| Decode::from_bytes(it.into()).ok());
+        let (destination, old): (LedgerId, TreeHead) =
+            head.ok_or_else(|| ProblemKind::Malformed.because("`extending` is not a lane's head"))?;
+        let source = &gateway.observer.ends(Lane { source: ledger, destination })?.0.source;
+        let new = newest.header().lane_head(destination);
+        // A head that was lost has no proof, and the header alone says so.
+        consistency = match source.consistency(destination, old, new).await {
+            Err(LedgerError::Pruned) => return Err(LedgerError::Pruned.into()),
+            proof => proof.ok().map(|it| hex::encode(it.to_bytes())),
+        };
+    }
+    Ok(Json(NewestHeader { header: hex::encode(newest.proof().to_bytes()), consistency }))
 }
 
 /// The ledgers, lanes and validators, and how many more validators the network can lose.

@@ -44,8 +44,10 @@ impl Observer {
             MessageStatus::Pruned => return Ok(Resolution::Pruned),
         };
         let silent = |_| Err(LedgerError::Unavailable("the source does not answer".into()).into());
-        match timeout(SOURCE_TIMEOUT, self.as_sent(id)).await.unwrap_or_else(silent) {
+        match timeout(SOURCE_TIMEOUT, self.as_sent(id, needs_source)).await.unwrap_or_else(silent) {
             Ok(sent) if sent.messages == applied.batch.messages => Ok(Resolution::Applied(applied)),
+            // Those bytes may be a stale replica's, from a history that the source has lost.
+            Ok(_) if !needs_source => Box::pin(self.resolve(id, true)).await,
             Ok(sent) => match self.client.current_status(id, |it| *it == sent.messages).await? {
                 MessageStatus::Applied(it) if it.batch.messages == sent.messages => {
                     Ok(Resolution::Applied(it))
@@ -75,9 +77,13 @@ impl Observer {
     }
 
     /// Reads a message from its source. Fails with "not yet" only if the source has sent none under
-    /// this sequence number.
-    async fn as_sent(&self, id: MessageId) -> Result<BatchWithProof, Error> {
-        let (to, mut tip) = (id.lane.destination, self.tip(id.lane.source).await?);
+    /// this sequence number. Only `needs_quorum` rules out a history that the source has lost.
+    async fn as_sent(&self, id: MessageId, needs_quorum: bool) -> Result<BatchWithProof, Error> {
+        let (source, to) = (id.lane.source, id.lane.destination);
+        let mut tip = match needs_quorum {
+            true => self.client.newest(source).await?.header().clone().into(),
+            false => self.tip(source).await?,
+        };
         if sent(&tip, to) <= id.sequence.0 {
             tip = self.client.tip_including(id).await?.header().clone().into();
         }

@@ -1,13 +1,18 @@
 //! A stream of a ledger's final blocks with all their events, each verified against its signed
 //! header.
 //!
-//! A stream that starts at a given height has no gaps. It ends if the next block has been pruned.
+//! A stream that starts at a given height has no gaps. It ends if the next block has been pruned,
+//! or if a restore has lost the last one that it gave.
 //! That holds for a reference ledger. An agent keeps only some blocks, and is trusted to show all
 //! that had an event, since its one key could sign anything.
 
-use std::{collections::BTreeSet, fmt::Display, sync::Arc};
+use std::{collections::BTreeSet, fmt::Display, sync::Arc, time::Duration};
 
-use futures::stream::BoxStream;
+use futures::{
+    StreamExt,
+    future::OptionFuture,
+    stream::{self, BoxStream},
+};
 use tidewater_connector::{
     LedgerError,
     pb::{BlockReply, BlockRequest},
@@ -17,12 +22,14 @@ use tidewater_ledger_rpc::{LedgerStub, pb};
 use tidewater_ledger_state::{Block, LedgerEvent};
 use tidewater_net::MAX_FRAME;
 use tidewater_protocol::{
-    Bytes, Decode, Delivery, Frontier, Height, SignedHeader, VerifiedHeader, leaf_hash,
+    Bytes, Decode, Delivery, Frontier, Header, Height, SignedHeader, VerifiedHeader, leaf_hash,
 };
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::sleep};
 
 /// More BLS keys than a block can hold. Decoding them takes about a second, so it gets a thread.
 const MAX_KEYS: usize = 1 << 14;
+/// After this long without a block, a stream asks whether its ledger was restored.
+const SILENCE: Duration = Duration::from_secs(3);
 
 /// A final block's header and events.
 #[derive(Clone, Debug)]
@@ -37,11 +44,43 @@ pub struct FinalBlock {
 /// skip ahead once for each replica, because the first replica to answer may have been behind.
 pub fn blocks(replicas: Arc<Replicas>, from: Option<Height>) -> BoxStream<'static, FinalBlock> {
     let next = from.map(|height| height.max(Height(1)));
-    if !replicas.is_reference() {
-        return follow(replicas.clone(), KeptBlocks { replicas, next: next.unwrap_or_default() });
+    let (ledger, (at_newest, pruned)) = (replicas.clone(), Default::default());
+    let blocks = match replicas.is_reference() {
+        true => follow(ledger.clone(), Blocks { replicas, next, at_newest, pruned }),
+        false => follow(ledger.clone(), KeptBlocks { replicas, next: next.unwrap_or_default() }),
+    };
+    let until_lost = |(mut blocks, ledger, last): (
+        BoxStream<'static, FinalBlock>,
+        Arc<Replicas>,
+        Option<VerifiedHeader>,
+    )| async move {
+        let block = tokio::select! {
+            biased;
+            block = blocks.next() => block?,
+            Some(()) = OptionFuture::from(last.as_ref().map(|it| falls_to(&ledger, it.header()))) => return None,
+        };
+        // A restored ledger may have grown past the lost height before it was asked.
+        let header = block.finality.header();
+        let is_lost = last.as_ref().map(VerifiedHeader::header).is_some_and(|last| {
+            header.era > last.era
+                && header.height == last.height.next()
+                && header.parent != last.digest()
+        });
+        let finality = Some(block.finality.clone());
+        (!is_lost).then_some((block, (blocks, ledger, finality)))
+    };
+    stream::unfold((blocks, ledger, None), until_lost).fuse().boxed()
+}
+
+/// Waits until the ledger is in a later era than `header`, and no higher. It has then lost that block.
+async fn falls_to(ledger: &Replicas, header: &Header) {
+    let has_fallen = |newest: &Header| newest.era > header.era && newest.height <= header.height;
+    loop {
+        sleep(SILENCE).await;
+        if ledger.newest().await.is_ok_and(|it| has_fallen(it.header())) {
+            return;
+        }
     }
-    let (at_newest, pruned) = Default::default();
-    follow(replicas.clone(), Blocks { replicas, next, at_newest, pruned })
 }
 
 struct Blocks {

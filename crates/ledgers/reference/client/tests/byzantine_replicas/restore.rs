@@ -1,6 +1,6 @@
 //! Tests that after a restore, a Byzantine and a stale replica cannot pass off the lost history.
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use tidewater_connector::LedgerError;
 use tidewater_ledger_client::{Client, Error};
 use tidewater_ledger_state::{AccountId, Item, Transaction};
@@ -46,4 +46,16 @@ async fn a_payment_that_is_sent_again_is_not_accepted_in_its_lost_block() {
     for accepted in join_all(sent).await {
         assert!(accepted.unwrap().height < LOST);
     }
+}
+
+#[tokio::test]
+async fn a_stream_of_blocks_ends_when_a_restore_has_lost_what_it_gave() {
+    let network = TestNetwork::start(Behaviour::Stale);
+    (2..LOST.0).for_each(|_| network.chains[0].finalize(Vec::new()));
+    let (client, tip) = (Client::new(&network.file, &Dialer::anonymous()), network.chains[0].tip());
+    let mut blocks = client.blocks(LedgerId(0), Some(tip.header.height)).unwrap();
+    assert_eq!(blocks.next().await.unwrap().finality.header(), &tip.header);
+    network.chains[0].restore(1);
+    let next = tokio::time::timeout(std::time::Duration::from_secs(60), blocks.next()).await;
+    assert!(matches!(next, Ok(None)), "{next:?}");
 }
