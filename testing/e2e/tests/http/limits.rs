@@ -75,8 +75,7 @@ fn a_cap_refuses_transfers_and_a_refund_over_it_stays_in_suspense_through_a_rest
 
     let pay_out =
         |rest| format!("limits pay-out 0/1 {rest} {} {} {LONG_TIMEOUT}", key(1, 0), key(1, 1));
-    let claim =
-        json!({ "claim": 0, "account": "3", "asset": "EUR", "amount": "0.40", "transfer": astray });
+    let claim = json!({ "claim": 0, "account": "3", "asset": "EUR", "amount": "0.40", "transfer": astray, "cause": "refund" });
     assert_eq!(workspace.run("limits claims 0/1")["claims"], json!([claim]));
     workspace.assert_fails(&pay_out("--claim 1"), "the lane has no claim 1");
     workspace.assert_fails(&pay_out("--claim 0 --to 999999"), "the payee does not exist");

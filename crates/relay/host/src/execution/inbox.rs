@@ -70,6 +70,10 @@ impl<T> BlockExecution<'_, T> {
                 {
                     self.host.relay_state.withhold(source, of);
                 }
+                // limits.md, "Room": the adoption has undone it, and an announcement may be repeated.
+                if let Some(body @ Body { content: Content::Announcement(_), .. }) = body {
+                    _ = self.receive(id, &body, None, batch, ledger);
+                }
                 self.skip_applied(&mut applied);
                 continue;
             }
@@ -153,6 +157,7 @@ impl<T> BlockExecution<'_, T> {
         if self.host.relay_state.disclaimers(source) > before {
             self.disclaim(source);
         }
+        self.undo_reopened_announcements(source);
         Ok(is_new)
     }
 
@@ -269,6 +274,7 @@ impl<T> BlockExecution<'_, T> {
                 self.host.relay_state.on_source_restored(source);
             }
             (Content::Announcement(announcement), _) => {
+                self.host.relay_state.on_announcement(id);
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))
                     .ok_or(MessageError::Malformed)?;
             }

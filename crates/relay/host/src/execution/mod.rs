@@ -3,6 +3,7 @@
 //! No input can make a block fail: an invalid submission changes nothing. The work is bounded by
 //! the size of the input, [`MAX_SUBMISSIONS`] and [`BlockFuel`].
 
+mod announcements;
 mod block_fuel;
 mod calls;
 mod header;
@@ -53,7 +54,7 @@ impl Host {
         }
         let (outbox, burned) = (outbox::open(self), BlockFuel::new(self.frontiers.len()));
         let (events, fixed_pauses) = (Vec::new(), None);
-        BlockExecution {
+        let mut block = BlockExecution {
             host: self,
             time_ms,
             submissions: 0,
@@ -62,7 +63,9 @@ impl Host {
             events,
             fixed_pauses,
             lost_sends: Vec::new(),
-        }
+        };
+        block.announce_after_recovery();
+        block
     }
 }
 

@@ -2,8 +2,8 @@
 //! (protocol.md, section 6, "After a restore").
 
 use tidewater_protocol::{
-    Announcement, AssetId, Era, LedgerId, MAX_AMOUNT, MessageId, Reconciliation,
-    ReconciliationPage, VerifyError,
+    Announcement, Era, LedgerId, MAX_AMOUNT, MessageId, Reconciliation, ReconciliationPage,
+    VerifyError,
 };
 
 use super::BlockExecution;
@@ -50,16 +50,6 @@ impl<T> BlockExecution<'_, T> {
         self.announce_limits(lost.destination);
         self.lost_sends.push(lost);
         Ok(true)
-    }
-
-    /// Tells `source` every cap and the budget that this ledger has set on it.
-    pub(super) fn announce_limits(&mut self, source: LedgerId) {
-        let Some(lane) = self.host.limits.inbound(source) else { return };
-        let caps = (0..).map(AssetId).zip(lane.assets());
-        let caps = caps.map(|(asset, limits)| Announcement::Cap { asset, cap: limits.cap });
-        for it in Vec::from_iter(caps.chain([Announcement::Budget(lane.meter.budget())])) {
-            self.append(source, &Body::announcing(it));
-        }
     }
 
     /// Puts the value of message `id` in the suspense account, as a claim of its recipient. Returns the

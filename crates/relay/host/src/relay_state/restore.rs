@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Decode, Digest, Era, Genesis, LedgerId, LostSend, Reconciliation, ReconciliationPage, Sequence,
-    VerifyError, canonical,
+    Decode, Digest, Era, Genesis, LedgerId, LostSend, MessageId, Reconciliation,
+    ReconciliationPage, Sequence, VerifyError, canonical,
 };
 
 use super::{OutcomeLog, RelayState};
@@ -62,9 +62,11 @@ pub(super) struct Restores {
     records: BTreeMap<LedgerId, Vec<Record>>,
     /// By destination, what this ledger would tell it after a restore of its own.
     pub outcomes: BTreeMap<LedgerId, OutcomeLog>,
+    /// By source, the number of its last announcement of a limit.
+    announced_at: BTreeMap<LedgerId, Sequence>,
 }
 
-canonical!(struct Restores { era, waiting, records, outcomes });
+canonical!(struct Restores { era, waiting, records, outcomes, announced_at });
 
 #[derive(Clone, PartialEq, Eq)]
 struct Waiting {
@@ -220,6 +222,18 @@ impl RelayState {
     /// Notes that every later message of `source` is a new one, whatever its lost history sent.
     pub(crate) fn on_source_restored(&mut self, source: LedgerId) {
         self.clients[source.index()].forget_reopened(Sequence(u64::MAX));
+    }
+
+    /// Notes that message `id` announces a limit.
+    pub(crate) fn on_announcement(&mut self, id: MessageId) {
+        self.epochs.restores.announced_at.insert(id.lane.source, id.sequence);
+    }
+
+    /// Whether an adoption has just moved the cursor back over an announcement of `source`.
+    pub(crate) fn take_reopened_announcement(&mut self, source: LedgerId) -> bool {
+        let Some(cursor) = self.light_client(source).map(|it| it.cursor()) else { return false };
+        let announced_at = &mut self.epochs.restores.announced_at;
+        announced_at.get(&source) >= Some(&cursor) && announced_at.remove(&source).is_some()
     }
 
     /// Applies one page of a reconciliation: see [`Restores::reconcile`].

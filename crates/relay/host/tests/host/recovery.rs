@@ -274,3 +274,31 @@ fn an_adoption_goes_back_over_any_number_of_forgeries_page_by_page() {
     net.deliver_all(A, B);
     assert_eq!(net.balance(B, BOB), OPENING + 500);
 }
+
+#[test]
+fn no_forged_announcement_outlasts_a_recovery() {
+    for true_cap in [None, Some(50)] {
+        let mut net = Network::new();
+        let (asset, lane) = (AssetId(0), Lane { source: B, destination: A });
+        let announced = |net: &Network| net.of(B).limit_summaries()[0].assets[0].announced_cap;
+        let (first_cap, mut caps) = (announced(&net), Vec::new());
+        if let Some(cap) = true_cap {
+            let order = LimitOrder::new(lane, 0, LimitChange::SetCap { asset, cap });
+            net.execute(A, crate::limits::signed(&net, A, 2, order));
+            caps.push(cap);
+        }
+        let body =
+            |cap| tidewater_host::Body::announcing(Announcement::Cap { asset, cap }).to_bytes();
+        let forged = net.forge(&Vec::from_iter(caps.iter().copied().chain([0]).map(body)));
+        let applied = forged.batch.messages.leaf_hashes().collect();
+        net.execute(B, Submission::Delivery(forged));
+        assert_eq!(announced(&net), 0);
+
+        let proof = recover(&mut net, A, &committee(4..8));
+        let resumption = net.resumption(caps.len() as u64, &applied);
+        net.execute(B, Submission::Adoption(adoption(B, &proof, resumption)));
+        net.send(A, [transfer(B, BOB, 1)]);
+        net.deliver_all(A, B);
+        assert_eq!(announced(&net), true_cap.unwrap_or(first_cap));
+    }
+}
