@@ -14,5 +14,5 @@ So the bound pauses the lane. It is several seconds of the fastest drain, during
 **Tests.** `a_displaced_payment_arrives_after_a_recovery_that_outlasts_the_retention` on real processes, `a_message_that_an_adoption_passes_over_is_never_settled_as_delivered`,
 `an_adoption_finds_the_forged_leaves_in_the_state_and_must_list_them` and `a_source_that_never_signs_pauses_its_own_lane_before_its_leaves_fill_the_state`.
 
-**Cost.** 32 bytes of memory for each verified message that waits for a block, and for each applied one until it is confirmed. A source that hides its headers can add 128 MiB to a reference ledger's state, and 16 MiB to an agent's. The effect on a drain was not measured.
+**Cost.** 32 bytes of memory for each verified message that waits for a block, and for each applied one until it is confirmed. A source that hides its headers can add 128 MiB to a reference ledger's state, and 16 MiB to an agent's. The effect on a drain was not measured. A lane that applies more than four million messages between two confirmations waits for the next one.
 A forgery from before the upgrade has no such leaves. There is a new cause of a pause, `unconfirmed`.
