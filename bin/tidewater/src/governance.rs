@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures::future::join_all;
 use tidewater_aggregator::{
     CommitteeChain, CommitteeHistory, SharedChain, Successor, ask_for_successor,
@@ -14,13 +14,16 @@ use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_net::{Dialer, Network};
 use tidewater_protocol::{Genesis, LedgerId, Submission, VerifiedHeader};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, seconds};
 use crate::names;
 
 /// The timeout for asking the validators whether their committee has a successor.
 const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a ledger may take to show whether it was recovered.
+const ANCHOR_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct TimeoutArg {
@@ -106,6 +109,24 @@ impl GovernanceClient {
             Some(reported) => Some(reported),
             None => observer.header_beyond_waiting(ledger, sitting).await,
         }
+    }
+
+    /// Fails if most ledgers were recovered to a committee that this directory does not know. A node
+    /// that was made here would then never learn that it has been admitted.
+    pub async fn check_anchor(&self) -> Result<()> {
+        let read = async |ledger| timeout(ANCHOR_TIMEOUT, self.history(ledger)).await.ok()?.ok();
+        let histories = join_all(self.genesis.ledger_ids().map(read)).await;
+        let chain = self.chain().await?;
+        let recoveries = histories.iter().flatten().filter_map(CommitteeHistory::recovery);
+        let unknown = recoveries.map(|it| &it.recovery).filter(|it| {
+            it.epoch >= chain.anchor().epoch && !chain.contains(it.epoch, it.committee.digest())
+        });
+        ensure!(
+            2 * unknown.count() <= histories.len(),
+            "a recovery has replaced the committee, and this folder lacks that trust anchor, so nothing was made. Copy {} from an operator whom you trust, or run `tidewater recovery trust` here with that recovery's plan",
+            self.network.anchor_path().unwrap_or_default().display()
+        );
+        Ok(())
     }
 
     async fn extend_history(&self, history: CommitteeHistory) -> Result<CommitteeHistory> {

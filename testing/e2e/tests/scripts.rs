@@ -482,6 +482,24 @@ scripts! {
     // governors-7
     a_ledger_that_shows_two_histories_is_frozen:
         "governors/fork_not_frozen.py";
+    // governors-4
+    a_joined_ledger_restarts_after_a_recovery_of_the_committee:
+        "governors/newcomer_never_starts_again.py";
+    // governors-39
+    trusting_an_earlier_plan_again_changes_nothing:
+        "governors/trust_goes_back.py";
+    // governors-5
+    new_validators_vote_after_a_recovery_of_the_committee:
+        "governors/rotation_after_recovery.py";
+    // governors-6
+    a_new_anchor_stops_no_joined_ledgers_lanes:
+        "governors/trust_stops_joined_ledger.py";
+    // governors-21
+    a_ledger_can_join_after_a_recovery_of_the_committee:
+        "governors/join_after_recovery.py";
+    // governors-4, governors-5, governors-6
+    anchors_joins_and_changes_of_committee_work_in_any_order:
+        "governors/random_procedures.py 1 replace join replace restart wipe rotate trust restart";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -490,18 +508,6 @@ scripts! {
 /// The README's known issues.
 mod open {
     scripts! {
-        // Known issue governors-4
-        #[should_panic(expected = "they wait to be admitted")]
-        a_joined_ledger_restarts_after_a_recovery_of_the_committee:
-            "governors/newcomer_never_starts_again.py";
-        // Known issue governors-5
-        #[should_panic(expected = "the newcomers never vote")]
-        new_validators_vote_after_a_recovery_of_the_committee:
-            "governors/rotation_after_recovery.py";
-        // Known issue governors-6
-        #[should_panic(expected = "delivers nothing from the ledger that had joined")]
-        a_new_anchor_stops_no_joined_ledgers_lanes:
-            "governors/trust_stops_joined_ledger.py";
         // Known issue known-18
         #[should_panic(expected = "and its database grew by")]
         refused_notices_fill_no_database:
@@ -526,10 +532,6 @@ mod open {
         #[should_panic(expected = "reaches no validator")]
         the_public_reaches_the_validators_after_a_change_of_committee:
             "governors/public_after_change.py";
-        // Known issue governors-21
-        #[should_panic(expected = "still wait for their admission")]
-        a_ledger_can_join_after_a_recovery_of_the_committee:
-            "governors/join_after_recovery.py";
         // Known issue stall-22
         #[should_panic(expected = "erased their keys, and its lane stands")]
         leavers_erase_no_key_that_a_pending_plan_names:

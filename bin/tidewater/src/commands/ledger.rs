@@ -12,6 +12,7 @@ use tidewater_net::versioned_toml;
 use tidewater_protocol::{LedgerId, VerifyingKey};
 
 use crate::connection::with_client;
+use crate::governance::GovernanceClient;
 use crate::network_dir::NetworkDirArg;
 use crate::placement::placement;
 use crate::register_change::LedgerCandidate;
@@ -73,7 +74,10 @@ const DEFAULT_REPLICAS: u16 = 4;
 
 pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> {
     let Subcommand::Candidate(args) = subcommand;
-    with_client(&dir_arg, async |dir, _| candidate(args, dir, out))?;
+    with_client(&dir_arg, async |dir, _| {
+        GovernanceClient::of(dir).check_anchor().await?;
+        candidate(args, dir, out)
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 

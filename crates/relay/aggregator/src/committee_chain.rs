@@ -53,6 +53,12 @@ impl CommitteeChain {
         Self::new(genesis.clone(), TrustAnchor::of(genesis))
     }
 
+    /// The chain from `anchor`, with the changes that this process has verified already.
+    pub fn known_to(network: &Network, anchor: TrustAnchor) -> Self {
+        let changes = network.changes_after(anchor.epoch, &anchor.committee);
+        Self::restore(network.genesis().clone(), anchor, changes)
+    }
+
     /// Rebuilds a chain without verifying it. Use it only for changes that this node verified and
     /// stored.
     pub fn restore(
@@ -153,8 +159,8 @@ impl CommitteeChain {
 
     /// Tells this process's other tasks about the ledgers and assets of the newest epoch.
     pub fn publish_to(&self, network: &Network) {
-        network.keep_changes(&self.anchor.committee, self.changes());
-        network.extend(self.current(), self.addresses());
+        network.keep_changes(self.anchor.epoch, &self.anchor.committee, self.changes());
+        network.extend(self.anchor.epoch, self.current(), self.addresses());
     }
 
     /// The network's genesis, with the register of the newest epoch.

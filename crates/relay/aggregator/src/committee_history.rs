@@ -50,15 +50,24 @@ impl CommitteeHistory {
     pub fn on_chain(&mut self, chain: &CommitteeChain) {
         let own = std::mem::replace(&mut self.chain, chain.clone());
         self.chain.merge(&own);
-        self.note_admission();
+        // A recovery may have replaced the entry, and then the history is another ledger's.
+        if own.anchor() != chain.anchor() {
+            let entry =
+                |it: &CommitteeChain| it.current_genesis().ledger(self.source).ok().cloned();
+            if entry(&own) != entry(chain) {
+                (self.admission, self.recovery, self.epoch_ends) = Default::default();
+            }
+        }
+        self.note_admission(None);
         let kept = self.epochs().take_while(|(epoch, it)| self.may_keep(*epoch, it)).count();
         self.epoch_ends.truncate(kept.saturating_sub(1));
     }
 
     /// Verifies what a source reported, keeps whatever continues the history, and ignores the rest.
-    pub fn update(&mut self, Handovers { certified, awaited, changes, recoveries }: Handovers) {
+    pub fn update(&mut self, handovers: Handovers) {
+        let Handovers { certified, awaited, changes, recoveries, admitted_by } = handovers;
         self.chain.extend_with(&changes);
-        self.note_admission();
+        self.note_admission(admitted_by);
         for proof in recoveries {
             let is_newer = proof.recovery.source == self.source && proof.recovery.era > self.era();
             if is_newer && proof.verify_began(&self.chain.current_genesis()).is_ok() {
@@ -218,10 +227,19 @@ impl CommitteeHistory {
             && self.chain.contains(epoch, committee)
     }
 
-    /// Begins a joined ledger's history at the epoch that admitted it.
-    fn note_admission(&mut self) {
+    /// Begins a joined ledger's history at the epoch that admitted it. Below the trust anchor the
+    /// source's own word is enough: nothing is signed there, and its handovers must lead up to the chain.
+    fn note_admission(&mut self, reported: Option<CommitteeChange>) {
+        let (genesis, anchor) = (self.chain.genesis(), self.chain.anchor());
+        let has_source = |it: &Committee| self.source.index() < genesis.lane_count(it);
+        let is_earlier = |it: &CommitteeChange| {
+            it.proposal.epoch < anchor.epoch
+                && has_source(&anchor.committee)
+                && self.source.index() >= genesis.founding_ledgers()
+        };
+        let earlier = || reported.filter(is_earlier).map(|it| Admission(vec![it]));
         if self.admission.0.is_empty()
-            && let Some(admission) = self.chain.admission(self.source)
+            && let Some(admission) = self.chain.admission(self.source).or_else(earlier)
         {
             self.admission = admission;
             self.epoch_ends.retain(|_| self.recovery.is_some());

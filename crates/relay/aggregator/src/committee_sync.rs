@@ -67,8 +67,14 @@ pub struct SharedChain {
 impl From<Arc<Genesis>> for SharedChain {
     /// A chain that always begins with the genesis committee.
     fn from(genesis: Arc<Genesis>) -> Self {
-        let chain = watch::Sender::new(CommitteeChain::from_genesis(&genesis));
-        Self { chain, network: None, anchor_written: Arc::default() }
+        CommitteeChain::from_genesis(&genesis).into()
+    }
+}
+
+impl From<CommitteeChain> for SharedChain {
+    /// A chain that keeps its trust anchor, and tells no network of its growth.
+    fn from(chain: CommitteeChain) -> Self {
+        Self { chain: watch::Sender::new(chain), network: None, anchor_written: Arc::default() }
     }
 }
 
@@ -77,8 +83,7 @@ impl SharedChain {
     /// file. It has the changes that this process has verified already, since a ledger that joined
     /// does not serve those before its time.
     pub fn of(network: &Network) -> Self {
-        let (genesis, changes) = (network.genesis(), network.changes());
-        let chain = CommitteeChain::restore(genesis.clone(), TrustAnchor::of(genesis), changes);
+        let chain = CommitteeChain::known_to(network, TrustAnchor::of(network.genesis()));
         Self {
             chain: watch::Sender::new(chain),
             network: Some(network.clone()),
@@ -104,9 +109,8 @@ impl SharedChain {
 
     /// Starts again from the operator's trust anchor, if there is a new one that is not on the chain.
     pub fn load_anchor(&self) -> io::Result<()> {
-        let Some(path) = &self.network.as_ref().and_then(Network::anchor_path) else {
-            return Ok(());
-        };
+        let Some(network) = &self.network else { return Ok(()) };
+        let Some(path) = &network.anchor_path() else { return Ok(()) };
         let written = std::fs::metadata(path).and_then(|it| it.modified()).ok();
         let (mut known, chain) = (self.anchor_written.lock(), self.get());
         if *known != written
@@ -114,9 +118,10 @@ impl SharedChain {
                 TrustAnchor::load(path, chain.genesis().network).map_err(|error| {
                     io::Error::other(format!("cannot use {}: {error}", path.display()))
                 })?
+            && anchor.epoch >= chain.anchor().epoch
             && !chain.contains(anchor.epoch, anchor.committee.digest())
         {
-            self.chain.send_replace(CommitteeChain::new(chain.genesis().clone(), anchor));
+            self.chain.send_replace(CommitteeChain::known_to(network, anchor));
             self.publish();
         }
         *known = written;

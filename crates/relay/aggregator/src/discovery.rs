@@ -13,13 +13,13 @@ use tidewater_connector::{
     replicas::{DEADLINE, Replicas},
 };
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Admission, Decode, Encode, LedgerId};
+use tidewater_protocol::{Admission, Decode, Encode, Epoch, LedgerId};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{CommitteeChain, SharedChain, rotation_file, timing::TIMERS};
+use crate::{CommitteeChain, SharedChain, TrustAnchor, rotation_file, timing::TIMERS};
 
 /// Asks the ledgers, and returns `network` with the ledgers and assets that they prove. It waits
 /// only briefly for the rest once half have answered, and never fails. So the result may lack a
@@ -113,13 +113,17 @@ pub async fn await_admission(
         tracing::warn!(%error, file = %file.display(), "the stored admission is ignored");
         None
     });
-    let mut known = CommitteeChain::from_genesis(network.genesis());
-    known.extend_with(&stored.and_then(|it| Admission::from_bytes(it).ok()).unwrap_or_default().0);
-    known.publish_to(network);
-    if let Some(admission) = network.admission(ledger) {
+    // This node verified those changes before it stored them, from the trust anchor of that time.
+    let stored = stored.and_then(|it| Admission::from_bytes(it).ok());
+    if let Some(admission) = stored.filter(|it| network.restore_admission(ledger, it)) {
         return Ok(admission);
     }
-    tracing::info!(%ledger, "waiting for the committee to admit this ledger");
+    let anchor = network.anchor_path().unwrap_or_default();
+    tracing::info!(
+        %ledger,
+        "waiting for the committee to admit this ledger. If a recovery has replaced the committee, that needs the file {}",
+        anchor.display()
+    );
     let admitted = async {
         loop {
             match network.admission(ledger) {
@@ -128,10 +132,18 @@ pub async fn await_admission(
             }
         }
     };
-    let admission = tokio::select! {
+    let mut admission = tokio::select! {
         admission = admitted => admission,
         never = follow_register(network, dialer) => match never {},
     };
+    // Every replica must store the same admission, even one whose folder has an anchor that is on
+    // an earlier chain.
+    if admission.0.first().is_some_and(|it| it.proposal.epoch > Epoch(0)) {
+        let sources = sources(network, dialer);
+        let others = sources.iter().filter(|it| it.ledger() != ledger);
+        join_all(others.map(|it| timeout(DEADLINE, read_from_each_anchor(network, &**it)))).await;
+        admission = network.admission(ledger).unwrap_or(admission);
+    }
     rotation_file::write(file, network.id(), &admission.to_bytes())?;
     Ok(admission)
 }
@@ -149,17 +161,26 @@ fn sources(network: &Network, dialer: &Dialer) -> Vec<Arc<dyn Source>> {
 }
 
 /// Reads the changes of `source`. A trust anchor does not show how the ledgers before it joined, so
-/// those changes are read from genesis too. They add nothing to the register.
+/// those changes are read from genesis and from the earlier anchors too. They add nothing to the register.
 async fn read_changes(
     network: &Network,
     chain: &SharedChain,
     source: &dyn Source,
 ) -> Result<(), LedgerError> {
     catch_up(chain, source).await?;
-    if network.latest().ledgers().any(|ledger| network.admission(ledger).is_none()) {
-        let from_genesis = SharedChain::from(network.genesis().clone());
-        catch_up(&from_genesis, source).await?;
-        network.keep_changes(&network.genesis().committee, from_genesis.get().changes());
+    if network.latest().ledgers().all(|ledger| network.admission(ledger).is_some()) {
+        return Ok(());
+    }
+    read_from_each_anchor(network, source).await
+}
+
+async fn read_from_each_anchor(network: &Network, source: &dyn Source) -> Result<(), LedgerError> {
+    let anchors =
+        network.anchor_path().and_then(|it| TrustAnchor::load_all(&it, network.id()).ok());
+    for anchor in anchors.into_iter().flatten().chain([TrustAnchor::of(network.genesis())]) {
+        let earlier = SharedChain::from(CommitteeChain::known_to(network, anchor.clone()));
+        catch_up(&earlier, source).await?;
+        network.keep_changes(anchor.epoch, &anchor.committee, earlier.get().changes());
     }
     Ok(())
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use tidewater_net::keyfile;
-use tidewater_protocol::{Bytes, Decode, Digest, Encode, NetworkId, PublicKey};
+use tidewater_protocol::{Bytes, Decode, Digest, Encode, NetworkId, PublicKey, Reader};
 
 use tidewater_net::durable_file;
 
@@ -25,14 +25,33 @@ impl TrustAnchor {
         vote_key.with_added_extension("anchor")
     }
 
-    /// Reads the anchor at `path`, if there is one.
+    /// Reads the newest anchor at `path`, if there is one.
     pub fn load(path: &Path, network: NetworkId) -> io::Result<Option<Self>> {
-        read(path, network)?.map(Self::from_bytes).transpose().map_err(io::Error::other)
+        Ok(Self::load_all(path, network)?.into_iter().next())
     }
 
-    /// Writes the anchor durably.
+    /// Reads every anchor at `path`, the newest first. The earlier ones show how the ledgers of
+    /// their time joined.
+    pub fn load_all(path: &Path, network: NetworkId) -> io::Result<Vec<Self>> {
+        let (mut reader, mut all) = (Reader::new(read(path, network)?.unwrap_or_default()), vec![]);
+        while reader.remaining() > 0 {
+            all.push(reader.read().map_err(io::Error::other)?);
+        }
+        Ok(all)
+    }
+
+    /// Adds the anchor to those at `path`, durably. It becomes the newest unless it is there already or
+    /// another has a later epoch, so an old plan cannot bring back a replaced committee. A damaged file is replaced.
     pub fn save(&self, path: &Path, network: NetworkId) -> io::Result<()> {
-        write(path, network, &self.to_bytes())
+        let mut all = match Self::load_all(path, network) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => Vec::new(),
+            all => all?,
+        };
+        match all.iter_mut().find(|it| (it.epoch, &it.committee) == (self.epoch, &self.committee)) {
+            Some(known) => *known = self.clone(),
+            None => all.insert(all.partition_point(|it| it.epoch > self.epoch), self.clone()),
+        }
+        write(path, network, &Vec::from_iter(all.iter().map(Encode::to_bytes)).concat())
     }
 }
 
@@ -138,7 +157,23 @@ fn decode(file: Bytes, network: NetworkId) -> io::Result<Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_protocol::{Epoch, testing};
+
     use super::*;
+
+    #[test]
+    fn an_anchor_file_keeps_the_earlier_anchors_and_never_goes_back_to_one() {
+        let (folder, network) = (tempfile::tempdir().unwrap(), NetworkId::default());
+        let path = folder.path().join("anchor");
+        let [first, second] = [1, 2].map(|number| {
+            let committee = testing::committee(number..number + 4);
+            let addresses = testing::addresses(&committee);
+            TrustAnchor { epoch: Epoch(number.into()), committee, addresses }
+        });
+        fs::write(&path, "damaged").unwrap();
+        [&first, &second, &first].into_iter().for_each(|it| it.save(&path, network).unwrap());
+        assert_eq!(TrustAnchor::load_all(&path, network).unwrap(), [second, first]);
+    }
 
     #[test]
     fn damage_and_an_unknown_version_are_errors_and_never_emptiness() {

@@ -65,6 +65,9 @@ pub struct Handovers {
     /// The governance recovery that began the era, unless it is era 0. It is verified, except for
     /// its proofs of possession.
     pub recoveries: Vec<RecoveryProof>,
+    /// The change that admitted the source, if it joined after the epoch that was asked for. At least
+    /// f + 1 replicas report it. **Not verified**.
+    pub admitted_by: Option<CommitteeChange>,
 }
 
 /// A ledger that sends messages.

@@ -189,6 +189,14 @@ impl Register {
         &self.genesis
     }
 
+    /// The entries that were added since genesis.
+    pub fn added(&self) -> RegisterEntries {
+        RegisterEntries {
+            ledgers: self.ledgers()[self.genesis.ledgers.len()..].into(),
+            assets: self.assets()[self.genesis.assets.len()..].into(),
+        }
+    }
+
     /// Every ledger's entry, by id.
     pub fn ledgers(&self) -> &[LedgerInfo] {
         &self.entries.ledgers

@@ -17,8 +17,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::{
     AccountAddress, Address, Addresses, AssetInfo, Budget, Committee, CommitteeChange, Digest,
-    Genesis, LedgerId, LedgerInfo, LedgerKind, NetworkId, Register, RegisterEntries, ValidatorInfo,
-    VerifyError, VerifyingKey, faults,
+    Epoch, Genesis, LedgerId, LedgerInfo, LedgerKind, NetworkId, Register, RegisterEntries,
+    ValidatorInfo, VerifyError, VerifyingKey, faults,
 };
 
 use tokio::sync::watch;
@@ -284,9 +284,18 @@ pub enum NetworkError {
 pub(crate) struct Latest {
     pub network_file: Arc<NetworkFile>,
     pub genesis: Arc<Genesis>,
-    /// The committee changes that lead to it, by the number of ledgers before the first. The list
-    /// that begins at genesis has the key 0. Any other begins at a trust anchor.
-    pub changes: BTreeMap<usize, Vec<CommitteeChange>>,
+    /// The epoch of the trust anchor from which it was verified.
+    pub anchor: Epoch,
+    /// The verified changes that follow genesis and each trust anchor, by its epoch and committee.
+    pub changes: BTreeMap<(Epoch, Digest), KeptChanges>,
+}
+
+/// The changes that follow one committee.
+#[derive(Debug)]
+pub(crate) struct KeptChanges {
+    /// The ledgers with lower ids had joined before the first change.
+    pub ledgers_before: usize,
+    pub changes: Vec<CommitteeChange>,
 }
 
 /// A validated network file, with its genesis. Cloning is cheap.
@@ -348,6 +357,7 @@ impl Network {
         let latest = watch::Sender::new(Latest {
             network_file: network_file.clone(),
             genesis: genesis.clone(),
+            anchor: Epoch(0),
             changes: BTreeMap::new(),
         });
         Ok(Self { network_file, genesis, path: None, latest })

@@ -1,17 +1,18 @@
 //! How a process's [`Network`] grows when ledgers join and assets are added.
 //!
 //! The network file never changes. Whichever task verifies a committee change passes its result to
-//! [`Network::extend`], and every other task sees it through [`Network::latest`]. Entries are only
-//! appended, so whatever was built from an earlier value stays correct for the ledgers that it has.
+//! [`Network::extend`], and every other task sees it through [`Network::latest`]. Changes only append
+//! entries. A later trust anchor may also replace them, if a Byzantine quorum had chosen them.
 
 use std::sync::Arc;
 
 use tidewater_protocol::{
-    Addresses, Admission, AssetInfo, Committee, CommitteeChange, Epoch, Genesis, LedgerId,
+    Addresses, Admission, AssetInfo, Committee, CommitteeChange, Digest, Epoch, Genesis, LedgerId,
     RegisterEntries, VerifyError, VerifyingKey, WithAdmission,
 };
 
-use crate::{LedgerEntry, Network, NetworkFile, Parameters, ValidatorEntry, network_file::Latest};
+use crate::network_file::{KeptChanges, Latest};
+use crate::{LedgerEntry, Network, NetworkFile, Parameters, ValidatorEntry};
 
 impl Network {
     /// Returns this network with every ledger and asset that this process has learned of.
@@ -33,25 +34,52 @@ impl Network {
         self.latest()
     }
 
-    /// Appends the ledgers and assets of `committee` that are new to this process. `committee` and
-    /// `addresses` must be the newest of the process's own verified chain.
-    pub fn extend(&self, committee: &Committee, addresses: &Addresses) {
+    /// Takes the ledgers and assets of `committee` that are new to this process. `committee` and
+    /// `addresses` must be the newest of a verified chain, whose trust anchor has the epoch `anchor`.
+    pub fn extend(&self, anchor: Epoch, committee: &Committee, addresses: &Addresses) {
         self.latest.send_if_modified(|latest| {
-            let grown = self.grown(&latest.network_file, &latest.genesis, committee, addresses);
-            let Some((file, genesis)) = grown else { return false };
+            let (known, added) = (latest.genesis.register.added(), committee.added());
+            let is_taken = match added.check_extends(&known) {
+                Ok(()) => anchor >= latest.anchor,
+                Err(_) => anchor > latest.anchor,
+            };
+            if !is_taken || known.check_extends(added).is_ok() {
+                return false;
+            }
+            let Some((file, genesis)) = self.at(latest, committee, addresses) else { return false };
             (latest.network_file, latest.genesis) = (Arc::new(file), Arc::new(genesis));
+            latest.anchor = anchor;
             true
         });
     }
 
-    /// Keeps the verified `changes` that follow the committee `first`, to prove admissions with.
-    pub fn keep_changes(&self, first: &Committee, changes: &[CommitteeChange]) {
-        let is_genesis = changes.first().is_none_or(|it| it.proposal.epoch == Epoch(0));
-        let key = if is_genesis { 0 } else { self.genesis.lane_count(first) };
+    /// Keeps the verified `changes` that follow the committee `first` of `epoch`, to prove admissions with.
+    pub fn keep_changes(&self, epoch: Epoch, first: &Committee, changes: &[CommitteeChange]) {
+        self.keep((epoch, first.digest()), self.genesis.lane_count(first), changes);
+    }
+
+    /// Takes the admission of `ledger` that this node once verified and stored. Returns false if
+    /// it is not that ledger's.
+    pub fn restore_admission(&self, ledger: LedgerId, admission: &Admission) -> bool {
+        let Some(first) = admission.0.first().map(|it| &it.proposal) else { return false };
+        if Admission::of(&self.genesis, ledger, &admission.0).as_ref() != Some(admission) {
+            return false;
+        }
+        let before = if first.epoch == Epoch(0) { 0 } else { ledger.index() };
+        self.keep((first.epoch, first.current), before, &admission.0);
+        let (committee, addresses) =
+            (admission.start(&self.genesis).1, admission.addresses(&self.genesis));
+        self.extend(first.epoch, committee, addresses);
+        true
+    }
+
+    fn keep(&self, first: (Epoch, Digest), ledgers_before: usize, changes: &[CommitteeChange]) {
         self.latest.send_if_modified(|latest| {
-            let kept = latest.changes.entry(key).or_default();
-            if changes.len() > kept.len() {
-                *kept = changes.into();
+            let empty = KeptChanges { ledgers_before, changes: Vec::new() };
+            let kept = latest.changes.entry(first).or_insert(empty);
+            kept.ledgers_before = kept.ledgers_before.min(ledgers_before);
+            if changes.len() > kept.changes.len() {
+                kept.changes = changes.into();
             }
             false
         });
@@ -64,7 +92,13 @@ impl Network {
 
     /// The committee changes from genesis on that this process has verified.
     pub fn changes(&self) -> Vec<CommitteeChange> {
-        self.latest.borrow().changes.get(&0).cloned().unwrap_or_default()
+        self.changes_after(Epoch(0), &self.genesis.committee)
+    }
+
+    /// The changes that this process has verified from the committee `first` of `epoch` on.
+    pub fn changes_after(&self, epoch: Epoch, first: &Committee) -> Vec<CommitteeChange> {
+        let latest = self.latest.borrow();
+        latest.changes.get(&(epoch, first.digest())).map_or(Vec::new(), |it| it.changes.clone())
     }
 
     /// The changes that admitted `ledger`, if this process knows them. They begin at genesis unless
@@ -78,8 +112,13 @@ impl Network {
         let is_ours = |it: &Admission| {
             genesis.at(it.start(genesis).1).ledger(ledger) == genesis.ledger(ledger)
         };
-        let lists = changes.range(..=ledger.index()).rev();
-        lists.filter_map(|(_, list)| Admission::of(genesis, ledger, list)).find(is_ours)
+        let lists = changes.values().filter(|it| it.ledgers_before <= ledger.index());
+        let all =
+            lists.filter_map(|it| Admission::of(genesis, ledger, &it.changes)).filter(is_ours);
+        // The latest anchor says which change it was, and the earliest that leads there proves it best.
+        let all = Vec::from_iter(all);
+        let admitting = all.last()?.0.last()?.proposal.clone();
+        all.into_iter().find(|it| it.0.last().is_some_and(|last| last.proposal == admitting))
     }
 
     /// Makes a proof file of `proof`, in which no ledger is newer than `ledger`.
@@ -87,28 +126,26 @@ impl Network {
         WithAdmission { proof, admission: self.admission(ledger).unwrap_or_default() }
     }
 
-    fn grown(
+    /// The file and the genesis of `latest`, with the register of `committee`.
+    fn at(
         &self,
-        file: &NetworkFile,
-        genesis: &Genesis,
+        latest: &Latest,
         committee: &Committee,
         addresses: &Addresses,
     ) -> Option<(NetworkFile, Genesis)> {
-        let grown = genesis.at(committee);
-        let ledgers = grown.register.ledgers().strip_prefix(genesis.register.ledgers())?;
-        let assets = grown.register.assets().strip_prefix(genesis.register.assets())?;
-        if ledgers.is_empty() && assets.is_empty() {
-            return None;
-        }
-        let mut file = file.clone();
+        let (genesis, mut file) = (latest.genesis.at(committee), (*latest.network_file).clone());
         let founders = genesis.founding_ledgers();
-        for info in ledgers {
-            let endpoints = addresses.replicas.get(file.ledgers.len() - founders)?.clone();
-            let accounts = self.local_accounts(LedgerId(file.ledgers.len() as u16));
-            file.ledgers.push(LedgerEntry { accounts, ..LedgerEntry::new(info, endpoints) });
+        let known = file.ledgers.split_off(founders);
+        for (index, info) in committee.added().ledgers.iter().enumerate() {
+            let kept = known.get(index).filter(|it| it.info(&file.parameters) == *info).cloned();
+            let endpoints = addresses.replicas.get(index)?.clone();
+            file.ledgers.push(kept.unwrap_or_else(|| LedgerEntry {
+                accounts: self.local_accounts(LedgerId((founders + index) as u16)),
+                ..LedgerEntry::new(info, endpoints)
+            }));
         }
-        file.assets.extend_from_slice(assets);
-        Some((file, grown))
+        file.assets = genesis.register.assets().into();
+        Some((file, genesis))
     }
 
     /// The number of keys in a joined ledger's file of genesis accounts, or 0 if that file is not

@@ -82,7 +82,7 @@ pub fn plan(
                 inboxes.push(ProposalInbox::beside(&config.vote_key, genesis.network));
             }
             let change = file.approved(genesis, &sitting)?;
-            dir.network().extend(&change.proposal.next, &change.proposal.addresses);
+            dir.network().extend(Epoch(0), &change.proposal.next, &change.proposal.addresses);
             (sitting, epoch) = (change.proposal.next.clone(), epoch.next());
             approved = Some((change, inboxes));
         }

@@ -87,7 +87,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
             governance.chain().await
         };
         match subcommand {
-            Subcommand::Candidate(args) => candidate::make(args, dir, out),
+            Subcommand::Candidate(args) => {
+                governance.check_anchor().await?;
+                candidate::make(args, dir, out)
+            }
             Subcommand::Show { proposal: None } => show::run(governance, client, out).await,
             Subcommand::Show { proposal: Some(file) } => {
                 let (mut proposal, chain) = (ProposalFile::load(&file)?, chain.await?);

@@ -117,6 +117,7 @@ impl History {
             awaited: self.awaited.clone(),
             changes: self.changes.clone(),
             recoveries: self.recoveries.clone(),
+            admitted_by: None,
         }
     }
 

@@ -18,9 +18,9 @@ use crate::{
     replicas::{Quorums, ReplicaError, Replicas, Stub},
 };
 
-/// The bound on a reply, in proposals of the largest size. It fits a recovery, and the changes and
-/// handovers of [`EPOCHS_PER_READ`] epochs.
-const PROPOSALS_PER_REPLY: usize = 2 * EPOCHS_PER_READ + 1;
+/// The bound on a reply, in proposals of the largest size. It fits a recovery, an admission, and the
+/// changes and handovers of [`EPOCHS_PER_READ`] epochs.
+const PROPOSALS_PER_REPLY: usize = 2 * EPOCHS_PER_READ + 2;
 /// The most handovers that are read for one proof. They are not verified yet.
 const MAX_HANDOVERS: usize = 4096;
 /// About how long the caller takes to verify one handover.
@@ -117,6 +117,9 @@ impl GrpcLedger {
         let mut changes: Vec<CommitteeChange> = filter.candidates(&Vec::from_iter(lists));
         changes.sort_by_key(|change| change.proposal.epoch);
 
+        let lists = replies.iter().map(|reply| vec![reply.admitted_by.clone()]);
+        let admitted_by = filter.confirmed(&Vec::from_iter(lists)).pop();
+
         let recoveries = Vec::from_iter(self.newest_recovery(&replies, era));
 
         let nexts = replies.iter().map(|reply| reply.awaited_next.clone());
@@ -131,7 +134,7 @@ impl GrpcLedger {
         }
         awaited.retain(|handover| handover.finality.header().epoch >= from);
         awaited.sort_by_key(|handover| handover.finality.header().epoch);
-        Handovers { certified, awaited, changes, recoveries }
+        Handovers { certified, awaited, changes, recoveries, admitted_by }
     }
 
     /// The newest recovery that the replicas have shown, now or before. Each is decoded once.

@@ -104,12 +104,20 @@ impl<L: FinalChain> Frontend<L> {
             let changes = ends.clone().filter(|it| is_in_era(it) || leads_to_era(it));
             let changes = Vec::from_iter(changes.take(EPOCHS_PER_READ).map(|it| it.change.clone()));
             let ends = Vec::from_iter(ends.filter(is_in_era).take(EPOCHS_PER_READ).cloned());
-            (start.cloned(), ends, changes)
+            let admission = &host.config().admission;
+            let admitted_by =
+                admission.0.last().filter(|_| request.from_epoch < admission.epoch().0);
+            (start.cloned(), ends, changes, admitted_by.cloned())
         });
-        let (_, (start, ends, changes)) = read.await?;
+        let (_, (start, ends, changes, admitted_by)) = read.await?;
         let encode = move |ledger: &L| {
             let changes = changes.iter().map(Encode::to_bytes).collect();
-            Ok(pb::HandoversReply { changes, ..encode_handovers(ledger, start, ends)? })
+            let admitted_by = admitted_by.map(|it| it.to_bytes()).unwrap_or_default();
+            Ok(pb::HandoversReply {
+                changes,
+                admitted_by,
+                ..encode_handovers(ledger, start, ends)?
+            })
         };
         self.query(connection, encode).await?
     }

@@ -121,7 +121,7 @@ pub async fn run(
             Some(Signer::new(&genesis, keyfile::read_vote_key(&config.vote_key)?, log.histories()))
         }
     };
-    let open_rotation = |signer| RotationTask::open(&genesis, &config.vote_key, signer);
+    let open_rotation = |signer| RotationTask::open(&network, &config.vote_key, signer);
     let rotation_task = signer.as_mut().map(open_rotation).transpose()?;
     signer.iter().for_each(|signer| signer.chain().publish_to(&network));
     let latest_path = data.join("latest");
@@ -219,11 +219,12 @@ impl Node {
         let watch = |network: &Network, ledger: LedgerId| {
             let (source, cpu) = (connect(network, ledger), CpuShare::of_cores(CORES_PER_SOURCE));
             let signing = Arc::new(Semaphore::new(1));
-            self.sources.lock().push(WatchedSource {
-                source: source.clone(),
-                signing,
-                cpu: cpu.clone(),
-            });
+            let watched = WatchedSource { source: source.clone(), signing, cpu: cpu.clone() };
+            let mut sources = self.sources.lock();
+            match sources.get_mut(ledger.index()) {
+                Some(replaced) => *replaced = watched,
+                None => sources.push(watched),
+            }
             let labels = vec![("source", ledger.to_string())];
             let gauge = signed.get_or_create(&labels).clone();
             let abstaining = abstentions.get_or_create(&labels).clone();
@@ -243,10 +244,15 @@ impl Node {
             for ledger in network.ledgers().skip(watches.len()) {
                 watches.spawn(watch(&network, ledger));
             }
-            network = tokio::select! {
+            let grown = tokio::select! {
                 grown = network.await_growth() => grown,
                 _ = watches.join_next() => panic!("a source's task has failed"),
             };
+            // A new trust anchor may have replaced a ledger's keys and addresses.
+            if !grown.register().ledgers().starts_with(network.register().ledgers()) {
+                watches.shutdown().await;
+            }
+            network = grown;
         }
     }
 

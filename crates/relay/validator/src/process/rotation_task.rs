@@ -16,10 +16,12 @@ use std::{
 use parking_lot::Mutex;
 use tidewater_connector::pb::{RotationMessage, rotation_server};
 use tidewater_net::{
-    Caller, Channel, Dialer, async_trait, keyfile,
+    Caller, Channel, Dialer, Network, async_trait, keyfile,
     tonic::{self, Response, Status},
 };
-use tidewater_protocol::{Bytes, Decode, Encode, Genesis, PublicKey, VerifyingKey, VoteKey};
+use tidewater_protocol::{
+    Bytes, Decode, Encode, Genesis, NetworkId, PublicKey, VerifyingKey, VoteKey,
+};
 use tokio::{
     sync::{mpsc, watch},
     task::{JoinSet, spawn_blocking},
@@ -53,10 +55,32 @@ pub(super) struct RotationTask {
     core: Rotation,
     state_path: PathBuf,
     proposals: ProposalInbox,
-    anchor_path: PathBuf,
-    /// The modification time of the anchor's file when it was last read.
-    anchor_written: Option<SystemTime>,
+    /// The anchor that the operator has given this key.
+    own_anchor: AnchorFile,
+    /// The anchor beside the network file, which only a candidate follows.
+    folder_anchor: Option<AnchorFile>,
     began: Instant,
+}
+
+struct AnchorFile {
+    path: PathBuf,
+    /// The file's modification time when it was last read.
+    written: Option<SystemTime>,
+}
+
+impl AnchorFile {
+    fn at(path: PathBuf) -> Self {
+        Self { path, written: None }
+    }
+
+    /// The file's anchor, if it has changed since the last call.
+    fn read_new(&mut self, network: NetworkId) -> Result<Option<TrustAnchor>, Error> {
+        let written = std::fs::metadata(&self.path).and_then(|it| it.modified()).ok();
+        if std::mem::replace(&mut self.written, written) == written {
+            return Ok(None);
+        }
+        TrustAnchor::load(&self.path, network).map_err(Error::file(&self.path))
+    }
 }
 
 struct Peer {
@@ -76,11 +100,8 @@ impl RotationHandle {
 
 impl RotationTask {
     /// Reads the files beside `vote_key`, and gives `signer` the chain.
-    pub fn open(
-        genesis: &Arc<Genesis>,
-        vote_key: &Path,
-        signer: &mut Signer,
-    ) -> Result<Self, Error> {
+    pub fn open(network: &Network, vote_key: &Path, signer: &mut Signer) -> Result<Self, Error> {
+        let genesis = network.genesis();
         let state_path = keyfile::rotation_record_path(vote_key);
         let key = signer.public_key();
         let core = rotation_file::read_record(&state_path, genesis.network, &key).and_then(|record| {
@@ -102,8 +123,8 @@ impl RotationTask {
             core: core.map_err(Error::file(&state_path))?,
             state_path,
             proposals: ProposalInbox::beside(vote_key, genesis.network),
-            anchor_path: TrustAnchor::path_beside(vote_key),
-            anchor_written: None,
+            own_anchor: AnchorFile::at(TrustAnchor::path_beside(vote_key)),
+            folder_anchor: network.anchor_path().map(AnchorFile::at),
             began: Instant::now(),
         };
         signer.on_chain(task.step(signer.key())?.chain());
@@ -207,12 +228,7 @@ impl RotationTask {
 
     fn step(&mut self, key: Arc<VoteKey>) -> Result<Arc<DurableRotation>, Error> {
         let network = self.genesis.network;
-        let written = std::fs::metadata(&self.anchor_path).and_then(|it| it.modified()).ok();
-        if std::mem::replace(&mut self.anchor_written, written) != written {
-            let anchor = TrustAnchor::load(&self.anchor_path, network)
-                .map_err(Error::file(&self.anchor_path))?;
-            anchor.iter().for_each(|anchor| self.core.adopt(anchor));
-        }
+        self.adopt_anchors(&key.public_key())?;
         // The core first learns the time, so that it knows which proposals can make room.
         self.core.advance(self.began.elapsed(), now_ms(), &key);
         let taken = self.take_proposals().map_err(Error::file(self.proposals.folder()))?;
@@ -222,6 +238,28 @@ impl RotationTask {
         // A file that cannot be removed is read again, which is harmless.
         taken.into_iter().for_each(|path| _ = std::fs::remove_file(path));
         Ok(synced)
+    }
+
+    /// Adopts the operator's anchor. A candidate has signed nothing that binds it to a chain, so it
+    /// also follows its folder, and finds its seat however many recoveries come before it.
+    fn adopt_anchors(&mut self, key: &PublicKey) -> Result<(), Error> {
+        let network = self.genesis.network;
+        // Going back to an earlier anchor would forget the votes that were cast since.
+        let own = self.own_anchor.read_new(network)?;
+        if let Some(anchor) = own.filter(|it| it.epoch >= self.core.chain().anchor().epoch) {
+            self.core.adopt(&anchor);
+        }
+        let chain = self.core.chain();
+        let is_candidate =
+            chain.current().index_of(key).is_none() && chain.dropped_after(key).is_none();
+        match self.folder_anchor.as_mut().filter(|_| is_candidate).map(|it| it.read_new(network)) {
+            Some(Ok(Some(anchor))) if anchor.epoch > chain.anchor().epoch => {
+                self.core.adopt(&anchor)
+            }
+            Some(Err(error)) => tracing::warn!(%error, "the folder's trust anchor is ignored"),
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Offers the proposals in the operator's inbox, and returns the files that can be removed. A

@@ -95,6 +95,11 @@ impl Rotation {
         self.abstains
     }
 
+    /// Its chain of committees, which may not be stored yet.
+    pub fn chain(&self) -> &CommitteeChain {
+        &self.chain
+    }
+
     /// The newest epoch of its chain.
     pub fn epoch(&self) -> Epoch {
         self.chain.epoch()

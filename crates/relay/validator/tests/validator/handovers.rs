@@ -360,3 +360,27 @@ fn a_signer_goes_back_to_no_shorter_chain_and_to_no_committee_history_with_fewer
     core.signer.on_header(&history.send("a"), NO_PROOFS).unwrap();
     assert!(core.signer.has_batch());
 }
+
+#[test]
+fn a_ledger_that_joined_below_the_anchor_is_followed_from_its_admission() {
+    let (net, newcomer) = (testing::Testnet::new(4, 2), LedgerId(2));
+    let admitting = testing::adding(&committee(0..4), &[ledger_keys(newcomer)], &[]);
+    let change = net.change(Epoch(0), &net.genesis.committee, &admitting);
+    let sitting = testing::adding(&committee(1..5), &[ledger_keys(newcomer)], &[]);
+    let handover = net.newcomer(newcomer, &Admission(vec![change.clone()])).hand_over(&sitting);
+    let (genesis, addresses) = (Arc::new(net.genesis), testing::addresses(&sitting));
+    let anchor = TrustAnchor { epoch: Epoch(2), committee: sitting, addresses };
+
+    let mut committees = CommitteeHistory::new(genesis.clone(), newcomer);
+    committees.on_chain(&CommitteeChain::new(genesis.clone(), anchor));
+    let (certified, admitted_by) = (vec![handover], Some(change));
+    let report = Handovers { certified, admitted_by, ..Handovers::default() };
+    committees.update(report.clone());
+    assert_eq!((committees.epoch(), committees.is_on_chain()), (Epoch(2), true));
+    assert_eq!(committees.handovers(), report.certified);
+
+    // On the chain, only the validators' own decision admits a ledger.
+    let mut committees = CommitteeHistory::new(genesis, newcomer);
+    committees.update(report);
+    assert_eq!((committees.epoch(), committees.is_on_chain()), (Epoch(0), false));
+}
