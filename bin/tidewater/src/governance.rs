@@ -9,21 +9,21 @@ use futures::future::join_all;
 use tidewater_aggregator::{
     CommitteeChain, CommitteeHistory, SharedChain, Successor, ask_for_successor,
 };
-use tidewater_connector::{Destination, Source, SubmitResult, connect_all};
+use tidewater_connector::{Destination, Handovers, LedgerError, Source, SubmitResult, connect_all};
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Genesis, LedgerId, Submission, VerifiedHeader};
+use tidewater_protocol::{Epoch, Genesis, LedgerId, Submission, VerifiedHeader};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, seconds};
+use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, retry, seconds};
 use crate::names;
 
 /// The timeout for asking the validators whether their committee has a successor.
 const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a ledger may take to show whether it was recovered.
-const ANCHOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a ledger may take to show its recovery or its changes of committee.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args, Clone, Copy)]
 pub struct TimeoutArg {
@@ -58,6 +58,16 @@ impl GovernanceClient {
     /// A ledger's committees, each verified from its predecessor (protocol.md, section 6).
     pub async fn history(&self, ledger: LedgerId) -> Result<CommitteeHistory> {
         self.extend_history(CommitteeHistory::new(self.genesis.clone(), ledger)).await
+    }
+
+    /// What a ledger shows of its changes of committee from `epoch` on, unverified.
+    pub async fn handovers(
+        &self,
+        ledger: LedgerId,
+        epoch: Epoch,
+    ) -> Result<Handovers, LedgerError> {
+        let read = async || self.sources[ledger.index()].handovers(epoch).await;
+        retry(HISTORY_TIMEOUT, |_| true, read).await
     }
 
     /// Each ledger's committee history, by ledger id. It is `None` for a ledger that does not
@@ -114,7 +124,7 @@ impl GovernanceClient {
     /// Fails if most ledgers were recovered to a committee that this directory does not know. A node
     /// that was made here would then never learn that it has been admitted.
     pub async fn check_anchor(&self) -> Result<()> {
-        let read = async |ledger| timeout(ANCHOR_TIMEOUT, self.history(ledger)).await.ok()?.ok();
+        let read = async |ledger| timeout(HISTORY_TIMEOUT, self.history(ledger)).await.ok()?.ok();
         let histories = join_all(self.genesis.ledger_ids().map(read)).await;
         let chain = self.chain().await?;
         let recoveries = histories.iter().flatten().filter_map(CommitteeHistory::recovery);

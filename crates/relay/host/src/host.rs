@@ -68,11 +68,16 @@ impl Host {
         }
     }
 
-    /// Adds the ledgers and assets that the current committee's register has gained (protocol.md,
-    /// section 6, "Joining").
+    /// Adds the ledgers and assets that the current committee's register has gained, and closes those
+    /// that a recovery has replaced (protocol.md, section 6).
     pub(crate) fn grow(&mut self) {
         let Some(config) = self.relay_state.grow() else { return };
         let (register, budget) = (&config.genesis.register, config.limits.budget);
+        let before = &self.config.genesis.register;
+        self.limits.close_replaced(before, register);
+        for ledger in before.replaced_ledgers(register) {
+            self.limiter.set_budget(ledger, budget);
+        }
         self.frontiers.resize_with(register.ledger_count(), Frontier::new);
         self.limits.grow(budget, register);
         self.limits.skip_lost_orders(self.relay_state.restored_era());

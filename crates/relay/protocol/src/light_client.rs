@@ -105,6 +105,18 @@ impl LightClient {
         }
     }
 
+    /// Begins again in `epoch_state`, because a recovery has replaced the source's entry (protocol.md,
+    /// section 6). What was applied stays, so any of it that the successor did not send is a forged suffix.
+    pub fn restart(&mut self, epoch_state: EpochState) {
+        *self = Self {
+            applied: self.applied,
+            reopened: self.reopened.clone(),
+            reopened_end: self.reopened_end,
+            acknowledged: self.acknowledged,
+            ..Self::starting(epoch_state, self.lane.destination)
+        };
+    }
+
     /// The inbound lane.
     pub fn lane(&self) -> Lane {
         self.lane

@@ -1,7 +1,7 @@
 //! The register: the network's ledgers and assets (protocol.md, section 3).
 //!
-//! An entry's id is its position. Entries are only appended, so an id and a name keep their meaning
-//! for ever. Genesis holds the first entries, and each [`Committee`](crate::Committee) holds all that
+//! An entry's id is its position. Validators only append entries, and only a ledger's own governors can
+//! replace one. Genesis holds the first entries, and each [`Committee`](crate::Committee) holds all that
 //! were added since, so the register changes only when the committee does.
 
 use alloc::borrow::ToOwned;
@@ -143,6 +143,11 @@ impl RegisterEntries {
         self.ledgers.is_empty() && self.assets.is_empty()
     }
 
+    /// Whether there is an entry under every id that `other` has, though perhaps a different one.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.ledgers.len() >= other.ledgers.len() && self.assets.len() >= other.assets.len()
+    }
+
     /// Checks that these entries begin with all of the `earlier` ones, unaltered.
     pub fn check_extends(&self, earlier: &Self) -> Result<(), VerifyError> {
         let extends =
@@ -182,6 +187,17 @@ impl Register {
         let agrees = self.ledgers().iter().zip(other.ledgers()).all(|(a, b)| a == b)
             && self.assets().iter().zip(other.assets()).all(|(a, b)| a == b);
         agrees.then_some(()).ok_or(VerifyError::RegisterAltered)
+    }
+
+    /// The ids under which `later` has another ledger.
+    pub fn replaced_ledgers<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = LedgerId> + 'a {
+        self.ledger_ids()
+            .filter(|id| later.ledger(*id).is_some_and(|it| Some(it) != self.ledger(*id)))
+    }
+
+    /// The ids under which `later` has another asset.
+    pub fn replaced_assets<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = AssetId> + 'a {
+        self.asset_ids().filter(|id| later.asset(*id).is_some_and(|it| Some(it) != self.asset(*id)))
     }
 
     /// The entries of epoch 0.

@@ -6,7 +6,7 @@ use tidewater_byzantine::forgery;
 use tidewater_connector::{Destination, LedgerError, Source, SubmitResult, connect_all};
 use tidewater_ledger_client::Client;
 use tidewater_ledger_state::{AccountId, Action, Payload, SendRequest, Transaction};
-use tidewater_net::{Network, keyfile};
+use tidewater_net::{LedgerEntry, Network, committee_of, keyfile};
 use tidewater_protocol::*;
 use tokio::runtime::Runtime;
 
@@ -80,6 +80,19 @@ impl Forger {
         let votes = (0..).map(ValidatorIndex).zip(&signatures);
         let commits = QuorumSignature::aggregate(&self.committee, votes).unwrap();
         CommitteeChange { proposal, attempt: 0, commits }
+    }
+
+    /// The quorum's decision that epoch 0 end with the same members and these entries.
+    pub fn decide(&self, ledgers: &[LedgerEntry], assets: &[AssetInfo]) -> Submission {
+        let (next, addresses) =
+            committee_of(&self.network.file().validators, ledgers, assets).unwrap();
+        let proposal =
+            Proposal { epoch: Epoch(0), current: self.committee.digest(), next, addresses };
+        let digest = CommitteeChange::commit_digest(proposal.digest(self.network.id()), 0);
+        let signatures = self.keys.each_ref().map(|key| key.sign(&digest));
+        let votes = (0..).map(ValidatorIndex).zip(&signatures);
+        let commits = QuorumSignature::aggregate(&self.committee, votes).unwrap();
+        Submission::CommitteeChange(CommitteeChange { proposal, attempt: 0, commits })
     }
 
     /// A transfer of 10,000 EUR to account 0, as the message after the last that `source` has sent.

@@ -8,6 +8,7 @@ mod forger;
 mod front_running;
 mod newcomers;
 mod outcomes;
+mod rival_entries;
 
 use std::time::{Duration, Instant};
 

@@ -6,6 +6,7 @@
 //! submits the order. No step needs the old committee.
 
 mod adopt;
+mod entries;
 mod order;
 mod plan;
 mod reconcile;
@@ -67,6 +68,10 @@ enum Subcommand {
         plan: PathBuf,
         #[command(flatten)]
         change_args: ChangeArgs,
+        /// Take the added ledgers and assets from these ledgers, if a guilty committee gave them different
+        /// ones. Each number gets the entry of the first that has one [default: those that this folder knows]
+        #[arg(long, value_name = "LEDGERS", num_args = 1..)]
+        entries_of: Vec<String>,
         #[command(flatten)]
         overriding: OverrideArg,
     },
@@ -133,8 +138,10 @@ pub fn run(Args { subcommand, dir_arg }: Args, out: Output) -> Result<ExitCode> 
                 let ledger = dir.network().register().parse_ledger(&ledger)?;
                 examine(ledger, &sources(dir, &from)?, client, out).await
             }
-            Subcommand::Propose { plan, change_args, overriding } => {
-                propose(&plan, &change_args, overriding, governance, client, &dir_arg, out).await
+            Subcommand::Propose { plan, change_args, entries_of, overriding } => {
+                let holders = entries_of.iter().map(|it| dir.network().register().parse_ledger(it));
+                let contents = (&change_args, &holders.collect::<Result<Vec<_>, _>>()?[..]);
+                propose(&plan, contents, overriding, governance, client, &dir_arg, out).await
             }
             Subcommand::Show { plan } => show(&plan, governance, client, out).await,
             Subcommand::Trust(args) => trust::run(&args, dir, out),
@@ -195,7 +202,7 @@ async fn show(
 
 async fn propose(
     file: &Path,
-    change_args: &ChangeArgs,
+    (change_args, entries_of): (&ChangeArgs, &[LedgerId]),
     overriding: OverrideArg,
     governance: &GovernanceClient,
     client: &Client,
@@ -209,6 +216,10 @@ async fn propose(
     let sitting = chain.validators(chain.epoch());
     let next = change_args.apply_to(&sitting)?;
     let mut plan = Plan::new(chain, next.clone());
+    for ledger in entries_of.iter().rev() {
+        let held = entries::held_by(*ledger, &survey, governance).await?;
+        plan.take_entries(held, &governance.genesis);
+    }
     let (committee, _) = plan.committee()?;
     committee.check_size(governance.genesis.min_committee)?;
     let silent = check_not_convicted(&next, &survey, overriding, governance).await?;

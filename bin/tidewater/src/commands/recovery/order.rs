@@ -10,7 +10,7 @@ use tidewater_ledger_state::ScheduledRecovery;
 use tidewater_protocol::{Abandonment, Recovery, Submission};
 
 use super::survey::{SILENCE_TIMEOUT, Survey};
-use super::{REPEAT_ADVICE, SigningArgs};
+use super::{REPEAT_ADVICE, SigningArgs, entries};
 use crate::connection::retry;
 use crate::consent::ask_to_sign;
 use crate::governance::GovernanceClient;
@@ -71,6 +71,15 @@ pub async fn run(
         let overridden =
             signing.overriding.allow(&survey.objections(epoch, &recovery.committee))?;
         let mut contents = plan.describe(Some(&survey.sitting(Some(source))), genesis)?;
+        // A ledger that has lost blocks shows only a header of the lost history.
+        if lost.is_none() {
+            contents += &match entries::held_by(source, &survey, governance).await {
+                Ok(held) => entries::describe_replaced(source, &held, &recovery.committee)?,
+                Err(error) => signing
+                    .overriding
+                    .allow(&[format!("Cannot tell which entries it replaces: {error}.")])?,
+            };
+        }
         contents += &format!("{overridden}The order begins era {era} of ledger {name}.\n");
         contents.extend(lost.iter().map(|it| format!(
             "Ledger {name} has lost its blocks up to height {}. This recovery abandons them permanently.",

@@ -19,6 +19,7 @@ use tidewater_protocol::{
 };
 use tidewater_validator::ProposalFile;
 
+use super::entries::Entries;
 use crate::committee_change::{MEMBER_COLUMNS, member_row};
 use crate::register_change::RegisterDiff;
 use crate::table::Table;
@@ -29,7 +30,7 @@ pub struct Plan {
     network: NetworkId,
     pub epoch: Epoch,
     pub members: Vec<ValidatorEntry>,
-    /// The ledgers and assets that were added since genesis, all of which a recovery must keep.
+    /// The ledgers and assets that were added since genesis, none of which a recovery may drop.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     ledgers: Vec<LedgerEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -113,6 +114,12 @@ impl Plan {
             signatures,
             reconciliations,
         }
+    }
+
+    /// Puts the `held` entries in place of the plan's, and keeps any further ones.
+    pub fn take_entries(&mut self, held: Entries, genesis: &Genesis) {
+        let own = Entries { ledgers: self.ledgers.clone(), assets: self.assets.clone() };
+        Entries { ledgers: self.ledgers, assets: self.assets } = held.followed_by(own, genesis);
     }
 
     pub fn load(file: &Path, genesis: &Genesis) -> Result<Self> {

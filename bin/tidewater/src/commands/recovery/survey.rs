@@ -46,8 +46,8 @@ pub struct Holding {
     pub era: Era,
     /// Whether the ledger has lost the block of that header.
     pub is_lost: bool,
-    epoch: Epoch,
-    committee: Digest,
+    pub epoch: Epoch,
+    pub committee: Digest,
 }
 
 /// The folder's chain of committees, and what the ledgers hold.
@@ -144,7 +144,7 @@ impl Survey {
             || (!is_anchor && has_entries(chain.current()))
             || is_common(&holds_entries);
         if !is_admitted {
-            objections.push("It has a ledger or an asset that the validators are not known to have admitted. An entry can never be removed.".into());
+            objections.push("It has a ledger or an asset that the validators are not known to have admitted. An entry can be replaced, but never removed.".into());
         }
         objections
     }

@@ -230,11 +230,11 @@ impl LedgerState {
             (self.application.accounts.nonces(account)?, &self.application.restore);
         let next_nonce =
             restore.as_ref().map_or_else(|| nonces.next(), |it| nonces.next_within(it.nonces()));
-        let balances = self
-            .host
-            .register()
-            .asset_ids()
-            .map(|asset| self.application.accounts.balance(account, asset));
+        let balances = self.host.register().asset_ids().map(|asset| {
+            // What is stored under a retired id is an earlier asset, and not the one that the register names.
+            let balance = self.application.accounts.balance(account, asset)?;
+            Some(if self.host.limits().is_retired(asset) { 0 } else { balance })
+        });
         let key = self.application.accounts.key(&self.application.config, account);
         Some(Account { key, balances: balances.collect::<Option<_>>()?, next_nonce })
     }

@@ -312,6 +312,10 @@ impl<T> BlockExecution<'_, T> {
         amount: u128,
         ledger: &mut impl Ledger,
     ) -> Result<(), MessageError> {
+        // protocol.md, section 6, "Recovery": a refund of a retired asset must not become the new one.
+        if self.host.limits.is_retired(asset) {
+            return Err(MessageError::OverCap);
+        }
         let locked = self.host.locked(asset);
         let limits = self.host.limits.asset_mut(id.lane.source, asset);
         // limits.md, "The rules": no credit takes the position above the cap.

@@ -78,6 +78,7 @@ impl<T> BlockExecution<'_, T> {
         // limits.md, "The rules": an honest source sends no more than the destination's cap allows.
         for &(asset, destination, total) in &totals {
             let room = self.host.limits.asset_mut(destination, asset).room();
+            let room = if self.host.limits.is_retired(asset) { 0 } else { room };
             if total > room {
                 return Err(SendError::OverCap { destination, asset, room }.into());
             }

@@ -29,6 +29,16 @@ impl AssetLimits {
         self.cap.max(self.announced_cap) <= MAX_CAP
     }
 
+    /// Whether any value has arrived, or has left and not been refunded.
+    pub(super) fn has_moved(&self) -> bool {
+        (self.position, self.suspense, self.received) != (0, 0, 0)
+    }
+
+    /// Sets the caps of both directions to zero.
+    pub(super) fn close(&mut self) {
+        (self.cap, self.announced_cap) = (0, 0);
+    }
+
     /// Whether crediting `amount` would keep the position within the cap.
     #[inline]
     pub fn allows(&self, amount: u128) -> bool {

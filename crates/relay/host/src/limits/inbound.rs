@@ -2,7 +2,7 @@
 //! their past orders.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -24,6 +24,8 @@ const ORDERS_PER_ERA: u64 = 1 << 32;
 /// The first tag of the current layout. An earlier release stored only whether the lane is paused in
 /// that byte, and kept no claims and one order.
 const LAYOUT: u8 = 2;
+/// The first tag of the same layout, followed by the fields that are nearly always empty.
+const LONG_LAYOUT: u8 = 4;
 
 /// The limits on the lane from one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +40,10 @@ pub struct InboundLimits {
     claims: Claims,
     /// The transfers on the reverse lane that have no outcome yet, for each asset that has any.
     in_flight: BTreeMap<AssetId, InFlight>,
+    /// In the ledger's own entry: see [`Limits::is_retired`](super::Limits::is_retired).
+    pub(super) retired: BTreeSet<AssetId>,
+    /// The caps that the source has announced for assets that this ledger does not have yet.
+    pub(super) early_caps: BTreeMap<AssetId, u128>,
 }
 
 impl InboundLimits {
@@ -50,12 +56,21 @@ impl InboundLimits {
             orders: Arc::default(),
             claims: Claims::default(),
             in_flight: BTreeMap::new(),
+            retired: BTreeSet::new(),
+            early_caps: BTreeMap::new(),
         }
     }
 
     /// The limits on a lane that begins with a join.
     pub(super) fn closed(budget: Budget) -> Self {
         Self { is_paused: true, ..Self::new(LimitsConfig { cap: 0, budget }, 0) }
+    }
+
+    /// Pauses the lane, and sets all caps to zero.
+    pub(super) fn close(&mut self) {
+        self.is_paused = true;
+        self.assets.iter_mut().for_each(AssetLimits::close);
+        self.early_caps.clear();
     }
 
     /// Each asset's position and limits.
@@ -167,9 +182,13 @@ impl InboundLimits {
 
 impl Encode for InboundLimits {
     fn encode(&self, out: &mut Vec<u8>) {
-        let Self { assets, is_paused, meter, next_order, orders, claims, in_flight } = self;
-        (assets, LAYOUT + u8::from(*is_paused), meter, next_order, (orders, claims, in_flight))
-            .encode(out);
+        let Self { assets, is_paused, meter, next_order, orders, claims, in_flight, .. } = self;
+        let is_long = !(self.retired.is_empty() && self.early_caps.is_empty());
+        let tag = if is_long { LONG_LAYOUT } else { LAYOUT } + u8::from(*is_paused);
+        (assets, tag, meter, next_order, (orders, claims, in_flight)).encode(out);
+        if is_long {
+            (&self.retired, &self.early_caps).encode(out);
+        }
     }
 }
 
@@ -187,9 +206,22 @@ impl Decode for InboundLimits {
                 }
                 (Arc::new(last_order.into_iter().collect()), claims, BTreeMap::new())
             }
-            LAYOUT | 3 => reader.read()?,
+            LAYOUT..=5 => reader.read()?,
             _ => return Err(DecodeError::UnknownTag(tag)),
         };
-        Ok(Self { assets, is_paused: tag % 2 == 1, meter, next_order, orders, claims, in_flight })
+        let (retired, early_caps) =
+            if tag < LONG_LAYOUT { Default::default() } else { reader.read()? };
+        let is_paused = tag % 2 == 1;
+        Ok(Self {
+            assets,
+            is_paused,
+            meter,
+            next_order,
+            orders,
+            claims,
+            in_flight,
+            retired,
+            early_caps,
+        })
     }
 }

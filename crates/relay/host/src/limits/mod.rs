@@ -41,8 +41,8 @@ impl Default for LimitsConfig {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Limits {
     ledger: LedgerId,
-    /// The inbound limits, by source. This ledger's own entry uses only the budget and the order
-    /// number.
+    /// The inbound limits, by source. This ledger's own entry uses only the budget, the order
+    /// number and the retired assets.
     inbound: Vec<InboundLimits>,
     /// The backlog of each outbound lane, by destination.
     pub(crate) backlogs: Vec<Backlog>,
@@ -68,6 +68,26 @@ impl Limits {
         for lane in &mut self.inbound {
             lane.assets.resize(register.asset_count(), AssetLimits::new(0));
         }
+    }
+
+    /// Closes the lanes and assets whose entries a recovery has replaced, since the governors had
+    /// opened them for the earlier entries (protocol.md, section 6, "Recovery").
+    pub(crate) fn close_replaced(&mut self, before: &Register, after: &Register) {
+        before.replaced_ledgers(after).for_each(|ledger| self.inbound_mut(ledger).close());
+        for asset in before.replaced_assets(after) {
+            // Accounts here may hold the earlier asset, which must never leave under the new name.
+            let is_held = before.asset(asset).is_some_and(|it| it.home == self.ledger)
+                || self.inbound.iter().any(|lane| lane.assets[asset.index()].has_moved());
+            self.inbound[self.ledger.index()].retired.extend(is_held.then_some(asset));
+            self.inbound.iter_mut().for_each(|lane| lane.assets[asset.index()].close());
+        }
+    }
+
+    /// Whether a recovery has replaced `asset` while this ledger held some. It can then be neither
+    /// sent, credited nor given a cap, for good.
+    #[inline]
+    pub fn is_retired(&self, asset: AssetId) -> bool {
+        self.inbound[self.ledger.index()].retired.contains(&asset)
     }
 
     /// Whether decoded limits cover this many ledgers and assets, and have valid caps and budgets.
@@ -171,7 +191,8 @@ impl Limits {
         match order.change {
             LimitChange::SetCap { asset, cap } => {
                 (cap <= MAX_CAP).then_some(()).ok_or(VerifyError::InvalidLimit)?;
-                lane.assets().get(asset.index()).ok_or(VerifyError::UnknownAsset { asset })?;
+                let limits = lane.assets().get(asset.index()).filter(|_| !self.is_retired(asset));
+                limits.ok_or(VerifyError::UnknownAsset { asset })?;
             }
             // A pay-out settles one open claim.
             LimitChange::PayOut { claim, asset, amount, .. } => {

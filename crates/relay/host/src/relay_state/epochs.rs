@@ -283,7 +283,7 @@ impl Epochs {
         // Section 6, "Changing the committee": a quorum of the current committee decided on it.
         let committee = self.committee(current, config);
         change.verify(&config.genesis, committee)?;
-        // Section 6, "Joining": a recovery must keep every entry, so a quorum that could add one now
+        // Section 6, "Joining": a recovery drops no entry, so a quorum that could add one now
         // could make the governors' order invalid.
         let awaits_recovery = self.pending.is_some() || self.outbound_frozen;
         if awaits_recovery && change.proposal.next.added() != committee.added() {
@@ -318,12 +318,18 @@ impl Epochs {
         if recovery.era <= self.era() || is_outranked {
             return Ok(false);
         }
-        // Section 6: a quorum of the governors, and at least two, approved the recovery.
-        recovery.verify(&config.genesis)?;
-        // Section 6, "Recovery": it keeps every entry that this ledger has, or gains in this block.
+        // Section 6, "Recovery": it may replace entries that a Byzantine quorum chose, but not this
+        // ledger's own, and it drops none that this ledger has, or gains in this block.
+        let recovered = config.genesis.at(&recovery.committee);
         let decided = self.decided.as_ref().map(|change| &change.proposal.next);
         let newest = decided.unwrap_or(self.committee(self.epoch(config), config));
-        recovery.committee.added().check_extends(newest.added())?;
+        if recovered.ledger(config.ledger) != config.genesis.ledger(config.ledger)
+            || !recovery.committee.added().covers(newest.added())
+        {
+            return Err(VerifyError::RegisterAltered);
+        }
+        // Section 6: a quorum of the governors, and at least two, approved the recovery.
+        recovery.verify(&recovered)?;
         if let Some(lost @ Abandonment { header: SignedHeader { header, .. }, .. }) = lost {
             // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
             // only if history was lost.

@@ -76,17 +76,23 @@ impl RelayState {
         state
     }
 
-    /// Takes the current committee's register, and returns the new configuration if it is longer.
+    /// Takes the current committee's register, and returns the new configuration if it differs.
     /// This is the only way in which a ledger comes to trust another's keys.
     pub(crate) fn grow(&mut self) -> Option<Arc<HostConfig>> {
         let (register, added) = (&self.config.genesis.register, self.committee().added());
         let founding = register.genesis_entries();
-        if register.ledger_count() == founding.ledgers.len() + added.ledgers.len()
-            && register.asset_count() == founding.assets.len() + added.assets.len()
+        if register.ledgers()[founding.ledgers.len()..] == added.ledgers
+            && register.assets()[founding.assets.len()..] == added.assets
         {
             return None;
         }
-        self.config = self.config.at(self.committee());
+        let config = self.config.at(self.committee());
+        let (epoch, committee) = (self.epoch(), self.committee().clone());
+        let before = std::mem::replace(&mut self.config, config.clone());
+        for source in before.genesis.register.replaced_ledgers(&config.genesis.register) {
+            let first = EpochState::starting(&config.genesis, source, epoch, &committee);
+            self.clients[source.index()].restart(first);
+        }
         self.add_light_clients();
         Some(self.config.clone())
     }

@@ -248,11 +248,12 @@ fn a_forged_handover_with_a_false_register_chooses_no_keys_and_freezes_its_sourc
 }
 
 #[test]
-fn governors_cannot_alter_drop_or_shadow_an_entry_by_a_recovery() {
+fn governors_cannot_drop_or_shadow_an_entry_or_alter_their_own_by_a_recovery() {
     let mut net = Network::new();
     net.admit(&[A]);
-    for committee in [impostor(), committee(0..4)] {
-        let refusal = net.would_apply(A, &net.order_recovery(A, &committee));
+    let without_asset = adding(&committee(0..4), &[ledger_info(D)], &[]);
+    for (ledger, committee) in [(D, impostor()), (A, without_asset), (A, committee(0..4))] {
+        let refusal = net.would_apply(ledger, &net.order_recovery(ledger, &committee));
         assert_eq!(refusal, Err(VerifyError::RegisterAltered));
     }
     let shadow = net.order_recovery(A, &adding(&admitting(), &[ledger_info(B)], &[]));
@@ -383,4 +384,63 @@ fn a_newcomer_follows_an_older_source_from_its_first_epoch_and_only_through_the_
         EpochState::from_lane_chain(&net.keys.genesis, lane, &chain).unwrap().epoch(),
         Epoch(2)
     );
+}
+
+#[test]
+fn a_recovery_that_replaces_a_ledgers_entry_closes_its_lane_and_trusts_only_the_new_keys() {
+    let mut net = Network::new();
+    net.admit(&[]);
+    net.hand_over(B, &impostor());
+    let lane = Lane { source: D, destination: B };
+    net.order(lane, LimitChange::Resume);
+    net.order(lane, LimitChange::SetCap { asset: AssetId(0), cap: 5 });
+    net.execute(B, fork_of_newcomer(&net, LedgerId(9)));
+
+    net.recover_to(B, &admitting());
+    assert_eq!(net.of(B).register(), net.of(D).register());
+    assert_eq!(net.of(B).pause(D), Some(Pause::Governors));
+    assert_eq!(net.of(B).limits().inbound(D).unwrap().assets()[0].cap, 0);
+    let by_impostor = fork_of_newcomer(&net, LedgerId(9));
+    assert_eq!(net.would_apply(B, &by_impostor), Err(VerifyError::BadSignature));
+    net.order(lane, LimitChange::Resume);
+    net.send(D, [notice(B)]);
+    net.deliver_all(D, B);
+    assert_eq!(net.cursor(D, B), 1);
+}
+
+#[test]
+fn a_replaced_asset_starts_closed_and_never_leaves_a_ledger_that_held_the_earlier_one() {
+    let mut net = Network::new();
+    let with = |name: &str, members| {
+        adding(&committee(members), &[], &[AssetInfo { name: name.into(), ..franc() }])
+    };
+    let set_cap = LimitChange::SetCap { asset: FRANC, cap: 9 };
+    let francs = |to| {
+        request(to, ALICE, Payload::Transfer { asset: FRANC, amount: 5, reference: "".into() })
+    };
+    let handovers = [A, B, C].map(|ledger| net.hand_over(ledger, &with("forged", 0..4)));
+    net.execute(B, handovers[A.index()].clone());
+    net.execute(A, handovers[B.index()].clone());
+    net.order(Lane { source: A, destination: B }, set_cap.clone());
+    net.order(Lane { source: A, destination: C }, set_cap.clone());
+    net.deliver_all(B, A);
+    net.ledgers[A.index()].accounts.balances[ALICE.index()][FRANC.index()] = 5;
+    net.send(A, [francs(B)]);
+    net.deliver_all(A, B);
+    assert_eq!(net.of(B).limits().inbound(A).unwrap().assets()[FRANC.index()].position, 5);
+
+    for (ledger, other, is_retired) in [(A, B, true), (B, A, true), (C, A, false)] {
+        net.recover_to(ledger, &with("true", 4..8));
+        let limits = net.of(ledger).limits().inbound(other).unwrap();
+        let (caps, number) = (limits.assets()[FRANC.index()], limits.next_order());
+        assert_eq!((caps.cap, caps.announced_cap), (0, 0));
+        let lane = Lane { source: other, destination: ledger };
+        let order = LimitOrder::new(lane, number, set_cap.clone());
+        net.execute(ledger, signed(&net, ledger, 2, order));
+        let cap = net.of(ledger).limits().inbound(other).unwrap().assets()[FRANC.index()].cap;
+        assert_eq!(cap == 0, is_retired);
+    }
+    let before = net.sent(B, A);
+    net.send(B, [francs(A)]);
+    assert_eq!(net.sent(B, A), before);
 }
