@@ -500,6 +500,9 @@ scripts! {
     // governors-4, governors-5, governors-6
     anchors_joins_and_changes_of_committee_work_in_any_order:
         "governors/random_procedures.py 1 replace join replace restart wipe rotate trust restart";
+    // governors-3
+    a_new_asset_stops_no_lane_while_a_recovery_is_pending:
+        "governors/asset_during_recovery_delay.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -512,10 +515,6 @@ mod open {
         #[should_panic(expected = "and its database grew by")]
         refused_notices_fill_no_database:
             "agent/refused-bodies.sh";
-        // Known issue governors-3
-        #[should_panic(expected = "a new asset stopped every lane")]
-        a_new_asset_stops_no_lane_while_a_recovery_is_pending:
-            "governors/asset_during_recovery_delay.py";
         // Known issue stall-4
         a_faulty_replicas_frames_hold_up_no_validator:
             "stall/replica_floods_validators.py" or "the longest wait was";

@@ -50,7 +50,7 @@ pub enum VerifyError {
     RegisterAltered,
     #[error("the entries added to the register take {found} bytes, and the limit is 65,536")]
     RegisterFull { found: usize },
-    #[error("not yet: the certificate's register has assets that this ledger's lacks")]
+    #[error("not yet: the delivery needs an asset that this ledger's register lacks")]
     UnknownAssets,
     #[error("not yet: this ledger's register stays as it is until its governors have recovered it")]
     AwaitsRecovery,

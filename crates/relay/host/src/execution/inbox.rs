@@ -273,6 +273,11 @@ impl<T> BlockExecution<'_, T> {
             (Content::Announcement(Announcement::Restored { .. }), _) => {
                 self.host.relay_state.on_source_restored(source);
             }
+            (Content::Announcement(Announcement::Cap { asset, cap }), _)
+                if self.host.relay_state.lacking_assets(source).contains(&asset.index()) =>
+            {
+                self.host.limits.on_early_cap(source, asset, cap).ok_or(MessageError::Malformed)?;
+            }
             (Content::Announcement(announcement), _) => {
                 self.host.relay_state.on_announcement(id);
                 (self.host.limits.on_announcement(source, announcement, &mut self.host.limiter))

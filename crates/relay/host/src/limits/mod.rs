@@ -67,6 +67,9 @@ impl Limits {
         self.backlogs.resize(register.ledger_count(), Backlog::default());
         for lane in &mut self.inbound {
             lane.assets.resize(register.asset_count(), AssetLimits::new(0));
+            lane.early_caps.retain(|asset, cap| {
+                lane.assets.get_mut(asset.index()).map(|it| it.announced_cap = *cap).is_none()
+            });
         }
     }
 
@@ -150,6 +153,17 @@ impl Limits {
             // The relay state deals with these.
             Announcement::HoldFrom(_) | Announcement::Restored { .. } => Some(()),
         }
+    }
+
+    /// Keeps a cap that `destination` has announced until this ledger has the asset. `None` if the
+    /// announcement is invalid.
+    pub(crate) fn on_early_cap(
+        &mut self,
+        destination: LedgerId,
+        asset: AssetId,
+        cap: u128,
+    ) -> Option<()> {
+        (cap <= MAX_CAP).then(|| _ = self.inbound_mut(destination).early_caps.insert(asset, cap))
     }
 
     /// A summary of the limits on `source`, which may be this ledger itself.

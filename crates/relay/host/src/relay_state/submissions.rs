@@ -1,13 +1,15 @@
 //! The verification and application of each kind of submission. Sections are those of protocol.md.
 
+use std::ops::Range;
+
 use tidewater_protocol::{
     Adoption, Certificate, Checkpoint, Committee, Delivery, Era, Evidence, Handover, LedgerId,
-    LightClient, Offence, ProvenDelivery, RangeStatus, Sequence, Submission, VerifiedCertificate,
-    VerifyError,
+    LightClient, MessageBatch, Offence, ProvenDelivery, RangeStatus, Sequence, Submission,
+    VerifiedCertificate, VerifyError,
 };
 
 use super::RelayState;
-use crate::{Event, HostConfig, Verifier};
+use crate::{Body, Event, HostConfig, Verifier};
 
 impl RelayState {
     /// Applies a submission, except that a delivery is only verified. Returns whether it was new.
@@ -87,6 +89,7 @@ impl RelayState {
         // Section 7, "delivery": the range proof holds, and extends what was already applied.
         let proven = verifier.verify_delivery(delivery)?;
         client.check(&proven, &certified)?;
+        self.check_assets(proven.messages())?;
         Ok(Some((proven, certified)))
     }
 
@@ -98,9 +101,32 @@ impl RelayState {
         let unknown = VerifyError::UnknownLedger { ledger: checkpoint.source };
         let committee =
             self.light_client(checkpoint.source).ok_or(unknown)?.committee_for(checkpoint)?;
-        // Section 6, "Joining": this ledger has every asset that the messages can name.
-        let has_assets = self.committee().added().assets.starts_with(&committee.added().assets);
-        has_assets.then_some(committee).ok_or(VerifyError::UnknownAssets)
+        // Section 6, "Joining": an id that both registers have is the same asset in both.
+        let mut pairs = self.committee().added().assets.iter().zip(&committee.added().assets);
+        pairs
+            .all(|(ours, theirs)| ours == theirs)
+            .then_some(committee)
+            .ok_or(VerifyError::UnknownAssets)
+    }
+
+    /// The ids of the assets that `source` has, and this ledger does not have yet.
+    pub(crate) fn lacking_assets(&self, source: LedgerId) -> Range<usize> {
+        let register = &self.config.genesis.register;
+        let added = self.light_client(source).map_or(0, |it| it.committee().added().assets.len());
+        register.asset_count()..register.genesis_entries().assets.len() + added
+    }
+
+    /// Checks that no new message carries value in an asset that this ledger has yet to gain. Such a
+    /// message waits, so that a ledger that is behind refuses no valid one (section 6, "Joining").
+    pub fn check_assets(&self, messages: &MessageBatch) -> Result<(), VerifyError> {
+        let lacking = self.lacking_assets(messages.lane().source);
+        let must_wait = |(_, body)| {
+            let value = Body::parse(body).and_then(|it| it.content.value());
+            value.is_some_and(|(asset, _)| lacking.contains(&asset.index()))
+        };
+        (lacking.is_empty() || !messages.iter().any(must_wait))
+            .then_some(())
+            .ok_or(VerifyError::UnknownAssets)
     }
 
     /// Moves the cursor to `end`, within a delivery that has just passed [`check`](Self::check).

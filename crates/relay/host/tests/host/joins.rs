@@ -175,16 +175,46 @@ fn no_ledger_can_block_a_join_and_one_that_was_down_catches_up() {
 }
 
 #[test]
-fn a_delivery_waits_until_its_destination_has_the_new_asset() {
+fn a_new_asset_holds_up_no_other_message_and_its_cap_is_kept_for_a_ledger_that_is_behind() {
     let mut net = Network::new();
     let handover = net.hand_over(A, &admitting());
     net.execute(B, handover);
     net.order(Lane { source: B, destination: A }, LimitChange::SetCap { asset: FRANC, cap: 7 });
-    let announcement = net.delivery(A, B, 0..1);
-    assert_eq!(net.would_apply(B, &announcement), Err(VerifyError::UnknownAssets));
+    net.send(A, [transfer(B, BOB, 5)]);
+    assert_eq!(reasons(&net.deliver_all(A, B)), []);
+    assert_eq!(net.balance(B, BOB), OPENING + 5);
     net.hand_over(B, &admitting());
-    net.execute(B, announcement);
     assert_eq!(net.of(B).limits().inbound(A).unwrap().assets()[FRANC.index()].announced_cap, 7);
+}
+
+#[test]
+fn value_in_a_new_asset_waits_until_its_destination_has_that_asset() {
+    let mut net = Network::new();
+    let behind = net.ledgers[B.index()].host.clone();
+    let handovers = [A, B].map(|ledger| net.hand_over(ledger, &admitting()));
+    net.execute(A, handovers[B.index()].clone());
+    net.order(Lane { source: A, destination: B }, LimitChange::SetCap { asset: FRANC, cap: 7 });
+    net.deliver_all(B, A);
+    let payload = Payload::Transfer { asset: FRANC, amount: 5, reference: "".into() };
+    net.ledgers[A.index()].accounts.balances[ALICE.index()][FRANC.index()] = 5;
+    net.send(A, [request(B, BOB, payload)]);
+
+    net.ledgers[B.index()].host = behind;
+    net.execute(B, handovers[A.index()].clone());
+    let francs = net.delivery(A, B, 0..1);
+    assert_eq!(net.would_apply(B, &francs), Err(VerifyError::UnknownAssets));
+    net.hand_over(B, &admitting());
+    assert_eq!(net.would_apply(B, &francs), Ok(true));
+}
+
+#[test]
+fn nothing_is_delivered_between_ledgers_that_have_different_assets_under_one_id() {
+    let mut net = Network::new();
+    let handover = net.hand_over(A, &admitting());
+    net.execute(B, handover);
+    net.hand_over(B, &adding(&committee(0..4), &[], &[AssetInfo { decimals: 3, ..franc() }]));
+    net.send(A, [notice(B)]);
+    assert_eq!(net.would_apply(B, &net.delivery(A, B, 0..1)), Err(VerifyError::UnknownAssets));
 }
 
 #[test]

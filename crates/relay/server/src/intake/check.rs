@@ -143,6 +143,7 @@ fn check_delivery(
     let certificate = ledger.certificates().verify(&delivery.certificate, &committee)?;
     // protocol.md, section 2: the messages must be under the certified root.
     let proven = delivery.prove()?;
+    ledger.with_recent_relay_state(|state| state.check_assets(proven.messages()))?;
     // protocol.md, section 7: the messages must extend those applied. That is cheap to check only for
     // a delivery that starts at the cursor. For any other, execution decides.
     with_light_client(ledger, proven.messages().lane().source, |client| {
