@@ -7,7 +7,7 @@ the recovery put the ledger back into their epoch, and its lanes stopped for goo
 
 **Fix.** While the pending recovery names the ledger's current committee, the ledger carries out no change. The leavers keep their keys by the existing rule, and the ledger hands over in its new era.
 
-An order that is submitted after the ledger has left the committee that it names is still accepted, and its ledger then needs another recovery.
+That left three gaps, which [stall-22](bug-stall-22.md) closed.
 
 **Tests.** `no_change_ends_an_epoch_to_which_a_pending_recovery_would_return`, and `change-during-recovery-delay.sh`.
 

@@ -503,6 +503,9 @@ scripts! {
     // governors-3
     a_new_asset_stops_no_lane_while_a_recovery_is_pending:
         "governors/asset_during_recovery_delay.py";
+    // stall-22
+    leavers_erase_no_key_that_a_pending_plan_names:
+        "clients/leavers_of_a_pending_plan.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -531,10 +534,6 @@ mod open {
         #[should_panic(expected = "reaches no validator")]
         the_public_reaches_the_validators_after_a_change_of_committee:
             "governors/public_after_change.py";
-        // Known issue stall-22
-        #[should_panic(expected = "erased their keys, and its lane stands")]
-        leavers_erase_no_key_that_a_pending_plan_names:
-            "clients/leavers_of_a_pending_plan.py";
     }
 }
 

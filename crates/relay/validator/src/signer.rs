@@ -193,7 +193,10 @@ impl Signer {
     pub fn is_retired(&self) -> bool {
         let last = self.chain.dropped_after(&self.public);
         last.is_some_and(|last| {
-            self.sources.values().all(|it| it.committees.oldest_active_epoch() > last)
+            // A source may have been recovered to a committee that the operator has yet to trust.
+            self.sources.values().map(|it| &it.committees).all(|it| {
+                it.oldest_active_epoch() > last && it.current().index_of(&self.public).is_none()
+            })
         })
     }
 }

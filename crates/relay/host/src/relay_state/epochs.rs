@@ -289,13 +289,16 @@ impl Epochs {
         if awaits_recovery && change.proposal.next.added() != committee.added() {
             return Err(VerifyError::AwaitsRecovery);
         }
-        // Section 6, "Recovery": leavers erase their keys after the handover, and a recovery that keeps
-        // this committee would need them again.
-        if self
-            .pending
-            .as_ref()
-            .is_some_and(|it| it.recovery.committee.digest() == committee.digest())
-        {
+        // Section 6, "Recovery": leavers erase their keys after the handover, so the epoch does not end
+        // if the pending recovery returns to it, or names a leaver.
+        let is_needed = |named: &Committee| {
+            let next = &change.proposal.next;
+            let mut leavers =
+                committee.members().iter().filter(|it| next.index_of(&it.key).is_none());
+            named.digest() == committee.digest()
+                || leavers.any(|it| named.index_of(&it.key).is_some())
+        };
+        if self.pending.as_ref().is_some_and(|it| is_needed(&it.recovery.committee)) {
             return Err(VerifyError::AwaitsRecovery);
         }
         self.decided = Some(change.clone());
@@ -327,6 +330,14 @@ impl Epochs {
             || !recovery.committee.added().covers(newest.added())
         {
             return Err(VerifyError::RegisterAltered);
+        }
+        // Section 6, "Recovery": it does not return to an epoch that this ledger has ended, whose leavers
+        // erase their keys. Its committee decided on that end, so no other can block a recovery this way.
+        let mut ended = self.current_changes().iter().map(|it| &it.change).chain(&self.decided);
+        let named = (recovery.epoch, recovery.committee.digest());
+        if ended.any(|it| (it.proposal.epoch, it.proposal.current) == named) {
+            let (found, current) = (recovery.epoch, self.epoch(config).max(recovery.epoch.next()));
+            return Err(VerifyError::EpochOver { found, current });
         }
         // Section 6: a quorum of the governors, and at least two, approved the recovery.
         recovery.verify(&recovered)?;

@@ -474,3 +474,26 @@ fn a_replaced_asset_starts_closed_and_never_leaves_a_ledger_that_held_the_earlie
     net.send(B, [francs(A)]);
     assert_eq!(net.sent(B, A), before);
 }
+
+#[test]
+fn no_change_drops_a_key_that_a_pending_recovery_names() {
+    let mut net = Network::new();
+    net.execute(A, net.order_recovery(A, &committee(1..5)));
+    let change = |members| Submission::CommitteeChange(net.change_to(A, &committee(members)));
+    assert_eq!(net.would_apply(A, &change(2..6)), Err(VerifyError::AwaitsRecovery));
+    assert_eq!(net.would_apply(A, &change(1..6)), Ok(true));
+}
+
+#[test]
+fn no_recovery_returns_to_an_epoch_whose_leavers_may_have_erased_their_keys() {
+    let mut net = Network::new();
+    let order = |committee: &Committee| {
+        let recovery = net.keys.recovery(A, Era(1), Epoch(0), committee);
+        Submission::Recovery { recovery, lost: None }
+    };
+    let (late, other) = (order(&committee(0..4)), order(&committee(4..8)));
+    net.hand_over(A, &committee(2..6));
+    let over = VerifyError::EpochOver { found: Epoch(0), current: Epoch(1) };
+    assert_eq!(net.would_apply(A, &late), Err(over));
+    assert_eq!(net.would_apply(A, &other), Ok(true));
+}

@@ -384,3 +384,19 @@ fn a_ledger_that_joined_below_the_anchor_is_followed_from_its_admission() {
     committees.update(report);
     assert_eq!((committees.epoch(), committees.is_on_chain()), (Epoch(0), false));
 }
+
+#[test]
+fn a_leaver_keeps_its_key_for_a_recovery_that_its_operator_has_yet_to_trust() {
+    for (members, is_retired) in [(0..5, false), (3..7, true)] {
+        let (mut history, mut core, _) = start();
+        history.hand_over(committee(2..6));
+        core.signer.on_chain(&history.chain());
+        for ledger in [SOURCE, DESTINATION] {
+            let (mut recovered, named) =
+                (History::new(&history.genesis, ledger), committee(members.clone()));
+            recovered.recover(named.clone(), testing::addresses(&named));
+            core.signer.on_committees(recovered.committees());
+        }
+        assert_eq!(core.signer.is_retired(), is_retired);
+    }
+}
