@@ -506,6 +506,9 @@ scripts! {
     // stall-22
     leavers_erase_no_key_that_a_pending_plan_names:
         "clients/leavers_of_a_pending_plan.py";
+    // safety-12, agent-9
+    a_source_that_missed_changes_proves_its_outcomes_to_a_newcomer:
+        "governors/receipt_after_missed_changes.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";

@@ -25,7 +25,8 @@ pub fn source_receipt(
     let certified = ledger.with_host(|host| {
         let certificate = host.relay_state().settling_certificate(destination)?.clone();
         let chain = host.relay_state().lane_chain(destination)?;
-        Some((chain.leading_to(&certificate.checkpoint)?, certificate))
+        // The reader completes a chain that lacks its beginning.
+        Some((chain.leading_to(&certificate.checkpoint).unwrap_or(chain), certificate))
     });
     let (chain, certificate) = certified.ok_or(LedgerError::NotYet)?;
     let (eras, settled) = settlement_position(tip, destination);

@@ -1,10 +1,10 @@
 //! Reads and proves the outcome of a message. Every answer is about the message's bytes, because a
 //! forged or restored source can give one sequence number to two messages.
 
-use futures::StreamExt;
+use futures::{StreamExt, stream::FuturesUnordered};
 use tidewater_aggregator::anchored_genesis;
 use tidewater_connector::{
-    GrpcLedger, LedgerError, Source, pb,
+    Destination, GrpcLedger, LedgerError, Source, pb,
     replicas::{ReplicaError, Route, Stub},
 };
 use tidewater_ledger_state::{
@@ -12,8 +12,8 @@ use tidewater_ledger_state::{
     settlement_position,
 };
 use tidewater_protocol::{
-    BatchWithProof, Certificate, Decode, Delivery, Header, Message, MessageBatch, MessageId,
-    MessageProof, TreeHead, VerifiedHeader,
+    BatchWithProof, Certificate, Chain, Decode, Delivery, EpochState, Era, Handover, Header, Lane,
+    Message, MessageBatch, MessageId, MessageProof, TreeHead, VerifiedHeader,
 };
 
 use crate::{
@@ -104,9 +104,12 @@ impl Client {
         let current = eras(tip.header());
         let request_fn = |stub: Stub| async move {
             let reply = stub.relay().outcome(request).await?.into_inner();
-            let receipt = SourceReceipt::from_bytes(reply.receipt)?;
+            let mut receipt = SourceReceipt::from_bytes(reply.receipt)?;
             let is_current = eras(&receipt.signed_header.header) >= current;
             ReplicaError::unless(is_current, "a receipt from before a recovery")?;
+            if self.network.has_joined(id.lane.source.max(id.lane.destination)) {
+                self.complete_chain(id.lane.reverse(), &mut receipt).await;
+            }
             let verified = receipt.verify(&anchored_genesis(&self.network.latest()));
             let verified = verified.map_err(|error| ReplicaError::Failed(error.to_string()))?;
             ReplicaError::unless(verified.message.id == id, "another message's receipt")?;
@@ -118,6 +121,43 @@ impl Client {
         let is_settled =
             lanes.iter().any(|it| it.source == id.lane.destination && it.settled > id.sequence.0);
         Ok(is_settled.then_some(found).ok_or(LedgerError::NotYet)?)
+    }
+
+    /// Supplies the beginning of a receipt's chain, which its source lacks if it has missed a change of
+    /// committee: the admission with which `lane` began, and the handovers before the first that the
+    /// source followed. Any ledger may show those.
+    async fn complete_chain(&self, lane: Lane, receipt: &mut SourceReceipt) -> Option<()> {
+        let network = self.network.latest();
+        let (chain, checkpoint) = (&mut receipt.chain, &receipt.certificate.checkpoint);
+        let admission = network.admission(lane.source.max(lane.destination));
+        if let Some(admission) = admission.filter(|_| chain.admission.0.is_empty()) {
+            chain.admission = admission;
+        }
+        if chain.recovery.is_none() && chain.leading_to(checkpoint).is_none() {
+            let followed = chain.handovers.first().map_or(checkpoint.epoch, Handover::epoch);
+            let start = Chain::from(chain.admission.clone());
+            let mut state =
+                EpochState::from_lane_chain(&anchored_genesis(&network), lane, &start).ok()?;
+            while state.epoch() < followed {
+                let ask = async |ledger| {
+                    let ledger = GrpcLedger::new(self.ledger(ledger).ok()?.clone());
+                    let link = ledger.chain_link(lane.source, Era(0), state.epoch().next()).await;
+                    let handover = link.ok()??.handovers.pop()?;
+                    Some((state.apply_handover(&handover).ok()?, handover))
+                };
+                let mut answers = FuturesUnordered::from_iter(network.ledgers().map(ask));
+                let (next, handover) = loop {
+                    if let Some(found) = answers.next().await? {
+                        break found;
+                    }
+                };
+                drop(answers);
+                chain.handovers.push(handover);
+                state = next;
+            }
+        }
+        *chain = chain.leading_to(checkpoint)?;
+        Some(())
     }
 
     /// Returns a final header of the source that includes a message, or "not yet" if there is no

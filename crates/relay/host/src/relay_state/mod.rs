@@ -297,11 +297,16 @@ impl RelayState {
         })
     }
 
-    /// The chain that this ledger has followed for `source`, from the start of their lanes.
+    /// The chain that this ledger has followed for `source`, from the start of their lanes. If a
+    /// recovery has made it skip a change that leads there, the chain has no admission, and may lack
+    /// its first handovers. Its reader must then supply those.
     pub fn lane_chain(&self, source: LedgerId) -> Option<Chain> {
         let HostConfig { genesis, ledger, admission, .. } = &*self.config;
         let changes = admission.0.iter().chain(self.epoch_changes().iter().map(|it| &it.change));
-        let admission = Admission::of(genesis, source.max(*ledger), changes)?;
+        let first = admission.0.first().map_or(0, |it| it.proposal.epoch.0);
+        let unbroken = changes.zip(first..).take_while(|(it, epoch)| it.proposal.epoch.0 == *epoch);
+        let admission = Admission::of(genesis, source.max(*ledger), unbroken.map(|(it, _)| it))
+            .unwrap_or_default();
         let mut chain = Chain { admission, ..self.light_client(source)?.chain().clone() };
         // A newcomer has also followed the handovers from before the lanes began.
         let start = chain.start();
