@@ -509,6 +509,9 @@ scripts! {
     // safety-12, agent-9
     a_source_that_missed_changes_proves_its_outcomes_to_a_newcomer:
         "governors/receipt_after_missed_changes.py";
+    // governors-14
+    the_public_reaches_the_validators_after_a_change_of_committee:
+        "governors/public_after_change.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";
@@ -533,10 +536,6 @@ mod open {
         // Known issue plain-5
         a_burst_of_lost_races_is_answered_in_time:
             "plain/lost_races.py" or "the burst got";
-        // Known issue governors-14
-        #[should_panic(expected = "reaches no validator")]
-        the_public_reaches_the_validators_after_a_change_of_committee:
-            "governors/public_after_change.py";
     }
 }
 

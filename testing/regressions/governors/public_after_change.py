@@ -9,6 +9,20 @@ import re
 from ops import CONTROL, is_free, main, need, stop, until
 
 
+def newcomer_is_reached(net, public):
+    """A validator that joins later has no entry in the file, so the public's copy names it under `[addresses]`."""
+    net.run("committee", "candidate", "validator/4")
+    need(until((net.host / "logs/validator-4.log").exists, 20), "the candidate did not start")
+    net.run("nodes", "stop", "validator/4")
+    config, file = net.host / "validator-4.toml", net.root / "public/network.toml"
+    config.write_text(config.read_text() + f'public = "{public}"\n')
+    file.write_text(file.read_text() + f'\n[addresses]\n"validator/4" = "{public}"\n')
+    net.run("nodes", "start", "validator/4")
+    net.change("--add", "validator-4.member", name="five.toml")
+    voting = lambda: sum(it["voting"] for it in net.json("health", "--dir", "public", check=False).get("validators", []))
+    return ["the public does not reach a validator that has joined"] * (not until(lambda: voting() == 5, 30))
+
+
 def play(net):
     net.start()
     net.run("nodes", "stop", "relayer/0", "validator/0..3")
@@ -34,6 +48,8 @@ def play(net):
     bugs = ["after a change of committee, the public's relayer reaches no validator, and no payment arrives"] * (not net.pays("london", "frankfurt", 30))
     if not health() and "Silent" in net.run("health", "--dir", "public", check=False).stdout:
         bugs.append("after a change of committee, the public's `health` calls running validators silent")
+    if not bugs and not CONTROL:
+        bugs += newcomer_is_reached(net, f"127.0.0.1:{next(ports)}")
     net.show("health")
     return bugs
 

@@ -31,8 +31,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     block_on_threads(THREADS, async {
         let dialer = config.dialer()?.with_cores_per_ledger(CORES_PER_LEDGER);
-        tidewater_relayer::run(config, |network| connect_all(network, &dialer, rand::random()))
-            .await?;
+        tidewater_relayer::run(config, |network| {
+            connect_all(network, &dialer.clone().with_addresses_of(network), rand::random())
+        })
+        .await?;
         Ok(ExitCode::SUCCESS)
     })
 }

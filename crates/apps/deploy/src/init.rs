@@ -61,6 +61,7 @@ pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
         create_ledger(topology, id, own.map(|(_, info)| info.clone()).collect(), &faucet, folder)
     };
     let network = Network::new(NetworkFile {
+        addresses: Default::default(),
         relayers,
         clients: vec![faucet.client().verifying_key()],
         parameters: topology.parameters,

@@ -43,7 +43,7 @@ impl NetworkDir {
             own if !is_absent(&own) => Some(keyfile::read_signing_key(&own)?),
             _ => Faucet::open(&folder.join(FAUCET_FOLDER)).ok().map(|faucet| faucet.client()),
         };
-        let dialer = key.as_ref().map(Dialer::new).unwrap_or_default();
+        let dialer = key.as_ref().map(Dialer::new).unwrap_or_default().with_addresses_of(&network);
         Ok(Self { folder: std::path::absolute(folder).at(folder)?, network, dialer })
     }
 

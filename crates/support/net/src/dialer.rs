@@ -6,7 +6,10 @@ use rustls::sign::SingleCertAndKey;
 use serde::{Deserialize, Serialize};
 use tidewater_protocol::SigningKey;
 
-use crate::{Channel, Contact, CpuShare, CpuThrottle, NodeName, caller_hint, route::Route, tls};
+use crate::{
+    Channel, Contact, CpuShare, CpuThrottle, Network, NetworkFile, NodeName, caller_hint,
+    route::Route, tls,
+};
 
 /// An HTTP proxy that speaks `CONNECT`. It sees only ciphertext.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +28,8 @@ pub struct Dialer {
     identity: Option<Arc<SigningKey>>,
     credentials: Option<Arc<SingleCertAndKey>>,
     proxy: Option<Proxy>,
+    /// The file whose addresses win over those that a change of committee gives.
+    addresses: Option<Arc<NetworkFile>>,
     window: Option<u32>,
     local: Option<IpAddr>,
     throttle: CpuThrottle,
@@ -47,6 +52,22 @@ impl Dialer {
     /// Calls through a proxy, if there is one.
     pub fn through(self, proxy: Option<Proxy>) -> Self {
         Self { proxy, ..self }
+    }
+
+    /// Dials each node that the network file names at the address that it has there. A change of
+    /// committee carries the nodes' own addresses, at which the public may not be served.
+    pub fn with_addresses_of(self, network: &Network) -> Self {
+        Self { addresses: Some(network.network_file.clone()), ..self }
+    }
+
+    fn address_of<'a>(&'a self, contact: &'a Contact) -> &'a String {
+        let local = self.addresses.as_ref().and_then(|file| {
+            let founder =
+                || file.validators.iter().find(|it| it.member.identity == contact.identity);
+            let named = contact.name.parse().ok().and_then(|name| file.addresses.get(&name));
+            named.or_else(|| founder().map(|it| &it.address))
+        });
+        local.unwrap_or(&contact.address)
     }
 
     /// Sets a smaller HTTP/2 window, so that a node can send only so many bytes ahead of their
@@ -83,7 +104,7 @@ impl Dialer {
             proxy.only.is_empty() || contact.name.parse().is_ok_and(|n| proxy.only.contains(&n))
         };
         Channel::new(Route {
-            contact: contact.clone(),
+            contact: Contact { address: self.address_of(contact).clone(), ..contact.clone() },
             server_name: match &self.identity {
                 Some(identity) => caller_hint::server_name(identity, contact.identity),
                 None => std::net::Ipv4Addr::UNSPECIFIED.into(),

@@ -205,6 +205,10 @@ pub struct NetworkFile {
     /// Each operator may edit this too. A node that is closed to the public serves no other client.
     #[serde(default)]
     pub clients: Vec<VerifyingKey>,
+    /// Where to dial the nodes that have joined since genesis, by name, in place of the addresses that the
+    /// committee decided on. Relayers, gateways and commands use it. Each operator may edit this too.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<NodeName, String>,
     /// The ledgers' rules.
     pub parameters: Parameters,
     /// The ledgers, by id.

@@ -27,6 +27,7 @@ fn network_file() -> NetworkFile {
     };
     let key = VoteKey::from_seed([4; 32]);
     NetworkFile {
+        addresses: Default::default(),
         relayers: Vec::new(),
         clients: Vec::new(),
         parameters: Parameters::default(),

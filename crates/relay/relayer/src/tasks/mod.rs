@@ -116,10 +116,10 @@ fn start(
     };
     let context = Arc::new(context);
 
-    let mut tasks = JoinSet::new();
+    let (mut tasks, dialer) = (JoinSet::new(), config.dialer()?.with_addresses_of(network));
     // These share a task, so that the scheduler has all of a round's certificates before it makes
     // its bundles.
-    let aggregation = subscriptions::to_committee(context.clone(), config.dialer()?);
+    let aggregation = subscriptions::to_committee(context.clone(), dialer.clone());
     let delivery = delivery::run(context.clone(), scheduler_events);
     tasks.spawn(async {
         tokio::select! {
@@ -127,7 +127,7 @@ fn start(
             () = delivery => Ok(()),
         }
     });
-    tasks.spawn(committee_changes::fetch(context.clone(), config.dialer()?).map(Ok));
+    tasks.spawn(committee_changes::fetch(context.clone(), dialer).map(Ok));
     tasks.spawn(evidence_submit::run(context.clone(), evidence_arrivals));
     for (&source, events) in context.served.iter().zip(monitor_events) {
         tasks.spawn(monitor::run(context.clone(), source, events).map(Ok));
