@@ -10,7 +10,6 @@ The README's [known issues](../README.md#known-issues) say what each costs a use
 
 Smaller things that were noticed and not mended:
 
-- An unused rotation record that was put back beside a later copy which cannot be read passes for the true one.
 - A gateway's handlers are bounded by count and not by bytes, and a listed key is not charged for the read buffers that it pins.
 - Only the lanes' state has a type that proves a quorum's fresh word, and no one test asks every route under every fault.
 - The simulation's counter of votes in doubt stays at 0.

@@ -14,7 +14,7 @@ use crate::TrustAnchor;
 /// cannot be read adds none, so whatever rests on it does not verify.
 pub fn anchored_genesis(network: &Network) -> Arc<Genesis> {
     let Some(path) = network.anchor_path() else { return network.genesis().clone() };
-    let anchors = TrustAnchor::load(&path, network.id()).unwrap_or_else(|error| {
+    let anchors = TrustAnchor::load_all(&path, network.id()).unwrap_or_else(|error| {
         tracing::warn!(%error, file = %path.display(), "the trust anchors are ignored");
         Default::default()
     });

@@ -62,7 +62,7 @@ pub enum Record {
     Unused,
     /// The state that was stored last.
     Stored(Bytes),
-    /// Both copies are missing or damaged. The record was made with the key, so the key may have voted.
+    /// No copy shows what was stored last. The record was made with the key, so the key may have voted.
     Lost,
 }
 
@@ -74,7 +74,7 @@ fn copies(path: &Path) -> [PathBuf; 2] {
 /// Reads the record of `key` from the first intact copy. Another version or network is an error,
 /// and so is a failed read unless the other copy is intact.
 pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Result<Record> {
-    let (mut is_unused, mut failure) = (false, None);
+    let (mut is_unused, mut is_damaged, mut failure) = (false, false, None);
     for copy in copies(path) {
         match fs::read(copy) {
             // The file that was made with the key may have been put back beside a later copy.
@@ -88,10 +88,16 @@ pub fn read_record(path: &Path, network: NetworkId, key: &PublicKey) -> io::Resu
                 return decode(file.into(), network).map(Record::Stored);
             }
             Err(error) if error.kind() != io::ErrorKind::NotFound => failure = Some(error),
-            _ => {}
+            Err(_) => {}
+            Ok(_) => is_damaged = true,
         }
     }
-    if is_unused { Ok(Record::Unused) } else { failure.map_or(Ok(Record::Lost), Err) }
+    match failure {
+        Some(error) if !is_unused => Err(error),
+        None if is_unused && !is_damaged => Ok(Record::Unused),
+        // The copy that cannot be read may hold votes.
+        _ => Ok(Record::Lost),
+    }
 }
 
 /// Replaces both copies of a record. No vote leaves before both hold it, so either is enough.

@@ -106,7 +106,7 @@ impl RotationTask {
         let key = signer.public_key();
         let core = rotation_file::read_record(&state_path, genesis.network, &key).and_then(|record| {
             let core = match &record {
-                Record::Unused => Rotation::open(genesis, key, None)?,
+                Record::Unused => Rotation::unused(genesis, key)?,
                 Record::Stored(state) => Rotation::open(genesis, key, Some(state.clone()))?,
                 Record::Lost => {
                     tracing::error!(

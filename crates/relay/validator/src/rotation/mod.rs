@@ -75,6 +75,12 @@ impl Rotation {
         Ok(rotation)
     }
 
+    /// The state of a key that has stored nothing. Its first [`sync`](Self::sync) stores it, so that
+    /// either copy of the record is enough from then on.
+    pub fn unused(genesis: &Arc<Genesis>, key: PublicKey) -> io::Result<Self> {
+        Ok(Self { synced: None, ..Self::open(genesis, key, None)? })
+    }
+
     /// The state of a validator that has lost what it stored. It cannot know in which epochs it has
     /// voted, so it takes no part in any agreement, and stores nothing. It learns the chain again.
     pub fn without_record(genesis: &Arc<Genesis>, key: PublicKey) -> Self {
