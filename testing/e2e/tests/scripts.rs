@@ -512,6 +512,9 @@ scripts! {
     // governors-14
     the_public_reaches_the_validators_after_a_change_of_committee:
         "governors/public_after_change.py";
+    // known-23
+    health_counts_no_validator_that_is_stuck_on_one_source:
+        "governors/stuck_on_one_source.py";
     // governors-20
     a_candidate_listens_at_its_ipv6_address:
         "governors/ipv6_candidate.py";

@@ -63,19 +63,30 @@ pub fn run(Args { dir_arg }: Args, out: Output) -> Result<ExitCode> {
     })
 }
 
-fn committee(Health { validators, quorum, margin, outgoing, .. }: &Health) -> Vec<String> {
-    let (voting, all) = (validators.iter().filter(|it| it.voting).count(), validators.len());
+fn committee(Health { validators, quorum, margin, outgoing, ledgers, .. }: &Health) -> Vec<String> {
+    let voters =
+        |ledger: &LedgerHealth| validators.iter().filter(|it| it.votes_on(ledger.ledger)).count();
+    let (voting, all) = (ledgers.iter().map(voters).min().unwrap_or(0), validators.len());
+    let stalled =
+        Vec::from_iter(ledgers.iter().filter(|it| voters(it) < *quorum).map(|it| &it.name));
     let margin_text = match margin {
         1.. => format!("the network can lose {margin} more"),
         0 => "the network can lose no more".to_owned(),
         _ if voting >= *quorum => "an outgoing committee has lost its quorum".to_owned(),
+        _ if stalled.len() < ledgers.len() => {
+            format!(
+                "the lanes from {} are stalled until {} more can vote",
+                comma_separated(stalled),
+                -margin
+            )
+        }
         _ => format!("every lane is stalled until {} more can vote", -margin),
     };
     let silent = validators.iter().filter(|it| it.lag_ms.is_none()).map(|it| &it.name);
-    let behind = validators
-        .iter()
-        .filter(|it| !it.voting)
-        .filter_map(|it| Some(format!("{} ({} s)", it.name, it.lag_ms? / 1000)));
+    let behind = validators.iter().filter(|it| !it.voting).filter_map(|it| {
+        let on = it.stuck_on.map(|ledger| format!(", on ledger {} only", names::ledger(ledger)));
+        Some(format!("{} ({} s{})", it.name, it.lag_ms? / 1000, on.unwrap_or_default()))
+    });
     let count =
         format!("{voting} of {all} validators are voting, and {quorum} must: {margin_text}.");
     let lists = [line("Silent", comma_separated(silent)), line("Behind", comma_separated(behind))];

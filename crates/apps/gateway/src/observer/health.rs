@@ -8,7 +8,7 @@ use futures::future::{join_all, join3};
 use serde::Serialize;
 use tidewater_aggregator::CommitteeHistory;
 use tidewater_net::ValidatorEntry;
-use tidewater_protocol::{Epoch, Header, Height};
+use tidewater_protocol::{Epoch, Header, Height, LedgerId, faults};
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
@@ -67,10 +67,45 @@ pub struct ValidatorHealth {
     /// The validator's name.
     pub name: String,
     /// The age of the oldest block that the validator has not yet signed, on the ledger where it
-    /// lags second most. Null if the validator does not answer.
+    /// lags second most, or on the one where it is stuck. Null if the validator does not answer.
     pub lag_ms: Option<u64>,
     /// Whether the validator answers and keeps up, and so counts towards the margin.
     pub voting: bool,
+    /// The id of the one ledger on which it lags while other validators do not, if it keeps up with
+    /// the rest. It still counts towards the margin of those.
+    pub stuck_on: Option<u16>,
+}
+
+impl ValidatorHealth {
+    /// The status of validator `index`, given who is `answering`, and everybody's `lags` on each ledger.
+    fn of(name: String, index: usize, answering: &[bool], lags: &[(LedgerId, Vec<u64>)]) -> Self {
+        let mut lags = Vec::from_iter(lags);
+        lags.sort_unstable_by_key(|(_, lags)| std::cmp::Reverse(lags[index]));
+        let second = lags.get(1).map_or(0, |(_, lags)| lags[index]);
+        // A captured ledger can show the gateway blocks that it shows to no validator. So the largest
+        // lag counts only if more than f others keep up with that ledger.
+        let stuck = lags.first().filter(|(_, lags)| {
+            let current = lags.iter().zip(answering).filter(|it| *it.0 < STALE_MS && *it.1);
+            answering[index]
+                && second < STALE_MS
+                && lags[index] >= STALE_MS
+                && current.count() > faults(answering.len())
+        });
+        let lag_ms = answering[index].then(|| stuck.map_or(second, |(_, lags)| lags[index]));
+        let voting = lag_ms.is_some_and(|lag| lag < STALE_MS);
+        Self { name, lag_ms, voting, stuck_on: stuck.map(|(ledger, _)| ledger.0) }
+    }
+
+    /// Whether the validator keeps up with `ledger`.
+    pub fn votes_on(&self, ledger: u16) -> bool {
+        self.voting || self.stuck_on.is_some_and(|it| it != ledger)
+    }
+}
+
+/// The fewest validators that keep up with any one ledger.
+fn fewest_voting(validators: &[ValidatorHealth]) -> usize {
+    let count = |ledger| validators.iter().filter(|it| it.votes_on(ledger)).count();
+    validators.iter().filter_map(|it| it.stuck_on).map(count).min().unwrap_or_else(|| count(0))
 }
 
 impl Observer {
@@ -102,7 +137,8 @@ impl Observer {
         let members = committee_history.current_validators();
         let poll_validators = async {
             let answers = self.validators.call(&members, None).await;
-            let lags = snapshots.iter().flatten().map(|it| self.lags(&it.tip, &answers));
+            let tips = snapshots.iter().flatten().map(|it| &it.tip);
+            let lags = tips.map(async |tip| (tip.ledger, self.lags(tip, &answers).await));
             let lags = join_all(lags).await;
             (answers, lags)
         };
@@ -112,20 +148,13 @@ impl Observer {
             self.outgoing(&histories, committee_history.epoch()),
         )
         .await;
+        let answering = Vec::from_iter(answers.iter().map(Option::is_some));
         let validator = |(index, member): (usize, &ValidatorEntry)| {
-            let mut lags = Vec::from_iter(lags.iter().map(|lags| lags[index]));
-            lags.sort_unstable();
-            // A captured ledger can show the gateway blocks that it shows to no validator, so the
-            // largest lag is ignored.
-            let second = lags.into_iter().nth_back(1).unwrap_or_default();
-            let lag_ms = answers[index].as_ref().map(|_| second);
-            let voting = lag_ms.is_some_and(|lag| lag < STALE_MS);
-            ValidatorHealth { name: member.name.to_string(), lag_ms, voting }
+            ValidatorHealth::of(member.name.to_string(), index, &answering, &lags)
         };
         let validators = Vec::from_iter(members.iter().enumerate().map(validator));
-        let (voting, quorum) =
-            (validators.iter().filter(|it| it.voting).count(), committee.quorum());
-        let (epoch, margin) = (committee_history.epoch().0, voting as i64 - quorum as i64);
+        let (epoch, quorum) = (committee_history.epoch().0, committee.quorum());
+        let margin = fewest_voting(&validators) as i64 - quorum as i64;
         let listed = snapshots.iter().flatten().map(|it| it.tip.outbound.len()).max();
         let health = Health {
             time_ms,
