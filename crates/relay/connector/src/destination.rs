@@ -74,6 +74,9 @@ pub enum InboundEvent {
     Lane(InboundLane),
     /// A certificate that some replica says it accepted. **Not verified**, and it may repeat.
     Accepted(Box<Certificate>),
+    /// The time of a block that the destination would make now, which f + 1 of a quorum of replicas
+    /// have reached. It comes every second or so, to those who ask for certificates.
+    Time(u64),
 }
 
 /// A ledger's response to a submission.

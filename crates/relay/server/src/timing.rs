@@ -23,3 +23,6 @@ pub const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(2);
 pub const VALIDATOR_RETRY: Duration = Duration::from_millis(200);
 /// How often a starting ledger compares the validators' reports with its growing history.
 pub const RESTORE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How often a relayer is told the ledger's time. In between, it counts on by its own clock.
+pub const TIME_REPORT_INTERVAL: Duration = Duration::from_secs(1);

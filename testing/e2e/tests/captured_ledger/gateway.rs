@@ -17,7 +17,7 @@ fn stand_at(capture: &Capture, tip: &Header, acknowledged: u64) {
         .answer("Status", encode(pb::StatusReply { finality, ready: true, ..Default::default() }));
     let lane = |source| pb::InboundLane { source, acknowledged, ..Default::default() };
     let (height, lanes) = (tip.height.0, vec![lane(1), lane(2)]);
-    let update = encode(pb::InboundUpdate { height, lanes, certificates: Vec::new() });
+    let update = encode(pb::InboundUpdate { height, lanes, ..Default::default() });
     capture.stream("Inbound", move |_| stream::iter([update.clone()]).chain(stream::pending()));
 }
 

@@ -71,7 +71,7 @@ fn a_ledger_that_floods_a_relayer_with_cursors_takes_little_of_it() {
         ..Default::default()
     };
     let lanes = (0..MAX_ITEMS).map(lane).collect();
-    let update = encode(pb::InboundUpdate { height: 1, lanes, certificates: Vec::new() });
+    let update = encode(pb::InboundUpdate { height: 1, lanes, ..Default::default() });
     capture.stream("Inbound", move |_| stream::repeat(update.clone()));
     let large = vec![Bytes::from(vec![0; 60 << 20])];
     capture.answer(
@@ -164,7 +164,7 @@ fn a_destination_cannot_have_the_same_messages_read_from_their_source_without_en
         stream::repeat(()).then(|()| tokio::time::sleep(Duration::from_millis(2))).map(|()| {
             let paused = SystemTime::UNIX_EPOCH.elapsed().unwrap().subsec_millis() % 40 / 36;
             let lanes = vec![pb::InboundLane { source: 1, paused, ..Default::default() }];
-            encode(pb::InboundUpdate { height: 1, lanes, certificates: Vec::new() })
+            encode(pb::InboundUpdate { height: 1, lanes, ..Default::default() })
         })
     });
     let read = || capture.workspace.metric("relayer/0", "relayer_reads_total").unwrap();

@@ -3,7 +3,7 @@
 //! Byzantine replicas cannot move a cursor ahead of the truth, nor hold it back while f + 1 honest
 //! replicas are connected.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use super::report_filter::ReportFilter;
 use crate::{
@@ -19,7 +19,10 @@ use tidewater_net::{StreamEvent, reconnect};
 use tidewater_protocol::{
     Certificate, Decode, Digest, Epoch, Era, Height, LedgerId, Pause, Sequence,
 };
+use tokio::time::Instant;
 
+/// A report of the time that follows the replica's last one sooner than this causes no event.
+const LEAST_TIME_INTERVAL: Duration = Duration::from_millis(100);
 /// The most certificates that are read from one update.
 const MAX_CERTIFICATES: usize = 256;
 
@@ -29,6 +32,7 @@ pub fn inbound(
 ) -> BoxStream<'static, InboundEvent> {
     let request = pb::InboundRequest {
         with_certificates: !certificates_of.is_empty(),
+        with_time: !certificates_of.is_empty(),
         sources: certificates_of.iter().map(|source| source.0.into()).collect(),
     };
     let reports = |replica| {
@@ -61,6 +65,8 @@ struct LaneTracker {
     heights: BTreeMap<usize, Height>,
     /// The greatest height that f + 1 replicas reported. It is reset when fewer are connected.
     reached: Option<Height>,
+    /// The last time that each replica has reported, and when that arrived.
+    times: BTreeMap<usize, (u64, Instant)>,
 }
 
 impl LaneTracker {
@@ -71,6 +77,7 @@ impl LaneTracker {
             certificates: ReportFilter::new(replicas),
             heights: BTreeMap::new(),
             reached: None,
+            times: BTreeMap::new(),
         }
     }
 
@@ -85,6 +92,9 @@ impl LaneTracker {
             self.reached.take_if(|_| !self.quorums.confirms(self.heights.len()));
             return Vec::new();
         };
+        if let Some(time_ms) = update.time_ms {
+            return Vec::from_iter(self.on_time(replica, time_ms).map(InboundEvent::Time));
+        }
         let lanes = update.lanes.into_iter().take(self.lanes.len());
         let lanes = lanes.filter_map(|lane| self.on_lane(replica, lane));
         let mut events: Vec<_> = lanes.map(InboundEvent::Lane).collect();
@@ -93,6 +103,16 @@ impl LaneTracker {
         events.extend(certificates.filter_map(|bytes| self.on_certificate(replica, bytes, height)));
         self.on_height(replica, height);
         events
+    }
+
+    /// With a quorum's reports, the result lies between two honest replicas' times.
+    fn on_time(&mut self, replica: usize, time_ms: u64) -> Option<u64> {
+        let now = Instant::now();
+        let last = self.times.insert(replica, (time_ms, now));
+        let is_flood = last.is_some_and(|(_, at)| now < at + LEAST_TIME_INTERVAL);
+        (!is_flood && self.quorums.is_quorum(self.times.len())).then_some(())?;
+        let current = |(ms, at): &(u64, Instant)| ms.saturating_add((now - *at).as_millis() as u64);
+        self.quorums.reached(self.times.values().map(current))
     }
 
     fn on_height(&mut self, replica: usize, height: Height) {
@@ -164,6 +184,15 @@ mod tests {
         assert_eq!(report(&mut tracker, 0, 0, true), None);
         assert_eq!(report(&mut tracker, 1, 9, false), None);
         assert_eq!(report(&mut tracker, 2, 9, false), Some((9, false)));
+    }
+
+    #[test]
+    fn one_byzantine_replica_cannot_choose_the_destinations_time() {
+        for lie in [0, u64::MAX] {
+            let mut tracker = LaneTracker::new(1, 4);
+            assert_eq!([tracker.on_time(0, lie), tracker.on_time(1, 1_000_000)], [None; 2]);
+            assert!((1_000_000..2_000_000).contains(&tracker.on_time(2, 1_000_000).unwrap()));
+        }
     }
 
     #[test]

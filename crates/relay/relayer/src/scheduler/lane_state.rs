@@ -6,7 +6,8 @@
 //! early.
 //!
 //! A destination refuses a certificate from too far ahead of its clock, and on a busy source the newest
-//! one always is. So a lane that makes no progress keeps to an older certificate until that is used up.
+//! one always is. So each waits until the destination's reported time allows it. In case that report is
+//! wrong, a lane that makes no progress keeps to an older certificate until that is used up.
 //!
 //! Small deliveries of new messages travel in bundles. Large deliveries, those that were read from
 //! the source, and retransmissions travel alone and get a result.
@@ -21,6 +22,7 @@ use tidewater_protocol::{
 use super::{
     action::{Action, ClaimResponse, ReadRequest},
     backlog::Backlog,
+    early_certificates::EarlyCertificates,
     message_cache::MessageCache,
     retransmit::RetransmitTimer,
 };
@@ -33,6 +35,7 @@ const SMALL_GAP: u64 = 2048;
 #[derive(Debug)]
 pub(super) struct LaneState {
     lane: Lane,
+    early: EarlyCertificates,
     certified: Option<(VerifiedCertificate, TreeHead)>,
     /// The certificate of the first retransmission whose messages are not all applied yet, and whether a
     /// second retransmission has made the lane keep to it.
@@ -60,6 +63,7 @@ impl LaneState {
     pub fn new(lane: Lane, destination: LedgerKind) -> Self {
         Self {
             lane,
+            early: EarlyCertificates::default(),
             certified: None,
             overdue: None,
             unacknowledged: None,
@@ -100,8 +104,12 @@ impl LaneState {
         self.message_cache.insert(now, batch, head);
     }
 
-    pub fn on_certified(&mut self, certified: &VerifiedCertificate) {
-        let head = certified.checkpoint().lane(self.lane.destination);
+    /// Takes the source's `new` certificate, if any, and moves on to the newest whose time is at most
+    /// `latest_ms`.
+    pub fn take_certificates(&mut self, new: Option<&VerifiedCertificate>, latest_ms: u64) {
+        new.into_iter().for_each(|it| self.early.push(it.clone()));
+        let Some(certified) = self.early.release(latest_ms) else { return };
+        let head = certified.checkpoint().lane(self.lane.destination).copied();
         // In a new era, the same sequence numbers may belong to other messages.
         if self
             .certified
@@ -111,7 +119,7 @@ impl LaneState {
             self.message_cache = MessageCache::default();
             (self.overdue, self.unacknowledged) = (None, None);
         }
-        self.certified = head.map(|head| (certified.clone(), *head));
+        self.certified = head.map(|head| (certified, head));
     }
 
     pub fn on_inbound(&mut self, inbound: InboundLane) {

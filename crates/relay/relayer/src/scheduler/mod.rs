@@ -7,6 +7,7 @@
 
 mod action;
 mod backlog;
+mod early_certificates;
 mod handover_sender;
 mod lane_state;
 mod message_cache;
@@ -33,6 +34,8 @@ pub const TICK: Duration = Duration::from_millis(25);
 #[derive(Debug)]
 struct SourceState {
     pending: PendingCertificates,
+    /// How far its certificates' time may be ahead of a destination's.
+    max_clock_skew_ms: u64,
     /// The source's handovers, by the era and epoch that each ends.
     handovers: BTreeMap<(Era, Epoch), Handover>,
     lanes: BTreeMap<LedgerId, (LaneState, HandoverSender)>,
@@ -43,6 +46,8 @@ struct SourceState {
 #[derive(Debug)]
 pub struct DeliveryScheduler {
     sources: BTreeMap<LedgerId, SourceState>,
+    /// Each destination's time in Unix milliseconds, and when it was reported.
+    times: BTreeMap<LedgerId, (u64, Duration)>,
     actions: Vec<Action>,
 }
 
@@ -61,12 +66,17 @@ impl DeliveryScheduler {
                 source,
                 SourceState {
                     pending: PendingCertificates::default(),
+                    max_clock_skew_ms: genesis.ledger(source).map_or(0, |it| it.max_clock_skew_ms),
                     handovers: BTreeMap::new(),
                     lanes,
                 },
             )
         };
-        Self { sources: genesis.ledger_ids().map(source_state).collect(), actions: Vec::new() }
+        Self {
+            sources: genesis.ledger_ids().map(source_state).collect(),
+            times: BTreeMap::new(),
+            actions: Vec::new(),
+        }
     }
 
     /// Handles a checkpoint that a source has finalized.
@@ -113,6 +123,12 @@ impl DeliveryScheduler {
         }
     }
 
+    /// Handles a report of the time that `destination` would give a block now. Until the first, no
+    /// certificate is held back.
+    pub fn on_time(&mut self, now: Duration, destination: LedgerId, time_ms: u64) {
+        self.times.insert(destination, (time_ms, now));
+    }
+
     /// Handles the response to an [`Action::Claim`].
     pub fn on_claim(&mut self, now: Duration, lane: Lane, response: ClaimResponse) {
         if let Some(lane_state) = self.lane_state(lane) {
@@ -145,10 +161,16 @@ impl DeliveryScheduler {
     pub fn poll(&mut self, now: Duration) -> Vec<Action> {
         let mut actions = std::mem::take(&mut self.actions);
         let mut bundles = BTreeMap::new();
-        for SourceState { pending, handovers, lanes } in self.sources.values_mut() {
+        for SourceState { pending, max_clock_skew_ms, handovers, lanes } in
+            self.sources.values_mut()
+        {
             let certified = pending.release(now);
             for (destination, (lane_state, handover_sender)) in lanes {
-                certified.iter().for_each(|certified| lane_state.on_certified(certified));
+                let latest_ms = self.times.get(destination).map_or(u64::MAX, |(time_ms, at)| {
+                    let passed_ms = now.saturating_sub(*at).as_millis() as u64;
+                    time_ms.saturating_add(passed_ms).saturating_add(*max_clock_skew_ms)
+                });
+                lane_state.take_certificates(certified.as_ref(), latest_ms);
                 if let Some(delivery) = lane_state.advance(now, &mut actions) {
                     bundles.entry(*destination).or_insert_with(Vec::new).push(delivery);
                 }

@@ -25,6 +25,8 @@ pub(super) enum Event {
     Handover(Box<Handover>),
     Recovery(Box<RecoveryProof>),
     Lane(LedgerId, InboundLane),
+    /// A destination's time, in Unix milliseconds.
+    Time(LedgerId, u64),
     Accepted(Box<Certificate>),
 }
 
@@ -38,6 +40,7 @@ impl Event {
             Self::Recovery(it) => it.recovery.source,
             Self::Lane(_, it) => it.source,
             Self::Accepted(it) => it.checkpoint.source,
+            Self::Time(ledger, _) => *ledger,
         }
     }
 }

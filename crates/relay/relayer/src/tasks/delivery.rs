@@ -59,6 +59,7 @@ pub(super) async fn run(context: Arc<Context>, mut events: mpsc::Receiver<Event>
                     debug!(%lane, cursor = inbound.cursor.0, "the destination reported its cursor");
                     scheduler.on_inbound(destination, inbound);
                 }
+                Event::Time(destination, time_ms) => scheduler.on_time(now, destination, time_ms),
                 Event::Recovery(it) => scheduler.on_recovery(it.recovery.source, it.recovery.era),
                 Event::Accepted { .. } => {}
             }

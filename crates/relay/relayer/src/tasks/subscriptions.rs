@@ -117,6 +117,9 @@ pub(super) async fn to_destination(context: Arc<Context>, destination: LedgerId)
                     }
                     context.scheduler.send(Event::Lane(destination, inbound)).await.ok();
                 }
+                InboundEvent::Time(time_ms) => {
+                    context.scheduler.send(Event::Time(destination, time_ms)).await.ok();
+                }
                 InboundEvent::Accepted(certificate) => {
                     context.notify_monitor(Event::Accepted(certificate))
                 }

@@ -319,3 +319,19 @@ fn a_busy_source_whose_clock_is_ahead_is_delayed_and_not_stopped() {
         }
     }
 }
+
+#[test]
+fn a_busy_source_whose_clock_is_ahead_is_delayed_by_the_excess_and_no_more() {
+    // The last excess holds more certificates than the relayer keeps.
+    for (excess, messages) in [(SECOND / 10, 4), (SECOND, 400), (3 * SECOND, 4), (30 * SECOND, 1)] {
+        let (mut sim, interval) = (SimulatedLane::new(1), SECOND / 10);
+        (sim.too_early_for, sim.reports_time) = (excess, true);
+        sim.run(SECOND);
+        for _ in 0..60 + 11 * excess.as_secs() {
+            sim.publish(messages);
+            sim.run(interval);
+            let waited = interval * ((sim.size() - sim.client.cursor().0) / messages) as u32;
+            assert!(waited <= excess + 2 * interval, "{waited:?}, with an excess of {excess:?}");
+        }
+    }
+}

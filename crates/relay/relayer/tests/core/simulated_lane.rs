@@ -24,6 +24,7 @@ enum Event {
     ClaimResponse(usize, ClaimResponse),
     SubmitResult(usize, Range<Sequence>, SubmitResult),
     Inbound(InboundLane),
+    Time(u64),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -47,6 +48,8 @@ pub struct SimulatedLane {
     pub now: Duration,
     /// For how long the destination refuses each new certificate, because the source's clock is ahead.
     pub too_early_for: Duration,
+    /// Whether the destination reports its time each second.
+    pub reports_time: bool,
     cut_times: BTreeMap<Height, Duration>,
     /// Everything that was uploaded.
     pub uploads: Vec<Submission>,
@@ -77,6 +80,7 @@ impl SimulatedLane {
             latency: STEP,
             now: Duration::ZERO,
             too_early_for: Duration::ZERO,
+            reports_time: false,
             cut_times: BTreeMap::new(),
             uploads: Vec::new(),
             reads: 0,
@@ -96,7 +100,11 @@ impl SimulatedLane {
         for number in 0..messages {
             self.source.send(LANE.destination, &number.to_be_bytes());
         }
-        let header = self.source.cut();
+        let skew_ms = self.net.genesis.register.ledgers()[LANE.source.index()].max_clock_skew_ms;
+        let mut header = self.source.cut();
+        if self.reports_time {
+            header.time_ms = (self.now + self.too_early_for).as_millis() as u64 + skew_ms;
+        }
         self.cut_times.insert(header.height, self.now);
         let size = self.size();
         let gained = std::mem::replace(&mut self.cut_at, size)..size;
@@ -292,6 +300,10 @@ impl SimulatedLane {
             Event::ClaimResponse(to, claim) => {
                 return self.schedulers[to].on_claim(self.now, LANE, claim);
             }
+            Event::Time(time_ms) => {
+                let schedulers = self.schedulers.iter_mut();
+                return schedulers.for_each(|it| it.on_time(self.now, LANE.destination, time_ms));
+            }
             Event::Inbound(inbound) => {
                 let schedulers = self.schedulers.iter_mut();
                 return schedulers.for_each(|it| it.on_inbound(LANE.destination, inbound));
@@ -301,6 +313,9 @@ impl SimulatedLane {
     }
 
     fn report(&mut self) {
+        if self.reports_time && self.now.subsec_millis() == 0 {
+            self.events.push((self.now + self.latency, Event::Time(self.now.as_millis() as u64)));
+        }
         let inbound = (self.behaviour != DestinationBehaviour::Down).then(|| InboundLane {
             source: LANE.source,
             settled: self.client.acknowledged(),

@@ -7,7 +7,7 @@
 //! write to each subscriber. Any other update is sent at once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -22,7 +22,7 @@ use super::subscription::{BUFFER, final_blocks, newest_then_later};
 use crate::certificate_cache::CertificateCache;
 use crate::ledger::{FinalBlock, FinalChain};
 use crate::pool::limits::is_large;
-use crate::timing::INBOUND_BATCH_INTERVAL;
+use crate::timing::{INBOUND_BATCH_INTERVAL, TIME_REPORT_INTERVAL};
 
 pub struct InboundPublisher {
     state: Mutex<State>,
@@ -45,7 +45,7 @@ type Update = (pb::InboundUpdate, Vec<(LedgerId, Bytes)>);
 impl State {
     fn update(&self, certificates: Vec<(LedgerId, Bytes)>) -> Update {
         let (height, lanes) = (self.height, encode_lanes(&self.lanes));
-        (pb::InboundUpdate { height, lanes, certificates: Vec::new() }, certificates)
+        (pb::InboundUpdate { height, lanes, ..Default::default() }, certificates)
     }
 }
 
@@ -117,6 +117,20 @@ impl InboundPublisher {
     fn flush(&self, state: &mut State) {
         state.unsent.drain(..).for_each(|update| _ = self.updates.send(update));
     }
+}
+
+/// Adds a regular report of the ledger's time to `updates`. Relayers hold back the certificates that
+/// would come too early.
+pub fn with_time(
+    updates: BoxStream<'static, pb::InboundUpdate>,
+    ledger: impl FinalChain,
+) -> BoxStream<'static, pb::InboundUpdate> {
+    let times = futures::stream::unfold((ledger, Duration::ZERO), async |(ledger, pause)| {
+        tokio::time::sleep(pause).await;
+        let time_ms = Some(ledger.next_block_time_ms());
+        Some((pb::InboundUpdate { time_ms, ..Default::default() }, (ledger, TIME_REPORT_INTERVAL)))
+    });
+    Box::pin(updates.merge(times))
 }
 
 /// Returns whether only a lane's counts have changed, and not which deliveries it accepts.

@@ -13,7 +13,7 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use super::checkpoints::CheckpointPublisher;
 use super::frontend::{Frontend, catching_up};
-use super::inbound::InboundPublisher;
+use super::inbound::{InboundPublisher, with_time};
 use super::submit::SubmitStream;
 use crate::intake::Intake;
 use crate::ledger::FinalChain;
@@ -76,7 +76,11 @@ impl<L: FinalChain> Relay for RelayService<L> {
         self.frontend.tip()?;
         let mut sources = chosen_sources(&request.get_ref().sources);
         sources.retain(|_| request.get_ref().with_certificates);
-        Ok(Response::new(self.inbound.subscribe(sources).map(Ok).boxed()))
+        let mut updates = self.inbound.subscribe(sources);
+        if request.get_ref().with_time {
+            updates = with_time(updates, self.frontend.ledger.clone());
+        }
+        Ok(Response::new(updates.map(Ok).boxed()))
     }
 
     async fn submit(
