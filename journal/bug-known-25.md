@@ -18,7 +18,7 @@ so `recovery propose` refuses to keep their signers. Such a piece has no source,
 **Cause.** A light client keeps its last 64 certificates, which can be under three seconds' worth. One that covers only true messages was never compared if no honest relayer ran meanwhile.
 
 **Fix.** At its start and after an outage, a relayer scans the destination's retained blocks that it has not watched. A new call, `PastCertificates`, lists 50 bytes for each certificate, and the relayer
-fetches one in full only if the source's header has another digest. An [earlier scan](forgery-gaps.md) was dropped because it moved whole blocks.
+fetches one in full only if the source's header has another digest, or the source has not reached that height (safety-31, found by a tester's reading, with no test of its own). An [earlier scan](forgery-gaps.md) was dropped because it moved whole blocks.
 
 **What we rejected.** Keeping each certificate until a signed header confirms it would take about 39 MB of state for each lane over one retention, or else stop the lane. Proving that the trail
 holds the checkpoint before is not enough, because the trail binds only block digests.

@@ -15,6 +15,8 @@ of its admission, so retired keys can install no other.
 
 **What failed on the way.** The review proposed to start one epoch earlier. That only moves the hole, because the earlier epoch then has no lower bound.
 Letting attempt 0 decide without a further round fails too: a member that voted in attempt 0 could not confirm a later decision without being named.
+A tester found that a commit vote which was remembered without its proposal ended all changes of that committee (safety-29), so the proposal and the lock are now kept with it:
+`a_change_is_completed_again_after_a_trust_anchor_leads_back_to_its_epoch`. An old record's second vote of attempt 0 counts as the commit vote (safety-30).
 
 **What remains.** A ledger that gains a source by its own recovery starts that light client in the recovery's epoch, on its governors' word. If the source is
 older than that epoch, the client has no lower bound until the next handover. A false certificate there is disputed and freezes the lane, but its signers are
@@ -30,5 +32,5 @@ whose chain begins with the lane. The fix left to try is to let such a ledger ta
 More than f keys of a committee that retired before a join can now stop the newcomer's lanes with a false handover, as they could already freeze the founders'.
 
 A validator's report has a third vote, so all validators must be upgraded before the next change, and none should be pending meanwhile. `KEY.rotation` has a new layout, and the old one is still read.
-Every earlier change that was decided in attempt 0 stays valid, and that is every change that had no rival. One that was decided later no longer verifies:
-such a network must adopt its current committee as a trust anchor, and proofs about ledgers that joined between that change and the anchor no longer verify offline.
+Every earlier change that was decided in attempt 0 stays valid, and that is every change that had no rival. One that was decided later no longer verifies, and **that is an open bug** (safety-26): a ledger cannot replay it,
+and relayers and commands cannot follow the chain past it. Letting them accept such changes would reopen this bug, unless it is limited to epochs that an operator names. A ledger that joined before this fix cannot replay from its first block either (safety-25).

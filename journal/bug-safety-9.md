@@ -9,6 +9,9 @@ In the second case `recovery propose` kept the guilty validators, and `verify` r
 until the holder has left that era. An admission may begin at a trust anchor that the verifier holds: the commands read `network-ID.anchor` beside the network file, and say when a result rests on it.
 Genesis alone cannot do it, because only operators vouch for an anchor. Taking a ledger's recovery instead would let a captured ledger invent newcomers.
 
+**What failed on the way.** A tester showed that a replaced quorum could still admit another ledger under the same id from genesis, so that two proofs conflicted and shared no committee (safety-28).
+A later anchor now overrules an earlier root, which `vectors/anchors.json` pins. `proof` could also write a file that lacked its admission (safety-27), and now verifies what it writes.
+
 **Tests.** `evidence_that_only_a_newcomer_holds_is_listed_and_verifies_offline`, `a_ledger_that_joins_after_a_new_trust_anchor_has_proofs_and_evidence`, and `vectors/anchors.json`.
 
 **Cost.** No layout changed. A captured ledger that lists invented evidence now makes `recovery propose` ask for an override, as it could already by staying silent.

@@ -120,6 +120,8 @@ async fn for_message(
     }
     let newest = message.lane.source.max(message.lane.destination);
     let proof = dir.network().with_admission(proof, newest);
+    let verifier = proof.genesis(&anchored_genesis(dir.network()))?;
+    proof.proof.verify(&verifier).context("cannot read the decisions that admitted its ledgers")?;
     let roots = roots_of_trust(dir.network(), is_anchored(&proof, dir.network().genesis()));
     write(
         &path,

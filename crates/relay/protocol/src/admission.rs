@@ -80,6 +80,16 @@ impl Admission {
         }
         let admitted = genesis.at(committee);
         admitted.ledger(ledger)?;
+        // Section 6, "Joining": a later trust anchor has the last word on the ledgers before it, so
+        // a replaced committee can admit no other, and each ledger has one root.
+        let is_overruled = |(epoch, anchor): &(Epoch, Committee)| {
+            (*epoch > first || !self.is_anchored(genesis))
+                && !self.0.iter().any(|it| it.ends(*epoch, anchor))
+                && !anchor.added().ledgers.starts_with(&committee.added().ledgers)
+        };
+        if genesis.anchors.iter().any(is_overruled) {
+            return Err(VerifyError::NotAnAdmission { ledger });
+        }
         Ok(admitted)
     }
 }

@@ -104,6 +104,13 @@ def verify_admission(admission: Admission, genesis: Genesis, ledger: int) -> Com
         change.verify(genesis, committee)
         committee = change.proposal.next
     genesis.at(committee).ledger(ledger)
+    ended = [(it.proposal.epoch, it.proposal.current) for it in admission]
+    is_from_genesis = ended[:1] == [(0, genesis.committee.digest())]
+    admitted = committee.added.ledgers
+    for epoch, anchor in genesis.anchors:
+        if (epoch > first or is_from_genesis) and (epoch, anchor.digest()) not in ended:
+            agrees = anchor.added.ledgers[: len(admitted)] == admitted
+            require(agrees, "NotAnAdmission", f"the trust anchor of epoch {epoch} overrules it")
     return committee
 
 

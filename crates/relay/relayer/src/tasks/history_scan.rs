@@ -102,7 +102,7 @@ async fn scan(
 }
 
 /// Passes the certificates of `id`, in the page at `from`, to the monitor if its source has finalized
-/// another header at that height.
+/// another header at that height, or none.
 async fn compare(
     context: &Context,
     destination: LedgerId,
@@ -113,17 +113,18 @@ async fn compare(
         return Ok(());
     }
     let truth = match context.source(id.source).header_at(id.height).await {
-        // Nothing refutes it any more, or else the destination still relies on a height that is too far.
-        Err(LedgerError::Pruned | LedgerError::NotYet) => return Ok(()),
-        truth => CheckpointId::from(&truth?.header().checkpoint()),
+        Err(LedgerError::Pruned) => return Ok(()),
+        // The source's newest header refutes a height that it has not reached.
+        Err(LedgerError::NotYet) => None,
+        truth => Some(CheckpointId::from(&truth?.header().checkpoint())),
     };
-    if truth == id {
+    if truth == Some(id) {
         let mut confirmed = context.confirmed.lock();
         if confirmed.len() >= MAX_CONFIRMED {
             confirmed.clear();
         }
         confirmed.insert(id.digest);
-    } else if truth.era == id.era {
+    } else if truth.is_none_or(|it| it.era == id.era) {
         let lane = Lane { source: id.source, destination };
         for certificate in
             context.destination(destination).past_certificates(from, id.digest).await?

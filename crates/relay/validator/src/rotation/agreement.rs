@@ -78,10 +78,22 @@ pub(super) type EarlierState =
     (Vec<ApprovedProposal>, (Vec<ProposalStatus>, u32, Option<PhaseVote>, Option<PhaseVote>), u32);
 
 impl From<EarlierState> for State {
-    /// The second vote had another tag, so only the lock that it took is kept.
+    /// The second vote gives the lock. That of attempt 0 has the bytes of a commit vote, so it is one.
     fn from((proposals, (held, wanted_attempt, prepare, second), attempt): EarlierState) -> Self {
-        let report = Report { proposals: held, wanted_attempt, prepare, ..Report::default() };
+        let commit = second.filter(|it| it.attempt == 0);
+        let report = Report { proposals: held, wanted_attempt, prepare, precommit: None, commit };
         Self { proposals, report, attempt, lock: second.map(|it| it.attempt) }
+    }
+}
+
+impl State {
+    /// This state without the proposals that the member has not committed to, if it has committed.
+    pub fn committed(&self) -> Option<Self> {
+        let (digest, mut kept) = (self.report.commit?.proposal, self.clone());
+        let held = kept.proposals.into_iter().zip(kept.report.proposals);
+        (kept.proposals, kept.report.proposals) =
+            held.filter(|(_, it)| it.digest == digest).unzip();
+        Some(kept)
     }
 }
 

@@ -11,14 +11,14 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 pub use agreement::Phase;
 use agreement::{Agreement, EarlierState, State};
 pub use durable_state::DurableRotation;
-use tidewater_aggregator::{CommitteeChain, Offer, PhaseVote, Reply, TrustAnchor};
+use tidewater_aggregator::{CommitteeChain, Offer, Reply, TrustAnchor};
 use tidewater_protocol::{
     Bytes, CommitteeChange, Decode, DecodeError, Digest, Encode, Epoch, Genesis, PublicKey,
     VerifyError, VoteKey,
 };
 
-/// A validator's commit votes, by epoch and committee.
-type Commits = BTreeMap<(Epoch, Digest), PhaseVote>;
+/// A validator's commit votes, by epoch and committee, each with what it needs to complete that change.
+type Commits = BTreeMap<(Epoch, Digest), State>;
 
 /// The stored vote key, chain, state of the agreement, and time of leaving the committee.
 type Record<S> = (PublicKey, TrustAnchor, Vec<CommitteeChange>, S, Option<u64>);
@@ -165,8 +165,8 @@ impl Rotation {
     /// Casts the votes that are due. `now` is a monotonic time, and `now_ms` the Unix time.
     pub fn advance(&mut self, now: Duration, now_ms: u64, key: &VoteKey) {
         let change = self.agreement.as_mut().and_then(|it| it.advance(now, now_ms, key));
-        if let Some(vote) = self.agreement.as_ref().and_then(|it| it.state().report.commit) {
-            self.commits.insert((self.chain.epoch(), self.chain.current().digest()), vote);
+        if let Some(state) = self.agreement.as_ref().and_then(|it| it.state().committed()) {
+            self.commits.insert((self.chain.epoch(), self.chain.current().digest()), state);
         }
         if let Some(change) = change {
             self.on_change(&change).expect("its proposal and its commit votes were verified");
@@ -211,7 +211,11 @@ impl Rotation {
     fn begin_epoch(&mut self, mut state: State) {
         let (genesis, current) = (self.chain.genesis().clone(), self.chain.current());
         // Section 6, agreement rule 4: one commit vote for an epoch and committee.
-        state.report.commit = self.commits.get(&(self.chain.epoch(), current.digest())).copied();
+        if state.report.commit.is_none()
+            && let Some(committed) = self.commits.get(&(self.chain.epoch(), current.digest()))
+        {
+            state = committed.clone();
+        }
         let signer = current.index_of(&self.key).filter(|_| !self.abstains);
         self.agreement =
             signer.map(|signer| Agreement::new(genesis, current.clone(), signer, state));

@@ -421,8 +421,25 @@ fn a_record_from_before_precommit_votes_keeps_its_lock() {
         let mut member = Honest::start(&genesis, 3, Some(record.to_bytes()));
         member.step(Duration::ZERO);
         let reply = member.synced.reply(Epoch(0), genesis.committee.digest());
-        matches!(reply, Reply::Undecided(.., report) if report.prepare.is_some())
+        let Reply::Undecided(.., report) = reply else { panic!("nothing was decided") };
+        assert_eq!(report.commit, second_vote, "a second vote of attempt 0 is a commit vote");
+        report.prepare.is_some()
     };
     assert!(prepares(None));
     assert!(!prepares(Some(Phase::Commit.sign(0, status(&locked).digest, &key))));
+}
+
+#[test]
+fn a_change_is_completed_again_after_a_trust_anchor_leads_back_to_its_epoch() {
+    let genesis = genesis(4);
+    let ([decided, _], genesis_anchor) = (rivals(&genesis), TrustAnchor::of(&genesis));
+    let mut members = bare_quorum(&genesis, &expiring(&genesis, &decided, 20_000));
+    confer(&mut members, 0..20);
+    assert!(members.iter().all(|it| it.decision().is_some()));
+    for member in &mut members {
+        member.core.adopt(&TrustAnchor { epoch: Epoch(5), ..genesis_anchor.clone() });
+        member.core.adopt(&genesis_anchor);
+    }
+    confer(&mut members, 100..120);
+    assert!(members.iter().all(|it| it.decision() == Some(&decided.proposal)));
 }

@@ -58,14 +58,16 @@ fn rival_changes_keep_their_bytes_and_verdicts() {
 
 #[test]
 fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
-    let (net, newcomer) = (network(), LedgerId(3));
-    let (epoch, anchor) = (Epoch(5), committee(4..8));
+    let (net, epoch) = (network(), Epoch(5));
+    let anchor = adding(&committee(4..8), &[ledger_info(LedgerId(3))], &[]);
     let genesis = Genesis { anchors: vec![(epoch, anchor.clone())], ..net.genesis.clone() };
     let mut cases = Cases::new(|bytes| judge(&genesis, bytes));
-    let twice = |epoch, current: &Committee| {
-        let admitting = adding(current, &[ledger_info(newcomer)], &[]);
+    let twice = |epoch, current: &Committee, newcomer| {
+        let joined = 3 + current.added().ledgers.len() as u16..=newcomer;
+        let admitting =
+            adding(current, &Vec::from_iter(joined.map(LedgerId).map(ledger_info)), &[]);
         let admission = Admission(vec![net.change(epoch, current, &admitting)]);
-        let truth = net.newcomer(newcomer, &admission).cut().checkpoint();
+        let truth = net.newcomer(LedgerId(newcomer), &admission).cut().checkpoint();
         let lie = changed(&truth, |it| it.time_ms += 1);
         let [first, second] = [truth, lie].map(|it| certify(&it, &admitting).into());
         OfflineEvidence {
@@ -76,20 +78,28 @@ fn evidence_under_a_trust_anchor_keeps_its_bytes_and_verdicts() {
         }
     };
 
-    cases.valid("a ledger that joined after the anchor", &twice(epoch, &anchor));
-    assert!(twice(epoch, &anchor).verify(&net.genesis).is_err());
-    cases.valid("a ledger that joined before it", &twice(Epoch(0), &net.genesis.committee));
+    let founders = &net.genesis.committee;
+    cases.valid("a ledger that joined after the anchor", &twice(epoch, &anchor, 4));
+    assert!(twice(epoch, &anchor, 4).verify(&net.genesis).is_err());
+    cases.valid("a ledger that joined before it", &twice(Epoch(0), founders, 3));
+    assert!(twice(Epoch(0), founders, 4).verify(&net.genesis).is_ok());
+    cases.refused(
+        "the replaced committee admits a later ledger",
+        "NotAnAdmission",
+        &twice(Epoch(0), founders, 4),
+    );
     cases.refused(
         "the anchor's committee in another epoch",
         "NotAnAdmission",
-        &twice(Epoch(4), &anchor),
+        &twice(Epoch(4), &anchor, 4),
     );
     cases.refused(
         "another committee in its epoch",
         "NotAnAdmission",
-        &twice(epoch, &committee(3..7)),
+        &twice(epoch, &committee(3..7), 4),
     );
-    let [first, second] = [0..4, 1..5].map(|it| net.change(epoch, &anchor, &committee(it)));
+    let successor = |members| committee(members).with_added(anchor.added().clone()).unwrap();
+    let [first, second] = [0..4, 1..5].map(|it| net.change(epoch, &anchor, &successor(it)));
     cases.valid("two successors of the anchor", &accuse(&[], &first, &second));
     let committee = hex::encode(anchor.to_bytes());
     pin("anchors.json", json!({ "epoch": epoch.0, "committee": committee, "cases": cases.cases }));
