@@ -279,7 +279,7 @@ class Client:
         """A lane's outcomes from `start` on, for ever: in order, each once, none left out.
 
         They are by number, and show no bytes. A sender learns of its own message from `wait`.
-        A recovery of either ledger may reuse numbers, so it ends in a `Problem` of kind `recovered`.
+        Either ledger's recovery may reuse numbers, so it ends in a `Problem` of kind `recovered`.
         """
         source, destination = self.units.ledger(source), self.units.ledger(destination)
         path = f"/v1/lanes/{source}/{destination}/receipts"
@@ -376,7 +376,9 @@ class Client:
         # A restored ledger's lanes go on with an announcement that no lost history can have.
         destination = entry.verdict.spans[0].destination
         old = header.outbound[destination]
-        later, answer = self._newest(header.ledger, extending=f"{destination:04x}{encode(old).hex()}")
+        later, answer = self._newest(
+            header.ledger, extending=f"{destination:04x}{encode(old).hex()}"
+        )
         is_shown = later.era >= newest.era and "consistency" in answer
         require(is_shown, "OtherEra", "a receipt from before a recovery, which may have lost it")
         proof = decode(Consistency, hexadecimal(answer, "consistency"))
