@@ -18,7 +18,9 @@ By reading, a refunded transfer could also be credited, and anybody could submit
 **What was rejected.** The reports proposed a guard at the source, which would suspend a second refund. It cannot stop a refunded payment from being credited, which only the destination can.
 Reading the outcomes from the source's blocks failed on paper: those are pruned after ten minutes, so nearly every message would have become a claim. Putting the era into the signed bytes of a transaction would have changed every client, and the ranges need no new layout.
 
-**Tests.** Four in `agent_limits/restores.rs`, three in `postgres_edges`, and three in the reference state's `restore.rs`. `restore_under_load.py` follows the runbook under load and faults, and requires the ledgers to add up to genesis.
+The first version took an agent's blocks for complete, since it does not say which it has pruned. A waiting send would then have left twice. The first kept block now tells.
+
+**Tests.** Five in `agent_limits/restores.rs`, three in `postgres_edges`, one of the owner's SQL, and three in the reference state's `restore.rs`. `restore_under_load.py` follows the runbook under load and faults, and requires the ledgers to add up to genesis.
 
 **Cost.** A restore has one more step, and a pair of lanes waits for it, for as long as the other ledger does not answer. After a restore a reference ledger takes only the new era's nonces, so a client with nonces of its own must change them, and a
 transaction that was signed before is never executed. Each lane's refusals take up to 590 KB of every snapshot. Speed was not measured.
@@ -26,7 +28,8 @@ The formats have a new submission (11), announcement (3), pause (5) and causes o
 
 **What remains.**
 
-- If the other ledger has pruned the blocks that applied a lost payment, no copy of that payment exists, so no fix can name its sender. The command says so, `positions` shows the sum, and a database's waiting sends are held `in_doubt`.
+- If the other ledger has pruned the blocks that applied a lost payment, nothing names its sender, who is not debited. The command says so, `positions` shows the sum, and a database's waiting sends are held `in_doubt`.
+  On a reference ledger that is so after ten minutes by default. A hold could also keep what its source has applied from the holder, which has not been built. `a_lost_payment_is_debited_although_its_destination_has_pruned_it` is expected to fail.
 - A database forgets the keys of lost payments. A repeat before the recovery is matched, and one after it is a new payment, so the runbook hands the applications the list.
 - A reference ledger gives out the numbers of lost accounts again. What the lost history delivered to one is held, but a later payment to that number reaches its new owner.
 - More than 65,536 claims pause a lane until its governors have paid or dismissed some.

@@ -257,7 +257,7 @@ def test_a_broken_stream_resumes_where_it_was(
     mallory.says({"type": "/problems/unavailable"}, 503)
     mallory.streams(*receipts[1:])
     assert [o.message for o in islice(victim.follow(0, 1, refused[0].sequence), 3)] == refused
-    assert mallory.asked[-1][0].endswith(f"?from={refused[1].sequence}")
+    assert mallory.asked[-1][0].endswith(f"?from={refused[1].sequence}&era=0&adopted=0")
 
 
 def test_the_evidence_of_a_silent_ledger_is_not_called_absent(

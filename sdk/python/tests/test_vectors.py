@@ -28,7 +28,7 @@ from tidewater.checkpoint import Certificate
 from tidewater.committee_change import ApprovedProposal, CommitteeChange, read_anchors
 from tidewater.delivery import Delivery
 from tidewater.genesis import Committee
-from tidewater.governance import LimitOrder
+from tidewater.governance import LimitOrder, Reconciliation
 from tidewater.handover import Handover, RecoveryProof
 from tidewater.light_client import Adoption
 from tidewater.tree import RangeProof, TreeHead, verify_consistency
@@ -152,6 +152,16 @@ def test_committee_changes_get_the_references_verdict(case: Any) -> None:
 def test_limit_orders_get_the_references_verdict(case: Any) -> None:
     def verify(data: bytes) -> object:
         order = decode(LimitOrder, data)
+        order.verify(GENESIS)
+        return {"digest": order.digest(GENESIS).hex()}
+
+    agree(case, verify)
+
+
+@each_case_of("reconciliations")
+def test_reconciliations_get_the_references_verdict(case: Any) -> None:
+    def verify(data: bytes) -> object:
+        order = decode(Reconciliation, data)
         order.verify(GENESIS)
         return {"digest": order.digest(GENESIS).hex()}
 

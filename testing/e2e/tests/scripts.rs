@@ -428,6 +428,9 @@ scripts! {
     // clients-33
     endless_headers_hold_no_python_request:
         "clients/python_endless_headers.py";
+    // agent-3, agent-6
+    the_ledgers_add_up_after_a_restore_under_load_from_before_two_changes_of_committee:
+        "governors/restore_under_load.py rotation";
     // clients-34
     python_learns_the_outcome_of_a_payment_that_a_recovery_kept:
         "clients/python_kept_payment.py";

@@ -13,8 +13,6 @@ use tidewater_connector::api::{CommitRequest, LostPayment, Outgoing};
 use tidewater_host::{Body, Host, LostSends, MessageError};
 use tidewater_protocol::{Decode, Digest, Encode, LedgerId, LostSend, canonical};
 
-use crate::sends::{self, Takes};
-
 /// The most lost payments that one step reports.
 const REPORTED_PER_STEP: usize = 4096;
 
@@ -75,20 +73,20 @@ impl Recall {
     /// recovery.
     pub fn restrict(&self, host: &Host, request: &mut CommitRequest) {
         let Some(start) = host.relay_state().recoveries().last() else { return };
+        let name = |id: &LedgerId| &host.register().ledgers()[id.index()].name;
         for take in &mut request.takes {
-            let lane = sends::destination(host.register(), host.config().ledger, &take.destination);
-            if lane.is_some_and(|it| self.lanes.contains_key(&it)) {
+            if self.lanes.keys().any(|it| *name(it) == take.destination) {
                 take.made_before_ms = start.header.time_ms;
             }
         }
     }
 
-    /// Ends the comparison on each lane from which a step's `takes` found nothing to take, and adds
+    /// Ends the comparison on each lane that a step `asked` for and found empty, and adds
     /// some unmatched payments to the `next` step.
     pub fn on_taken(
         &mut self,
         host: &Host,
-        takes: &Takes,
+        asked: &[String],
         taken: &[Outgoing],
         next: &mut CommitRequest,
     ) {
@@ -96,7 +94,7 @@ impl Recall {
         let name = |id: LedgerId| &register.ledgers()[id.index()].name;
         // A lane that waits again, after another restore, has yet to learn more lost messages.
         let is_drained = |id: &LedgerId, _: &mut Lane| {
-            takes.destinations.contains(name(*id))
+            asked.contains(name(*id))
                 && taken.iter().all(|it| it.destination != *name(*id))
                 && host.relay_state().loss(*id).is_none()
         };

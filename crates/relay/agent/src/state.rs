@@ -297,7 +297,7 @@ impl State {
         let contents = (input.parent, input.time_ms, ids, Digest::of(&self.result));
         let digest = Digest::tagged("tidewater/agent-block/1", &contents.to_bytes());
 
-        self.recall.on_taken(&self.host, &input.takes, &result.sends, &mut self.next);
+        self.recall.on_taken(&self.host, &input.takes.destinations, &result.sends, &mut self.next);
         self.queues.enqueue(&self.host, result.sends, &mut self.next);
         let register = self.host.register().clone();
         let mut block = self.host.begin_block(input.time_ms);

@@ -25,6 +25,7 @@ mod execution;
 mod host;
 mod ledger;
 pub mod limits;
+mod loss;
 mod relay_state;
 mod send_request;
 mod snapshot;
@@ -42,9 +43,10 @@ pub use event::{
 pub use execution::{BlockExecution, BlockFuel, BlockOutput, MAX_SUBMISSIONS, SendPermit};
 pub use host::Host;
 pub use ledger::{Call, CallOutput, Ledger, Outgoing, PREFETCH_MESSAGES, Recipient};
+pub use loss::Loss;
 pub use relay_state::{
-    BackupSummary, EpochChange, EraStart, History, KEPT_REFUSALS, LeafRun, Loss, LostSends,
-    OutcomeLog, RelayState, ScheduledRecovery, settlement_position,
+    BackupSummary, EpochChange, EraStart, History, KEPT_REFUSALS, LeafRun, LostSends, OutcomeLog,
+    RelayState, ScheduledRecovery, settlement_position,
 };
 pub use send_request::{Costs, MAX_HOPS, Payload, SendRequest, send_costs};
 pub use snapshot::HostSnapshot;

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tidewater_cli::Output;
@@ -164,6 +164,13 @@ async fn read(
     governance
         .submit_until_executed(lane.source, Submission::EraEnded(proof), signing.wait)
         .await?;
+    let lanes = retry(timeout, is_transient, async || client.inbound(lane.source).await).await?;
+    let is_frozen = lanes.iter().any(|it| it.source == lane.destination && it.frozen);
+    ensure!(
+        !is_frozen || signing.overriding.is_given,
+        "it has frozen the lane from your ledger, so a certificate does not show that your ledger sent a payment. \
+         If the list is to be debited all the same, add --override, and read it before you agree"
+    );
     let committees = known_committees(plan, governance).await?;
     let read = async || {
         let cursor = Sequence(client.newest(lane.destination).await?.header().cursor(lane.source));

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use tidewater_connector::api::{
-    CommitRequest, Effect, EffectKind, Numbered, Outgoing, Refused, Returned, Settled, Take,
+    CommitRequest, Effect, EffectKind, LostPayment, Numbered, Outgoing, Recalled, Refused,
+    Returned, Settled, Take,
 };
 use tidewater_postgres::Login;
 
-use crate::fixture::{Ledger, assert_fails, pay, references, run, transfer};
+use crate::fixture::{Ledger, assert_fails, pay, references, run, taking, transfer};
 
 #[tokio::test]
 async fn the_debit_and_the_send_commit_together_and_a_repeat_is_harmless() {
@@ -186,4 +187,47 @@ async fn an_arguments_collation_changes_nothing() {
         assert_eq!(run(client, &sql).await, run(client, &sql).await);
     }
     assert_eq!(ledger.balance("alice").await, "999.00");
+}
+
+#[tokio::test]
+async fn after_a_restore_the_owner_resolves_each_doubt_and_each_lost_payment_once() {
+    let mut ledger = Ledger::start().await;
+    for key in ["matched", "paid", "unpaid"] {
+        run(&ledger.app, &pay(key, "alice", "10")).await;
+    }
+    let cutoff = "select floor(extract(epoch from max(sent_at)) * 1000) + 1 from tidewater.sends";
+    let mut older = taking(2);
+    older.takes[0].made_before_ms = run(&ledger.app, cutoff).await.parse().unwrap();
+    run(&ledger.app, "select pg_sleep(0.002)").await;
+    run(&ledger.app, &pay("new", "alice", "10")).await;
+    let mut sends = Vec::new();
+    for count in [2, 1, 0] {
+        let taken = ledger.agent.step(older.clone()).await.sends;
+        assert_eq!(taken.len(), count);
+        sends.extend(taken);
+    }
+    let recall =
+        |(index, is_delivered): (usize, _)| Recalled { send: sends[index].id, is_delivered };
+    let (destination, asset, amount) = ("paris".into(), "EUR".into(), "250".into());
+    let lost = LostPayment { destination, sequence: 7, sender: "bob".into(), asset, amount };
+    let recalled = [(0, true), (1, false), (2, false)].map(recall).into();
+    ledger.agent.step(CommitRequest { recalled, lost: vec![lost], ..Default::default() }).await;
+    let statuses = "select string_agg(status, ' ' order by id) from tidewater.sends";
+    assert_eq!(run(&ledger.app, statuses).await, "delivered in_doubt in_doubt waiting");
+    assert_eq!(references(&ledger.agent.take(9).await), ["new"]);
+
+    let resolve = |index: usize, was_applied| {
+        format!("select tidewater_private.resolve({}, {was_applied})", sends[index].id)
+    };
+    assert_fails(&ledger.app, &resolve(1, false), "permission denied").await;
+    assert_fails(&ledger.app, "select ledger.debit_lost_payments()", "permission denied").await;
+    run(&ledger.owner, &format!("{}; {}", resolve(1, true), resolve(2, false))).await;
+    assert_fails(&ledger.owner, &resolve(1, false), "is not in doubt").await;
+    assert_eq!(run(&ledger.app, statuses).await, "delivered delivered waiting waiting");
+    assert_eq!(references(&ledger.agent.take(9).await), ["unpaid"]);
+    for count in ["1", "0"] {
+        assert_eq!(run(&ledger.owner, "select ledger.debit_lost_payments()").await, count);
+        assert_eq!(ledger.balance("bob").await, "997.50");
+    }
+    assert_fails(&ledger.app, &pay("all", "bob", "1000"), "cannot pay").await;
 }

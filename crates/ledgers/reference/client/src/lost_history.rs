@@ -68,8 +68,19 @@ impl Client {
         let blocks = until(self.blocks(lane.source, Some(oldest))?, tip.height);
         let found = blocks.map(|FinalBlock { finality, entries }| {
             let header = finality.header();
-            if previous.is_none() && oldest > Height(1) {
-                allow_for_pruned(&mut order, header, loss);
+            // An agent does not say which blocks it has pruned, before or during this call. So the lost
+            // messages that were applied before this block must all have been seen.
+            let before = position_before(header, &entries, restored);
+            let has_gap = match &previous {
+                Some(it) => {
+                    let is_next = header.height == it.height.next() || before.0 >= loss.new_era;
+                    !is_next && adopted(it, restored) == before.0 && it.cursor(restored) < before.1
+                }
+                None => header.height > Height(1),
+            };
+            if has_gap && before > (loss.backup_era, loss.sent.0) {
+                order.has_all_sends = false;
+                order.answers_end = Sequence(header.lane_head(restored).size);
             }
             let may_have_lost = adopted(header, restored) >= loss.backup_era
                 && previous.as_ref().is_none_or(|it| adopted(it, restored) < loss.new_era);
@@ -110,13 +121,13 @@ fn tag(reason: MessageError) -> u8 {
     reason.to_bytes()[0]
 }
 
-/// Widens `order` by whatever the blocks before `oldest` may have held.
-fn allow_for_pruned(order: &mut Reconciliation, oldest: &Header, loss: Loss) {
-    let restored = order.lane.destination;
-    if (adopted(oldest, restored), oldest.cursor(restored)) > (loss.backup_era, loss.sent.0) {
-        order.has_all_sends = false;
-        order.answers_end = Sequence(oldest.lane_head(restored).size);
-    }
+/// The adopted era of `source` in the block with this `header`, and its cursor before the block's `events`.
+fn position_before(header: &Header, events: &[LedgerEvent], source: LedgerId) -> (Era, u64) {
+    let first_applied = events.iter().find_map(|event| match event {
+        LedgerEvent::Applied(it) if it.source == source => Some(it.sequences.start.0),
+        _ => None,
+    });
+    (adopted(header, source), first_applied.unwrap_or(header.cursor(source)))
 }
 
 /// The lost messages among those that the block at `height` has `applied`.

@@ -36,7 +36,7 @@ pub use outcome_log::{KEPT_REFUSALS, OutcomeLog};
 use outcomes::LaneOutcomes;
 pub use outcomes::settlement_position;
 pub(crate) use restore::LostOutcome;
-pub use restore::{Loss, LostSends};
+pub use restore::LostSends;
 pub use unconfirmed::LeafRun;
 
 /// The state against which submissions are verified. Cloning is cheap.

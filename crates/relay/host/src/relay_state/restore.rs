@@ -13,20 +13,7 @@ use tidewater_protocol::{
 };
 
 use super::{OutcomeLog, RelayState};
-use crate::MessageError;
-
-/// Where the lost history of one outbound lane begins and ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Loss {
-    /// The era of the backup.
-    pub backup_era: Era,
-    /// The lane's size in the backup. Every later message of an era before `new_era` is lost.
-    pub sent: Sequence,
-    /// The era that began when the lost blocks were abandoned.
-    pub new_era: Era,
-}
-
-canonical!(struct Loss { backup_era, sent, new_era });
+use crate::{Loss, MessageError};
 
 /// The lost messages that one destination has applied. The ledger must debit their senders, except
 /// where it still holds the send, and must not send those again.

@@ -1,4 +1,5 @@
-//! `vectors/approvals.json`, `vectors/committee_changes.json` and `vectors/limit_orders.json`. Which signatures make a decision.
+//! `vectors/approvals.json`, `vectors/committee_changes.json`, `vectors/limit_orders.json` and
+//! `vectors/reconciliations.json`. Which signatures make a decision.
 
 use serde_json::json;
 use tidewater_protocol::testing::fuzz::{LANE, network};
@@ -158,4 +159,39 @@ fn limit_orders_keep_their_bytes_and_verdicts() {
         &signed_by(LANE.destination, NetworkId::default(), LimitChange::Resume),
     );
     pin("limit_orders.json", cases.cases.into());
+}
+
+#[test]
+fn reconciliations_keep_their_bytes_and_verdicts() {
+    let genesis = network().genesis;
+    let mut cases = Cases::new(|bytes| {
+        let (order, index, page) = <(Reconciliation, u32, ReconciliationPage)>::from_bytes(bytes)?;
+        order.verify(index, &page, &genesis)?;
+        Ok(json!({ "digest": order.digest(genesis.network) }))
+    });
+    let (from, body, value) = ("7".parse().unwrap(), Digest::of(b"lost"), Some((AssetId(1), 250)));
+    let send = LostSend { sequence: Sequence(9), body, from, value, refusal: Some(2) };
+    let page = ReconciliationPage { refusals: vec![(Sequence(4), 1)], sends: vec![send] };
+    let mut order = Reconciliation {
+        lane: LANE,
+        era: Era(2),
+        source_era: Era(1),
+        known_from: Sequence(3),
+        decided: Sequence(6),
+        answers_end: Sequence(8),
+        has_all_sends: true,
+        pages: vec![ReconciliationPage::default().digest(), page.digest()],
+        approvals: Vec::new(),
+    };
+    (0..2).for_each(|it| order.approve(genesis.network, it, &governor_key(LANE.destination, it)));
+    let with = |change: fn(&mut Reconciliation)| (changed(&order, change), 1u32, &page);
+
+    cases.valid("the second page", &with(|_| {}));
+    cases.refused("a page in another's place", "WrongRoot", &(&order, 0u32, &page));
+    cases.refused("a page after the last", "WrongRoot", &(&order, 2u32, &page));
+    cases.refused("one governor", "TooFewSigners", &with(|it| it.approvals.truncate(1)));
+    cases.refused("another restore", "BadSignature", &with(|it| it.era = Era(3)));
+    cases.refused("more outcomes", "BadSignature", &with(|it| it.decided = Sequence(7)));
+    cases.refused("the other ledger's", "BadSignature", &with(|it| it.lane = LANE.reverse()));
+    pin("reconciliations.json", cases.cases.into());
 }
