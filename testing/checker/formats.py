@@ -256,7 +256,7 @@ class Reader:
     def reconciliation(self):
         """A restored ledger's order, and the number and the two lists of one of its pages."""
         order = self.u16(), self.u16(), [self.u64() for _ in range(5)], self.u8(), self.many(self.hash)
-        approvals, index, refusals = self.approvals(), self.u32(), self.many(lambda: (self.u64(), self.u8()))
+        approvals, index, refusals = self.approvals(), self.number(4), self.many(lambda: (self.u64(), self.u8()))
         send = lambda: (self.u64(), self.hash(), self.address(), self.maybe(self.value), self.maybe(self.u8))
         return order, approvals, index, refusals, self.many(send)
 
