@@ -28,6 +28,11 @@ const UNFINISHED_FILE: &str = "network.toml.unfinished";
 
 /// Creates the network that `topology` describes, in `folder`.
 pub fn init(topology: &Topology, folder: &Path) -> Result<NetworkDir> {
+    if topology.parameters.recovery_delay_ms >= topology.parameters.handover_deadline_ms {
+        return Err(Error::Invalid(
+            "the recovery delay must be shorter than the handover deadline, or validators could erase keys that a pending recovery needs".into(),
+        ));
+    }
     let _lock = clear(folder)?;
     let faucet = Faucet::create(&folder.join(FAUCET_FOLDER))?;
 

@@ -191,3 +191,12 @@ fn the_example_topology_is_the_full_network() {
     let nodes = Topology::read(&example).unwrap().nodes().into_keys().collect::<Vec<_>>();
     assert_eq!(nodes, Shape::default().nodes(&[]));
 }
+
+#[test]
+fn no_network_is_made_whose_leavers_could_erase_keys_during_a_recoverys_delay() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut topology = topology(folder.path(), TWO_HOSTS).unwrap();
+    topology.parameters.handover_deadline_ms = topology.parameters.recovery_delay_ms;
+    let made = init(&topology, &folder.path().join("network"));
+    assert!(made.is_err_and(|it| it.to_string().contains("shorter than the handover deadline")));
+}

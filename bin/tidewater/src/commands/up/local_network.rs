@@ -45,7 +45,8 @@ pub struct LocalNetworkArgs {
     #[arg(long, value_name = "MS")]
     checkpoint_ms: Option<NonZeroU64>,
 
-    /// The delay before a recovery takes effect on a ledger that is not frozen [default: 86400]
+    /// The delay before a recovery takes effect on a ledger that is not frozen [default: 86400,
+    /// or half the handover deadline if that is less]
     #[arg(long, value_name = "SECONDS")]
     recovery_delay: Option<u32>,
 
@@ -105,10 +106,10 @@ impl LocalNetworkArgs {
         let parameters = &mut topology.parameters;
         parameters.checkpoint_ms =
             self.checkpoint_ms.unwrap_or(parameters.checkpoint_ms.max(shortest_interval_ms()));
-        parameters.recovery_delay_ms =
-            self.recovery_delay_ms().unwrap_or(parameters.recovery_delay_ms);
         parameters.handover_deadline_ms =
             self.handover_deadline_ms().unwrap_or(parameters.handover_deadline_ms);
+        let default_ms = parameters.recovery_delay_ms.min(parameters.handover_deadline_ms / 2);
+        parameters.recovery_delay_ms = self.recovery_delay_ms().unwrap_or(default_ms);
         let dir = tidewater_deploy::init(&topology, &dir_arg.dir)?;
         let host = dir.local()?;
         Ok((dir, host))
