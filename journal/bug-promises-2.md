@@ -24,9 +24,7 @@ quiet lane could not tell expiry from a gap. A failed state sync still begins ag
 it expire. The age is now the one that f + 1 peers confirm, or the newest claim once every peer has answered. Otherwise the chunk counts as new. That adds a request between
 replicas, and a round trip for each chunk. The test is `one_peer_cannot_make_the_proofs_expire_by_calling_them_old` in the store's tests.
 
-The slow link is only partly mended. On real processes (`testing/regressions/ledger/slow-link.toml`, debug builds on a busy machine) the snapshot is now restored in about
-5 s, and the audit is clean. But the download of the blocks after it stalls for up to 50 s, so the replica needs 86 to 88 s where 80 are allowed, and gets there only once the
-link is fast again. Letting the download's timeout decay slowly did not help, and neither did withholding batch requests while the peers' statuses are missing. The cause is not known.
+The slow link had a second cause, in [the links themselves](bug-ledger-6.md).
 
 **What failed on the way.** The backfill's task first waited on the channel of the replica's tip, as a second reader. Seeds of the simulation then no longer replayed, which
 `a_seed_replays_exactly_and_no_two_are_alike` caught. The task now polls.

@@ -476,6 +476,9 @@ scripts! {
     // clients-43
     up_resumes_although_one_replica_cannot_start:
         "clients/up_with_a_broken_replica.py";
+    // ledger-6
+    a_wiped_replica_behind_a_narrow_link_catches_up_in_time:
+        "ledger/slow-link.sh";
     // ledger-31
     a_recovery_goes_on_beside_newer_logs_of_votes:
         "plain/recovery_beside_kept_logs.py";
@@ -566,9 +569,6 @@ mod heavy {
         // Known issue known-16
         a_backlog_drains_into_a_database_within_ten_seconds:
             "load/database-drain.py" or "BROKEN: P4";
-        // Known issue ledger-6
-        a_wiped_replica_behind_a_narrow_link_catches_up_in_time:
-            "ledger/slow-link.sh" or "catch_up_s is";
     }
 }
 

@@ -4,10 +4,13 @@
 //! Each peer can have only one frame waiting for the inbox, so no frame waits behind another peer's
 //! flood.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::BoxStream};
+use futures::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use tidewater_net::{
     Caller, Channel, Contact, CpuThrottle, Dialer, MAX_FRAME, SendQueue, StreamEvent, reconnect,
 };
@@ -15,6 +18,7 @@ use tidewater_protocol::VerifyingKey;
 use tokio::{
     sync::{Mutex, mpsc},
     task::JoinSet,
+    time::sleep,
 };
 use tonic::{Request, Response, Status, Streaming};
 
@@ -23,6 +27,10 @@ use crate::pb::{
     peer_client::PeerClient,
     peer_server::{Peer, PeerServer},
 };
+
+/// How often a link's receiver tells its sender that it is alive. The sender's own pings would wait
+/// behind a large frame, and on a narrow link it would then take the silence for a failure.
+const HEARTBEAT: Duration = Duration::from_millis(400);
 
 /// A frame's priority. Bulk frames have their own connection, so that a vote never waits behind a
 /// block.
@@ -162,7 +170,8 @@ impl Peer for MeshInlet {
             }
             Err(Status::unavailable("the link has closed"))
         };
-        Ok(Response::new(futures::stream::once(receive).boxed()))
+        let heartbeats = stream::repeat(()).then(|()| sleep(HEARTBEAT)).map(|()| Ok(Nothing {}));
+        Ok(Response::new(stream::select(stream::once(receive), heartbeats).boxed()))
     }
 }
 

@@ -5,7 +5,7 @@ use futures::StreamExt;
 use tidewater_ledger_rpc::{Class, Mesh};
 use tidewater_net::{Dialer, Limits, MAX_FRAME, Proxy, SendQueue};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
+    io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, duplex},
     net::{TcpListener, TcpStream},
     sync::watch,
     time::{sleep, timeout},
@@ -52,6 +52,54 @@ async fn a_link_notices_a_silent_partition_and_resumes_after_it() {
     timeout(EVENTUALLY, ignored.wait_for(|calls| *calls >= 6)).await.unwrap().unwrap();
     cut.send_replace(false);
     receiver.hears(&mesh, "after").await;
+}
+
+/// A proxy that takes whatever its callers send, and passes it on at 160 KiB a second.
+async fn narrow_link(target: String) -> Proxy {
+    let listener = TcpListener::bind("127.0.0.1:0").await.expect("a free port");
+    let address = listener.local_addr().expect("an address").to_string();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&target).await.expect("a receiver");
+            tokio::spawn(async move {
+                let _request = near.read(&mut [0; 256]).await?;
+                near.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+                let ((mut from_near, mut to_near), (mut from_far, mut to_far)) =
+                    (near.split(), far.split());
+                let (mut queued, mut queue) = duplex(MAX_FRAME);
+                let trickle = async {
+                    loop {
+                        let mut piece = [0; 16 << 10];
+                        let length = queued.read(&mut piece).await?;
+                        to_far.write_all(&piece[..length]).await?;
+                        sleep(Duration::from_millis(length as u64 / 160)).await;
+                    }
+                };
+                tokio::select! {
+                    ended = copy(&mut from_near, &mut queue) => ended,
+                    ended = copy(&mut from_far, &mut to_near) => ended,
+                    ended = trickle => ended,
+                }
+            });
+        }
+    });
+    Proxy { address, only: Vec::new() }
+}
+
+/// The frame takes three seconds, and the link's pings wait behind it.
+#[tokio::test]
+async fn a_frame_arrives_however_long_it_takes_on_a_narrow_link() {
+    let mut receiver = Receiver::start(Limits::default(), true);
+    let proxy = narrow_link(receiver.peers[0].address.clone()).await;
+    let mesh = receiver.sender(&Dialer::new(&key(1)).through(Some(proxy)));
+    // A link may also fail because this machine is busy.
+    for _ in 0..6 {
+        mesh.send(0, Class::Bulk, vec![7; 480 << 10].into());
+        if timeout(EVENTUALLY / 6, receiver.inbox.recv()).await.is_ok() {
+            return;
+        }
+    }
+    panic!("no frame has arrived");
 }
 
 #[tokio::test(flavor = "multi_thread")]
