@@ -1,7 +1,7 @@
 //! Tests of consistency proofs from checkpoints whose messages were pruned.
 
 use futures::executor::block_on;
-use tidewater_ledger_store::state_sync::{backfill_archive, restore};
+use tidewater_ledger_store::state_sync::{Request, Response, backfill_archive, restore, serve};
 use tidewater_ledger_store::{Lookup, Store};
 use tidewater_protocol::Sequence;
 
@@ -98,7 +98,11 @@ fn one_peer_cannot_make_the_proofs_expire_by_calling_them_old() {
         block_on(restore(&store, &honest, &GENESIS, &Default::default(), 0)).unwrap().unwrap();
         let peers = ThreePeers::new(&holder, [AgesTheArchive, others, others]);
         block_on(backfill_archive(&store, &peers, &GENESIS, 0, now_ms)).unwrap();
-        store.prune(now_ms, &[]).unwrap();
         assert_proves_all_without_the_first_message(&store);
+        let age = serve(&store, &Request::ArchiveAge { destination: PARTNER, end: 1 }).unwrap();
+        assert!(
+            matches!(age, Response::ArchiveAge(ms) if ms == store.horizon_ms(now_ms)),
+            "{age:?}"
+        );
     }
 }
