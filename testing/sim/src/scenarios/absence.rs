@@ -70,11 +70,7 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
         world.note("absences longer than the retention", absentee);
     }
     *world.stall.lock() = Some(stall);
-    let end = world.now() + absence;
-    while world.now() < end {
-        send(&cluster);
-        cluster.wait(rng.ms(0..longest_ms / 10)).await?;
-    }
+    keep_sending(&mut cluster, absence, longest_ms / 10).await?;
 
     // One late vote decides the whole chain, or one late proof lets the others skip the earlier ones.
     let last_step = match stall {
@@ -83,8 +79,9 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
         same => same,
     };
     *world.stall.lock() = Some(last_step);
-    send(&cluster);
-    cluster.wait(rng.ms(500..4000)).await?;
+    // Only an absentee that is far behind a gap in the proofs depends on crossing it.
+    let pause_ms = if stall == NO_SIGNATURES { 80 } else { 2000 };
+    keep_sending(&mut cluster, rng.ms(500..4000), pause_ms).await?;
     if world.replicas.lock()[&keeper].store().oldest() > Height(1) {
         world.note("absences after which blocks were pruned", absentee);
     }
@@ -103,6 +100,16 @@ pub async fn play(context: Context, rng: SimRng) -> Result<Cluster> {
     cluster.stop(byzantine, FOR_GOOD);
     cluster.reach(PROMISED, |cluster| is_at_rest(cluster, &heights)).await?;
     Ok(cluster)
+}
+
+/// Sends transfers for some time, with pauses of up to `pause_ms`.
+async fn keep_sending(cluster: &mut Cluster, time: Duration, pause_ms: u64) -> Result<()> {
+    let end = cluster.world.now() + time;
+    while cluster.world.now() < end {
+        send(cluster);
+        cluster.wait(cluster.world.rng.ms(1..pause_ms)).await?;
+    }
+    Ok(())
 }
 
 fn committed(world: &World, name: Name) -> Height {
