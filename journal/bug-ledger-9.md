@@ -10,6 +10,10 @@ notarized and waits for the disk. Any other view ends after at most 2 s and thre
 
 **Tests.** `view_timeouts_that_grew_on_bad_links_do_not_outlast_the_healing` and `view_timeouts_that_grew_during_an_outage_do_not_outlast_it` in the node's `nemesis` tests.
 
+**A remainder that the simulation found.** Seed 5,000,019 of the [absences](bug-simulation-absences.md) took over ten seconds after a heal. Views that had failed after 2 s had
+raised the timeout to three times that, and the first block after the heal was a large one, which got all 6.2 s and failed. A light view that fails now raises the timeout only
+to what a light view may get, and that seed delivered within 5.7 s. The test is `views_that_fail_without_a_large_block_give_the_next_large_one_no_more_time_than_they_had`. On a narrow link the timeout may need one more round of views to grow.
+
 **Cost.** A leader that needs over 2 s to build its block loses its view. No timeout under 2 s changes, so a healthy ledger is not affected. Speed was not measured.
 
 **What remains.** While the failing views carry large blocks, the timeout can still grow, until the blocks have shrunk. The lanes that stood for 11 s after narrow links,

@@ -230,7 +230,13 @@ impl Pacemaker {
         if view == self.view && !was_skipped {
             // A view outlasts its timeout only for lack of a quorum, which says nothing about the
             // links.
-            let taken = now.saturating_sub(self.due).min(self.allowance());
+            let mut taken = now.saturating_sub(self.due).min(self.allowance());
+            // Nor does a light view that fails say anything of large blocks. It raises the timeout
+            // only to what a light view may get.
+            if self.is_light && end == ViewEnd::NoBlock {
+                taken =
+                    taken.min(self.timing.light_view_timeout / TIMEOUT_FACTOR + self.round_trip);
+            }
             self.view_times[usize::from(leader)] = taken;
         }
         self.block_size.on_view_end(view, end, now);

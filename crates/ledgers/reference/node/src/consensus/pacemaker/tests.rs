@@ -149,3 +149,14 @@ fn two_skip_votes_time_a_view_out_at_once_and_one_does_not() {
     assert!(pacemaker.on_skip_vote(3, 1, now) && pacemaker.poll(now));
     assert!(!pacemaker.on_skip_vote(0, 1, now) && !pacemaker.poll(now));
 }
+
+#[test]
+fn views_that_fail_without_a_large_block_give_the_next_large_one_no_more_time_than_they_had() {
+    let mut views = Views::new();
+    for _ in 0..40 {
+        views.pacemaker.set_light(true);
+        views.play(|_, _| Duration::MAX);
+    }
+    let timeout = views.pacemaker.timeout();
+    assert!((2000 * MS..2100 * MS).contains(&timeout), "{timeout:?}");
+}
