@@ -16,6 +16,10 @@ empty ones. The proof of a handover or of an era's first header is not skipped u
 `a_replica_holds_a_bounded_amount_of_undecided_blocks` and `a_block_whose_finality_proof_was_skipped_reaches_the_replica_that_was_down` in the node's `nemesis` tests, and
 `testing/e2e/tests/skipped_handover_proof.rs`.
 
+**A remainder that the simulation found.** Seed 5,000,863 of the [absences](bug-simulation-absences.md) halted a ledger for good with a chain of exactly 258 blocks. A full batch
+left one block, and a single block was requested by its digest alone, by which only the last 256 can be found. A block whose height is known is now always requested with it.
+The test is `the_last_block_of_a_long_chain_is_fetched_like_the_others`.
+
 **Cost.** The replicas have two new messages and one new request, so a ledger's replicas must be upgraded together. A ledger that cannot get a handover's proof now waits
 for it. Speed was not measured.
 

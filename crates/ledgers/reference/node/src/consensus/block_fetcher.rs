@@ -73,7 +73,12 @@ impl BlockFetcher {
                         );
                         BATCH_RETRY_MS << (*asked / count).min(4)
                     } else {
-                        send(peer(*asked), Frame::GetBlock(digest));
+                        // Only a recent block can be found without its height.
+                        let request = match child.and_then(|it| it.0.checked_sub(1)).map(Height) {
+                            Some(own) => Frame::GetAncestors { digest, heights: own..own.next() },
+                            None => Frame::GetBlock(digest),
+                        };
+                        send(peer(*asked), request);
                         delay_ms * (2 + *asked as u64).min(16)
                     };
                 *asked += 1;
