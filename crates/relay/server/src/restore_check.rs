@@ -99,7 +99,7 @@ fn check<'a>(
     era: Era,
     has: impl Fn(HeaderId) -> bool,
 ) -> RestoreCheck {
-    let lacks = |id: HeaderId| id.era >= era && !has(id);
+    let lacks = |id: HeaderId| id.era > era || (id.era == era && !has(id));
     // protocol.md, section 4: one signed header proves the loss, whoever reports it.
     let proofs = reports.clone().flat_map(|report| &report.finality);
     let lost = proofs.filter(|proof| lacks((&proof.header().checkpoint()).into()));

@@ -41,16 +41,17 @@ impl PollListener for ReportListener {
 
     fn on_reports(&self, polls: &Polls) {
         let Self { replica, findings } = self;
+        let era = replica.ledger.state.read().header().era;
         let has = |id: HeaderId| match replica.ledger.store.header(id.height) {
             Ok(Lookup::Found(header)) => header.digest() == id.digest,
-            Ok(Lookup::Pruned) => true,
+            // Heights fall back in a recovery, so a later era's header there is no ancestor.
+            Ok(Lookup::Pruned) => id.era <= era,
             Ok(Lookup::NotYet) => false,
             Err(error) => {
                 replica.ledger.fail(error);
                 false
             }
         };
-        let era = replica.ledger.state.read().header().era;
         let check = polls.check(era, has);
         let passes = |later: &Era| *later > era && polls.permit_recovery(*later, has);
         let recovery = era_after_waiting_submissions(replica).filter(passes);

@@ -86,7 +86,7 @@ impl<R: Runtime> CatchUp<R> {
                 continue;
             }
             let (era, height) = self.progress.position();
-            if self.peers.has_abandoned(era, height) {
+            if self.peers.has_abandoned(era, height) || self.is_superseded(era, height) {
                 return self.ledger.fail(FatalError::Abandoned(height));
             }
             // While consensus keeps delivering blocks, a small lead is normal and needs no
@@ -139,6 +139,17 @@ impl<R: Runtime> CatchUp<R> {
     fn snapshot(&self) -> Height {
         let vouched = self.peers.vouched(|status| status.snapshot).unwrap_or_default();
         vouched.max(self.ledger.store.salvageable().unwrap_or_default().snapshot)
+    }
+
+    /// Whether a validator has shown a header of a later era at or below `height`, and one peer is in
+    /// that era. Without such a peer the replica stays up, since its data may be all that is left.
+    fn is_superseded(&self, era: Era, height: Height) -> bool {
+        let (later, at) = match &self.validators.lock().check {
+            RestoreCheck::Lacks(proof) => proof.header().position(),
+            _ => return false,
+        };
+        let mut starts = self.peers.statuses().into_iter().flat_map(|(_, it)| it.era_starts);
+        later > era && at <= height && starts.any(|(begun, _)| begun == later)
     }
 
     /// Whether a peer offers a later snapshot, although no f + 1 peers are ahead of this replica.

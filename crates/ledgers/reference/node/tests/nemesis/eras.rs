@@ -10,15 +10,17 @@ use tidewater_server::Reputation;
 
 use crate::cluster::{Cluster, HERE, run_test};
 
+type Disks = [[MemoryDisk; 2]; 4];
+
 /// Puts every replica back by 20 s, except for the logs of votes of those in `kept_logs`. Returns the
-/// disks of replica 3 from before the restore, and a decision of the history that was lost.
-async fn restore(cluster: &mut Cluster, kept_logs: &[u16]) -> ([MemoryDisk; 2], Frame) {
+/// disks from before the restore, and a decision of the history that was lost.
+async fn restore(cluster: &mut Cluster, kept_logs: &[u16]) -> (Disks, Frame) {
     let backups = [0, 1, 2, 3].map(|index| cluster.backup(index));
     cluster.load(20_000, 0).await;
     let store = cluster.replica(3);
     let decision = store.store().decision(store.store().committed()).unwrap().found().unwrap();
     cluster.cut_power(&[0, 1, 2, 3], 1).await;
-    let newer = cluster.backup(3);
+    let newer = [0, 1, 2, 3].map(|index| cluster.backup(index));
     for (index, [store, old_log]) in (0..).zip(backups) {
         let [_, log] = cluster.backup(index);
         cluster.restore(index, [store, if kept_logs.contains(&index) { log } else { old_log }]);
@@ -49,7 +51,7 @@ async fn assert_goes_on(cluster: &mut Cluster, index: u16, era: Era) {
     assert_eq!(cluster.tip(index).unwrap().era, era);
 }
 
-async fn restore_and_recover(cluster: &mut Cluster) -> ([MemoryDisk; 2], Frame) {
+async fn restore_and_recover(cluster: &mut Cluster) -> (Disks, Frame) {
     cluster.begin().await;
     let lost = restore(cluster, &[]).await;
     order(cluster, Era(1), &[0, 1, 2, 3]).await;
@@ -77,7 +79,7 @@ fn a_decision_of_the_lost_history_does_not_halt_a_recovered_ledger() {
 #[test]
 fn a_replica_that_returns_with_the_lost_history_does_not_halt_a_recovered_ledger() {
     run_test(async |cluster| {
-        let (newer, _) = restore_and_recover(cluster).await;
+        let ([.., newer], _) = restore_and_recover(cluster).await;
         cluster.kill(3).await;
         cluster.restore(3, newer);
         cluster.start(3).await;
@@ -114,7 +116,7 @@ fn logs_of_votes_that_are_newer_than_the_restored_stores_do_not_halt_a_recovery(
 #[test]
 fn a_wiped_replica_of_a_recovered_ledger_takes_no_block_of_the_lost_history() {
     run_test(async |cluster| {
-        let (newer, _) = restore_and_recover(cluster).await;
+        let ([.., newer], _) = restore_and_recover(cluster).await;
         cluster.kill(3).await;
         cluster.restore(3, newer);
         cluster.world().is_cut[0][3] = true;
@@ -154,7 +156,7 @@ fn a_later_order_replaces_a_recovery_that_has_not_begun() {
 fn lost_blocks_that_turn_up_before_a_recovery_has_begun_are_kept() {
     run_test(async |cluster| {
         cluster.begin().await;
-        let (newer, _) = restore(cluster, &[0, 1, 2]).await;
+        let ([.., newer], _) = restore(cluster, &[0, 1, 2]).await;
         order(cluster, Era(1), &[0, 1]).await;
         cluster.sleep(10_000).await;
         cluster.kill(3).await;
@@ -162,5 +164,60 @@ fn lost_blocks_that_turn_up_before_a_recovery_has_begun_are_kept() {
         cluster.start(3).await;
         assert_goes_on(cluster, 0, Era(0)).await;
         assert_eq!(cluster.world().forks, []);
+    });
+}
+
+/// The second backup has more blocks, and has pruned the height of the later era's newest header.
+#[test]
+fn a_backup_of_the_lost_history_signs_nothing_after_a_recovery() {
+    run_test(async |cluster| {
+        cluster.prune_soon();
+        let (newer, _) = restore_and_recover(cluster).await;
+        let paid = cluster.tip(0).unwrap();
+        cluster.cut_power(&[0, 1, 2, 3], 1).await;
+        for (index, disks) in (0..).zip(newer) {
+            cluster.restore(index, disks);
+            cluster.start(index).await;
+        }
+        assert!(cluster.replica(0).store().oldest() > paid.height);
+        assert!(cluster.pay(0, 10_000).await.is_err(), "{}", cluster.describe());
+    });
+}
+
+/// Two wiped replicas can reach only the one that has the lost history, until replica 0 starts.
+#[test]
+fn replicas_with_the_lost_history_stop_beside_a_single_one_of_the_later_era() {
+    run_test(async |cluster| {
+        let ([.., newer], _) = restore_and_recover(cluster).await;
+        cluster.cut_power(&[0, 1, 2, 3], 1).await;
+        [1, 2].into_iter().for_each(|index| cluster.wipe(index));
+        cluster.restore(3, newer);
+        for index in [1, 2, 3, 0] {
+            cluster.start(index).await;
+            cluster.sleep(3000).await;
+        }
+        for index in 1..4 {
+            let failure = cluster.world().failures[usize::from(index)].clone();
+            assert!(failure.is_some_and(|it| it.contains("given up")), "{}", cluster.describe());
+            cluster.kill(index).await;
+            cluster.wipe(index);
+        }
+        for index in 1..4 {
+            cluster.start(index).await;
+        }
+        assert_goes_on(cluster, 1, Era(1)).await;
+    });
+}
+
+/// No header shows the loss, so the governors have none to abandon.
+#[test]
+#[should_panic(expected = "no payment is final")] // Known issue ledger-35
+fn kept_logs_of_votes_do_not_halt_a_ledger_whose_lost_blocks_no_validator_saw() {
+    run_test(async |cluster| {
+        cluster.begin().await;
+        cluster.sleep(1000).await;
+        cluster.world().are_validators_deaf = true;
+        restore(cluster, &[0, 1, 2, 3]).await;
+        assert_goes_on(cluster, 0, Era(0)).await;
     });
 }
