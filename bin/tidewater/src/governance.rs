@@ -13,7 +13,7 @@ use tidewater_connector::{Destination, Handovers, LedgerError, Source, SubmitRes
 use tidewater_deploy::NetworkDir;
 use tidewater_gateway::Observer;
 use tidewater_net::{Dialer, Network};
-use tidewater_protocol::{Epoch, Genesis, LedgerId, Submission, VerifiedHeader};
+use tidewater_protocol::{Epoch, Genesis, LedgerId, LossProof, Submission};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::{NETWORK_DOWN_HINT, POLL_INTERVAL, retry, seconds};
@@ -103,11 +103,7 @@ impl GovernanceClient {
     }
 
     /// The newest header that `ledger` is known to have made final, and to have lost.
-    pub async fn lost_header(
-        &self,
-        ledger: LedgerId,
-        observer: &Observer,
-    ) -> Option<VerifiedHeader> {
+    pub async fn lost_header(&self, ledger: LedgerId, observer: &Observer) -> Option<LossProof> {
         let sitting = async || {
             // The other ledgers supply the committee changes that lead to the sitting committee.
             self.histories().await;
@@ -117,7 +113,10 @@ impl GovernanceClient {
         };
         match observer.lost_header(ledger).await {
             Some(reported) => Some(reported),
-            None => observer.header_beyond_waiting(ledger, sitting).await,
+            None => {
+                let header = observer.header_beyond_waiting(ledger, sitting).await?;
+                Some(LossProof::Header(header.proof().clone()))
+            }
         }
     }
 

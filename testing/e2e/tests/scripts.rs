@@ -482,6 +482,15 @@ scripts! {
     // ledger-31
     a_recovery_goes_on_beside_newer_logs_of_votes:
         "plain/recovery_beside_kept_logs.py";
+    // promises-15
+    validators_with_empty_disks_confirm_no_restored_ledger:
+        "plain/validators_without_votes.py";
+    // promises-15
+    validators_with_old_disks_confirm_no_restored_database:
+        "plain/validators_without_votes.py --postgres --old";
+    // promises-15
+    a_network_whose_validators_were_all_wiped_goes_on_once_every_ledger_answers:
+        "plain/validators_without_votes.py --intact";
     // promises-4
     one_intact_replica_restores_the_other_three:
         "promises/last-replica.sh";

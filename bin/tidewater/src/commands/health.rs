@@ -218,12 +218,35 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
     };
     let restored = ledgers.iter().filter(|it| !it.live).filter_map(|LedgerHealth { ledger, .. }| {
         let own = conditions.iter().filter(|it| it.ledger == *ledger);
-        let (lost, held) = own.filter_map(|it| Some((it.lost_height?, it.height))).max()?;
+        let lacks = own.filter_map(|it| Some((!it.lost_by_certificate, it.lost_height?, it.height)));
+        let (has_header, lost, held) = lacks.max()?;
+        let doubt = if has_header {
+            ""
+        } else {
+            " Only a certificate that another ledger has accepted shows this. If no backup was restored \
+             and no disk was lost, it is forged: start the ledger once with `skip_validator_checks = true`."
+        };
+        let others = ledgers.iter().filter(|it| !it.live && it.ledger != *ledger);
+        let others = line(
+            " If validators have lost their votes too, the order also waits for these ledgers' replicas",
+            comma_separated(others.map(|it| names::ledger(it.ledger))),
+        ).unwrap_or_default();
         let ledger = names::ledger(*ledger);
         Some(format!(
             "Ledger {ledger} was restored from an old backup, or wiped, and refuses to sign: it made \
              height {lost} final, and its data ends at {held}. Start it from a replica or a copy that has \
-             the newer data. If there is none, its governors must order a recovery: see `tidewater recovery --help`."
+             the newer data. If there is none, its governors must order a recovery: see `tidewater recovery --help`.{others}{doubt}"
+        ))
+    });
+    let without_witnesses = ledgers.iter().filter_map(|LedgerHealth { ledger, .. }| {
+        let waiting = conditions.iter().find(|it| it.ledger == *ledger && !it.awaits_ledgers.is_empty())?;
+        let silent = comma_separated(waiting.awaits_ledgers.iter().map(|it| names::ledger(*it)));
+        Some(format!(
+            "Ledger {} cannot tell whether its data is current: too many validators have lost their votes, and \
+             these ledgers have not said what they accepted from it: {silent}. Start them, or the validators \
+             that are down. Only if they are gone for good, and this ledger's data is surely its newest, \
+             start it once with `skip_validator_checks = true`.",
+            names::ledger(*ledger)
         ))
     });
     let without_votes = conditions.iter().filter(|it| it.awaits_operator).map(|it| {
@@ -258,7 +281,11 @@ fn conditions(Health { conditions, ledgers, .. }: &Health) -> Vec<String> {
             names(|it| it.history_gap),
         ),
     ];
-    restored.chain(without_votes).chain(lines.into_iter().flatten()).collect()
+    restored
+        .chain(without_witnesses)
+        .chain(without_votes)
+        .chain(lines.into_iter().flatten())
+        .collect()
 }
 
 fn line(heading: &str, list: String) -> Option<String> {

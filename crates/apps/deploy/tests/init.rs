@@ -57,9 +57,9 @@ fn a_host_gets_its_own_secrets_and_no_others_and_its_folder_can_be_moved() {
     moved.network().read_keys(&moved.network_path(), LedgerId(0)).unwrap();
 
     let secrets: Vec<_> = fs::read_dir(elsewhere.join("keys")).unwrap().flatten().collect();
-    // Each replica has a key and the marker of its first start. Each validator has two keys and the
-    // record of its votes on successors.
-    assert_eq!(secrets.len(), 4 * 2 + 2 * 3);
+    // Each replica has a key and the marker of its first start. Each validator has two keys, such a
+    // marker, and the record of its votes on successors.
+    assert_eq!(secrets.len(), 4 * 2 + 2 * 4);
     for secret in secrets {
         let name = secret.file_name().into_string().unwrap();
         assert!(

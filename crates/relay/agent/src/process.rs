@@ -28,8 +28,8 @@ use tidewater_net::{
 use tidewater_protocol::Digest;
 use tidewater_server::rpc::Frontend;
 use tidewater_server::{
-    CertificateCache, LiveState, PollListener, RelayService, poll_validators, submit_conflicts,
-    submit_handover_proofs,
+    CertificateCache, LiveState, PollListener, RelayService, Sockets, poll_validators,
+    submit_conflicts, submit_handover_proofs,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -304,7 +304,8 @@ impl<'a> Process<'a> {
         if self.config.skip_validator_checks {
             tokio::spawn(check_alone(gate.clone()));
         } else {
-            tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(self.dialer())));
+            let sockets = Sockets { dialer: self.dialer(), network: self.network.clone() };
+            tokio::spawn(poll_validators(ledger.clone(), gate.clone(), Arc::new(sockets)));
         }
         let frontend = Frontend::new(ledger.clone());
         let relay = RelayService::start(frontend.clone(), Arc::default());

@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tidewater_connector::LedgerError;
-use tidewater_connector::pb::{self, diagnostics_server::Diagnostics};
+use tidewater_connector::pb::{self, Memory, diagnostics_server::Diagnostics};
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::{Digest, Encode, Era, Height, Submission, VerifiedHeader};
+use tidewater_protocol::{Digest, Era, Height, Submission, VerifiedHeader};
 use tidewater_server::restore_check::{HeaderId, Polls, Report, RestoreCheck};
-use tidewater_server::{FinalChain, LiveState, PollListener};
+use tidewater_server::{FinalChain, LiveState, PollListener, report_loss, testify};
 use tokio::sync::watch;
 
 use crate::effects;
@@ -96,7 +96,12 @@ impl PollListener for RestoreGate {
 
     fn on_reports(&self, polls: &Polls) {
         // The agent's own report can prove a loss, but does not count towards the quorum.
-        let own = Report { signed: None, finality: self.last_signed.clone(), retired: true };
+        let own = Report {
+            signed: None,
+            finality: self.last_signed.clone(),
+            retired: true,
+            memory: Memory::FromDisk,
+        };
         let mut polls = polls.clone();
         polls.own.reports.push(own);
         let has_failed = std::cell::Cell::new(false);
@@ -112,7 +117,7 @@ impl PollListener for RestoreGate {
             return;
         }
         let lost = match &check {
-            RestoreCheck::Lacks(lost) if first_step.is_none() => Some(lost.header().height),
+            RestoreCheck::Lacks(lost) if first_step.is_none() => Some(lost.id().height),
             _ => None,
         };
         let was_lost = self.ledger.agent.metrics.blocks_lost.set(lost.is_some().into()) != 0;
@@ -137,16 +142,28 @@ impl Diagnostics for RestoreGate {
     ) -> Result<Response<pb::ConditionReply>, Status> {
         let findings = self.findings.borrow();
         let check = Some(&findings.check).filter(|_| findings.first_step.is_none());
+        let (lost, silent) = match check {
+            Some(RestoreCheck::Lacks(lost)) => (Some(lost), [].as_slice()),
+            Some(RestoreCheck::AwaitsLedgers(silent)) => (None, silent.as_slice()),
+            _ => Default::default(),
+        };
         Ok(Response::new(pb::ConditionReply {
-            lost: match check {
-                Some(RestoreCheck::Lacks(header)) => Some(header.proof().to_bytes()),
-                _ => None,
-            },
-            awaits_validators: matches!(check, Some(RestoreCheck::Undecided)),
+            awaits_validators: matches!(
+                check,
+                Some(RestoreCheck::Undecided | RestoreCheck::AwaitsLedgers(_))
+            ),
+            awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
             height: self.ledger.signed_height().0,
             clock_error_ms: self.ledger.clock_error_ms(),
             voting: self.ledger.is_ready(),
-            ..Default::default()
+            ..report_loss(&self.ledger, lost)
         }))
+    }
+
+    async fn witness(
+        &self,
+        request: Request<pb::WitnessRequest>,
+    ) -> Result<Response<pb::WitnessReply>, Status> {
+        Ok(Response::new(testify(&self.ledger, request.into_inner())))
     }
 }

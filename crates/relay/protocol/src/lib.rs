@@ -92,7 +92,7 @@ pub use message_proof::MessageProof;
 pub use reconciliation::{
     LostSend, MAX_PAGE_ENTRIES, MAX_PAGES, Reconciliation, ReconciliationPage,
 };
-pub use recovery::{Abandonment, Adoption, Recovery, RecoveryProof};
+pub use recovery::{Abandonment, Adoption, LossProof, Recovery, RecoveryProof};
 pub use register::{
     AssetInfo, LedgerInfo, LedgerKind, MAX_ADDED_BYTES, MAX_ASSETS, MAX_DECIMALS, MAX_LEDGERS,
     MAX_NAME, Register, RegisterEntries,

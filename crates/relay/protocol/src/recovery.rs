@@ -9,8 +9,9 @@ use alloc::vec::Vec;
 
 use crate::genesis::verify_quorum;
 use crate::{
-    Addresses, Committee, DecodeError, Digest, Encode, Epoch, Era, Genesis, LedgerId, MAX_MEMBERS,
-    NetworkId, Resumption, Signature, SignedHeader, SigningKey, VerifyError, canonical,
+    Addresses, Certificate, Checkpoint, Committee, Decode, DecodeError, Digest, Encode, Epoch, Era,
+    Genesis, LedgerId, MAX_MEMBERS, NetworkId, Reader, Resumption, Signature, SignedHeader,
+    SigningKey, VerifyError, canonical,
 };
 
 /// The greatest epoch that a recovery may name, which leaves room for any number of handovers.
@@ -76,29 +77,85 @@ impl Recovery {
     }
 }
 
+/// An unverified proof that a ledger once made a header final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LossProof {
+    /// The header, with its replicas' signatures.
+    Header(SignedHeader),
+    /// The certificate of its checkpoint. Another ledger may keep this when nobody has the header.
+    Certificate(Certificate),
+}
+
+/// What precedes a certificate. A header begins with its network's id, which is never this.
+const CERTIFICATE_FOLLOWS: [u8; 32] = [0; 32];
+
+impl LossProof {
+    /// The header's checkpoint.
+    pub fn checkpoint(&self) -> Checkpoint {
+        match self {
+            Self::Header(signed) => signed.header.checkpoint(),
+            Self::Certificate(certificate) => certificate.checkpoint.clone(),
+        }
+    }
+}
+
+impl Encode for LossProof {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Header(signed) => signed.encode(out),
+            Self::Certificate(certificate) => {
+                out.extend(CERTIFICATE_FOLLOWS);
+                certificate.encode(out);
+            }
+        }
+    }
+}
+
+impl Decode for LossProof {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        if reader.clone().slice(CERTIFICATE_FOLLOWS.len())? != CERTIFICATE_FOLLOWS {
+            return reader.read().map(Self::Header);
+        }
+        reader.slice(CERTIFICATE_FOLLOWS.len())?;
+        reader.read().map(Self::Certificate)
+    }
+}
+
 /// The governors' consent that a recovery abandon the blocks that their ledger has lost. The recovery
 /// then takes effect without its delay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Abandonment {
-    /// A header that the ledger has signed and no longer has.
-    pub header: SignedHeader,
+    /// The proof of a header that the ledger has signed and no longer has.
+    pub proof: LossProof,
     /// The source's governors' indices, ascending, and their signatures.
     pub approvals: Vec<(u16, Signature)>,
 }
 
-canonical!(struct Abandonment { header, approvals <= MAX_MEMBERS });
+canonical!(struct Abandonment { proof, approvals <= MAX_MEMBERS });
 
 impl Abandonment {
-    /// The digest that a governor signs. It leaves out the header, since each may be shown another.
+    /// The digest that a governor signs. It leaves out the proof, since each may be shown another.
     pub fn digest(recovery: &Recovery, network: NetworkId) -> Digest {
         Digest::tagged("tidewater/abandonment/1", &recovery.digest(network).0)
     }
 
-    /// Checks the header's signatures, and that enough governors let `recovery` abandon blocks.
-    pub fn verify(&self, recovery: &Recovery, genesis: &Genesis) -> Result<(), VerifyError> {
+    /// Checks the proof's signatures, and that enough governors let `recovery` abandon blocks. A
+    /// certificate must be one of the `committee` that the ledger has.
+    pub fn verify(
+        &self,
+        recovery: &Recovery,
+        genesis: &Genesis,
+        committee: &Committee,
+    ) -> Result<(), VerifyError> {
         let digest = Self::digest(recovery, genesis.network);
         verify_governors(genesis, recovery.source, &digest, &self.approvals)?;
-        self.header.verify(genesis).map(drop)
+        match &self.proof {
+            LossProof::Header(signed) => signed.verify(genesis).map(drop),
+            LossProof::Certificate(it) if it.checkpoint.network != genesis.network => {
+                Err(VerifyError::NothingLost { found: it.checkpoint.height })
+            }
+            LossProof::Certificate(certificate) => certificate.verify(committee).map(drop),
+        }
     }
 }
 

@@ -26,6 +26,7 @@ pub mod rpc;
 mod runtime;
 mod timing;
 mod validator_poll;
+mod witness;
 
 pub use certificate_cache::CertificateCache;
 pub use evidence_task::submit_conflicts;
@@ -36,4 +37,5 @@ pub use outcomes::{first_header, source_receipt};
 pub use pool::SubmissionPool;
 pub use rpc::RelayService;
 pub use runtime::Runtime;
-pub use validator_poll::{PollListener, Validators, median_offset_ms, poll_validators};
+pub use validator_poll::{PollListener, Sockets, Validators, median_offset_ms, poll_validators};
+pub use witness::{Witnesses, report_loss, testify};

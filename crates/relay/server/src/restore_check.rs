@@ -1,13 +1,24 @@
 //! The restore check: whether a starting ledger still has every header that was ever certified. No
 //! I/O.
 //!
-//! Replicas that were all restored from a backup, or wiped, agree with each other, so only the
-//! validators can reveal the loss. A certified header has n - f signers, of whom more than f are
-//! honest and have it in their write-ahead logs. They report it or a later one, so n - f reports
-//! cannot all name headers that the ledger has. The f Byzantine validators cannot stop a ledger,
-//! because the n - f honest reports suffice and a signed header cannot be forged.
+//! Replicas that were all restored from a backup, or wiped, agree with each other, so only others
+//! can reveal the loss. A certified header has n - f signers, of whom more than f are honest. If they
+//! remember it, they report it or a later one, so n - f reports cannot all name headers that the
+//! ledger has. The f Byzantine validators cannot stop a ledger, because the n - f honest reports
+//! suffice and a signed header cannot be forged.
+//!
+//! A validator's disk may be old or empty too. So unless n - f confirmations are
+//! [current](Memory::Current), the other ledgers are asked as *witnesses*, and a certificate that one
+//! has accepted bars a ledger that lacks its header:
+//!
+//! - If n - f confirming validators have their logs, a silent witness is awaited only briefly. The
+//!   logs may be old copies, but no ledger may be able to stop another by its silence.
+//! - If the quorum needs a validator that has [lost](Memory::Lost) its log, every witness must answer.
 
-use tidewater_protocol::{Checkpoint, Digest, Era, Height, VerifiedHeader};
+use tidewater_connector::pb::Memory;
+use tidewater_protocol::{
+    Checkpoint, Digest, Era, Height, LedgerId, LossProof, VerifiedCertificate, VerifiedHeader,
+};
 
 /// One of the ledger's headers, as a validator names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +46,46 @@ pub struct Report {
     pub finality: Option<VerifiedHeader>,
     /// Whether the validator has left the committee, and so no longer knows what it signed.
     pub retired: bool,
+    /// Whether the validator may have signed more than it reports.
+    pub memory: Memory,
+}
+
+/// A verified proof that the ledger once made a header final.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finality {
+    /// The signed header.
+    Header(VerifiedHeader),
+    /// A certificate of the ledger's own committee. More than f Byzantine validators can forge one.
+    Certificate(VerifiedCertificate),
+}
+
+impl Finality {
+    /// The header.
+    pub fn id(&self) -> HeaderId {
+        match self {
+            Self::Header(signed) => (&signed.header().checkpoint()).into(),
+            Self::Certificate(certificate) => certificate.checkpoint().into(),
+        }
+    }
+
+    /// The proof, as a recovery carries it.
+    pub fn proof(&self) -> LossProof {
+        match self {
+            Self::Header(signed) => LossProof::Header(signed.proof().clone()),
+            Self::Certificate(it) => LossProof::Certificate(it.certificate().clone()),
+        }
+    }
+}
+
+/// What the other ledgers have said so far.
+#[derive(Clone, Debug, Default)]
+pub struct Testimony {
+    /// The newest proof that each of their replicas holds.
+    pub proofs: Vec<Finality>,
+    /// The ledgers of which no quorum has answered.
+    pub silent: Vec<LedgerId>,
+    /// Whether they, and the validators that are missing, have had their time to answer.
+    pub is_overdue: bool,
 }
 
 /// What the validators' reports say of a replica's data.
@@ -43,10 +94,12 @@ pub enum RestoreCheck {
     /// Too few have answered, or too many name headers that the replica lacks.
     #[default]
     Undecided,
+    /// The quorum needs validators that have lost their logs, and these ledgers have not answered.
+    AwaitsLedgers(Vec<LedgerId>),
     /// The replica has every certified header.
     Current,
     /// The ledger once made this header final, and the replica lacks it.
-    Lacks(VerifiedHeader),
+    Lacks(Finality),
 }
 
 /// The reports of one committee's members.
@@ -66,6 +119,8 @@ pub struct Polls {
     /// The committee that a waiting recovery names, if that is another. The ledger's own may have
     /// retired since the backup.
     pub ordered: Option<Poll>,
+    /// The other ledgers.
+    pub witnesses: Testimony,
 }
 
 impl Polls {
@@ -80,52 +135,120 @@ impl Polls {
         polls.any(|poll| matches!(self.check_by(poll, era, &has), RestoreCheck::Current))
     }
 
-    /// Only `poll` counts towards the quorum, but a signed header proves a loss whoever has it.
+    /// Checks a replica whose next header will be in `era`, and which `has` certain headers. Headers of
+    /// earlier eras are ignored, since they conflict with nothing that it will sign (protocol.md,
+    /// section 6). Only `poll` counts towards the quorum.
     fn check_by(&self, poll: &Poll, era: Era, has: &impl Fn(HeaderId) -> bool) -> RestoreCheck {
-        let all = self.own.reports.iter().chain(self.ordered.iter().flat_map(|it| &it.reports));
-        match check(all, usize::MAX, era, has) {
-            RestoreCheck::Undecided => check(poll.reports.iter(), poll.quorum, era, has),
-            lacks => lacks,
+        let lacks = |id: HeaderId| id.era > era || (id.era == era && !has(id));
+        let newest_lost = |proofs: Vec<Finality>| {
+            let lost = proofs.into_iter().filter(|it| lacks(it.id()));
+            lost.max_by_key(|it| (it.id().era, it.id().height)).map(RestoreCheck::Lacks)
+        };
+        let Testimony { proofs, silent, is_overdue } = &self.witnesses;
+        let (mut headers, certificates): (Vec<_>, _) =
+            proofs.iter().cloned().partition(|it| matches!(it, Finality::Header(_)));
+        let reports = self.own.reports.iter().chain(self.ordered.iter().flat_map(|it| &it.reports));
+        headers.extend(reports.filter_map(|it| it.finality.clone().map(Finality::Header)));
+        // protocol.md, section 4: one signed header proves the loss, whoever reports it.
+        if let Some(lost) = newest_lost(headers) {
+            return lost;
+        }
+        // An unproved report of a missing header only withholds that validator's confirmation.
+        let confirming =
+            poll.reports.iter().filter(|it| !it.retired && !it.signed.is_some_and(lacks));
+        let memories = Vec::from_iter(confirming.map(|it| it.memory));
+        let is_quorum = |counts: fn(Memory) -> bool| {
+            memories.iter().filter(|it| counts(**it)).count() >= poll.quorum
+        };
+        if is_quorum(|it| it == Memory::Current) {
+            // An honest signer of each true certificate is among them, so one that they all deny is forged.
+            RestoreCheck::Current
+        } else if let Some(lost) = newest_lost(certificates) {
+            lost
+        } else if is_quorum(|it| it != Memory::Lost) && (silent.is_empty() || *is_overdue) {
+            RestoreCheck::Current
+        } else if !is_quorum(|_| true) || !is_overdue {
+            RestoreCheck::Undecided
+        } else if silent.is_empty() {
+            // No ledger has acted on a header that this one lacks.
+            RestoreCheck::Current
+        } else {
+            RestoreCheck::AwaitsLedgers(silent.clone())
         }
     }
 }
 
-/// Checks a replica whose next header will be in `era`, and which `has` certain headers. Headers of
-/// earlier eras are ignored, since they conflict with nothing that it will sign (protocol.md,
-/// section 6).
-fn check<'a>(
-    reports: impl Iterator<Item = &'a Report> + Clone,
-    quorum: usize,
-    era: Era,
-    has: impl Fn(HeaderId) -> bool,
-) -> RestoreCheck {
-    let lacks = |id: HeaderId| id.era > era || (id.era == era && !has(id));
-    // protocol.md, section 4: one signed header proves the loss, whoever reports it.
-    let proofs = reports.clone().flat_map(|report| &report.finality);
-    let lost = proofs.filter(|proof| lacks((&proof.header().checkpoint()).into()));
-    if let Some(proof) = lost.max_by_key(|proof| (proof.header().era, proof.header().height)) {
-        return RestoreCheck::Lacks(proof.clone());
-    }
-    // An unproved report of a missing header only withholds that validator's confirmation.
-    let confirming = reports.filter(|report| !report.retired && !report.signed.is_some_and(lacks));
-    if confirming.count() >= quorum { RestoreCheck::Current } else { RestoreCheck::Undecided }
-}
-
 #[cfg(test)]
 mod tests {
-    use tidewater_protocol::testing::{Testnet, finalize};
-    use tidewater_protocol::{Header, LedgerId};
+    use tidewater_protocol::Header;
+    use tidewater_protocol::testing::{Testnet, certify, finalize};
 
     use super::*;
 
     fn signed(height: u64) -> Report {
         let id = HeaderId { era: Era(0), height: Height(height), digest: Digest::default() };
-        Report { signed: Some(id), finality: None, retired: false }
+        Report { signed: Some(id), finality: None, retired: false, memory: Memory::Current }
+    }
+
+    fn polls(groups: &[(usize, Report)], witnesses: Testimony) -> Polls {
+        let reports = groups.iter().flat_map(|(count, report)| vec![report.clone(); *count]);
+        Polls { own: Poll { reports: reports.collect(), quorum: 27 }, ordered: None, witnesses }
     }
 
     fn decide(groups: &[(usize, Report)], era: u64, has_up_to: u64) -> RestoreCheck {
-        let reports = groups.iter().flat_map(|(count, report)| std::iter::repeat_n(report, *count));
-        check(reports, 27, Era(era), |id| id.height.0 <= has_up_to)
+        polls(groups, Testimony::default()).check(Era(era), |id| id.height.0 <= has_up_to)
+    }
+
+    /// Checks a ledger that has no header, beside 26 current validators and one with this `memory`.
+    fn beside_one(memory: Memory, witnesses: Testimony) -> RestoreCheck {
+        let groups = [(26, signed(0)), (1, Report { signed: None, memory, ..signed(0) })];
+        polls(&groups, witnesses).check(Era(0), |id| id.height.0 == 0)
+    }
+
+    fn one_silent(is_overdue: bool) -> Testimony {
+        Testimony { proofs: Vec::new(), silent: vec![LedgerId(1)], is_overdue }
+    }
+
+    #[test]
+    fn an_accepted_certificate_bars_the_start_unless_a_current_quorum_denies_it() {
+        let network = Testnet::new(4, 2);
+        let (checkpoint, committee) =
+            (network.source(LedgerId(0)).cut().checkpoint(), &network.genesis.committee);
+        let proof =
+            Finality::Certificate(certify(&checkpoint, committee).verify(committee).unwrap());
+        let shown = Testimony { proofs: vec![proof], silent: Vec::new(), is_overdue: true };
+        for memory in [Memory::Lost, Memory::FromDisk] {
+            assert!(matches!(beside_one(memory, shown.clone()), RestoreCheck::Lacks(_)));
+        }
+        assert!(matches!(beside_one(Memory::Current, shown.clone()), RestoreCheck::Current));
+        let wiped = polls(&[(27, Report { memory: Memory::Lost, ..signed(0) })], shown);
+        assert!(wiped.permit_recovery(Era(1), |_| false));
+    }
+
+    #[test]
+    fn a_validator_that_has_lost_its_log_confirms_only_once_every_other_ledger_has_answered() {
+        assert!(matches!(
+            beside_one(Memory::Lost, one_silent(true)),
+            RestoreCheck::AwaitsLedgers(_)
+        ));
+        let answered = Testimony { is_overdue: true, ..Testimony::default() };
+        assert!(matches!(beside_one(Memory::Lost, answered), RestoreCheck::Current));
+    }
+
+    /// Ledger 1 has accepted a later certificate. Nothing that answers tells this from an ordinary restart.
+    #[test]
+    #[should_panic(expected = "the restored ledger signs")] // Known issue promises-15
+    fn old_logs_beside_a_silent_ledger_confirm_no_restored_ledger() {
+        let old = Report { memory: Memory::FromDisk, ..signed(5) };
+        let check = polls(&[(27, old)], one_silent(true)).check(Era(0), |id| id.height.0 <= 5);
+        assert!(!matches!(check, RestoreCheck::Current), "the restored ledger signs");
+    }
+
+    #[test]
+    fn a_silent_ledger_delays_a_quorum_with_logs_only_briefly_and_a_current_one_not_at_all() {
+        assert!(matches!(beside_one(Memory::Current, one_silent(false)), RestoreCheck::Current));
+        assert!(matches!(beside_one(Memory::FromDisk, one_silent(false)), RestoreCheck::Undecided));
+        assert!(matches!(beside_one(Memory::FromDisk, one_silent(true)), RestoreCheck::Current));
     }
 
     #[test]
@@ -145,8 +268,11 @@ mod tests {
         let header = Header { era: Era(1), ..network.source(LedgerId(0)).cut() };
         let finality = Some(finalize(&header).verify(&network.genesis).unwrap());
         let own = Poll { reports: vec![Report { retired: true, ..signed(0) }; 3], quorum: 3 };
-        let mut polls =
-            Polls { own, ordered: Some(Poll { reports: vec![signed(0); 3], quorum: 3 }) };
+        let mut polls = Polls {
+            own,
+            ordered: Some(Poll { reports: vec![signed(0); 3], quorum: 3 }),
+            ..Polls::default()
+        };
         assert!(matches!(polls.check(Era(0), |_| true), RestoreCheck::Undecided));
         assert!(polls.permit_recovery(Era(1), |_| false));
         polls.own.reports[0].finality = finality;

@@ -1,4 +1,4 @@
-//! Every timeout, pause and period of this crate. None of them affects safety.
+//! Every timeout, pause and period of this crate. Only [`WITNESS_WAIT`] bears on safety.
 
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub const VALIDATOR_POLL: Duration = Duration::from_secs(60);
 pub const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before a starting ledger asks a silent validator again.
 pub const VALIDATOR_RETRY: Duration = Duration::from_millis(200);
+/// How long a starting ledger waits for the other ledgers if the validators' logs may be old copies.
+pub const WITNESS_WAIT: Duration = Duration::from_secs(3);
 /// How often a starting ledger compares the validators' reports with its growing history.
 pub const RESTORE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -3,19 +3,25 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use tidewater_connector::pb::{self, validator_client::ValidatorClient};
-use tidewater_net::{Contact, Dialer};
+use tidewater_connector::pb::{
+    self, Memory, diagnostics_client::DiagnosticsClient, validator_client::ValidatorClient,
+};
+use tidewater_net::{Contact, Dialer, Network};
 use tidewater_protocol::{Checkpoint, Decode, LedgerId, SignedHeader, Submission, faults, quorum};
 
 use crate::ledger::LiveState;
 use crate::restore_check::{Poll, Polls, Report};
 use crate::runtime::Runtime;
-use crate::timing::{RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT};
+use crate::timing::{
+    RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
+};
+use crate::witness::{WitnessPoll, Witnesses};
 
 /// The bound on a reply, which fits a checkpoint and a header of the largest network.
 const MAX_REPLY_BYTES: usize = 256 << 10;
@@ -28,16 +34,49 @@ pub trait Validators: Send + Sync + 'static {
         validator: &Contact,
         source: LedgerId,
     ) -> BoxFuture<'static, Option<pb::LatestReply>>;
+
+    /// Returns the transport to the other ledgers. Without one, they all count as silent.
+    fn witnesses(&self) -> Option<&dyn Witnesses> {
+        None
+    }
 }
 
-impl Validators for Dialer {
+/// The transport over real sockets.
+pub struct Sockets {
+    /// A dialer with the replica's identity.
+    pub dialer: Dialer,
+    /// The network file, for the addresses of the other ledgers.
+    pub network: Network,
+}
+
+impl Witnesses for Sockets {
+    fn replicas(&self, founder: LedgerId) -> Vec<Contact> {
+        self.network.replica_contacts(founder)
+    }
+
+    fn witness(
+        &self,
+        replica: &Contact,
+        request: pb::WitnessRequest,
+    ) -> BoxFuture<'static, Option<pb::WitnessReply>> {
+        let client = DiagnosticsClient::new(self.dialer.channel(replica));
+        let mut client = client.max_decoding_message_size(MAX_REPLY_BYTES);
+        Box::pin(async move { Some(client.witness(request).await.ok()?.into_inner()) })
+    }
+}
+
+impl Validators for Sockets {
+    fn witnesses(&self) -> Option<&dyn Witnesses> {
+        Some(self)
+    }
+
     /// Opens a new connection, since one request a minute is not worth keeping one open.
     fn latest(
         &self,
         validator: &Contact,
         source: LedgerId,
     ) -> BoxFuture<'static, Option<pb::LatestReply>> {
-        let client = ValidatorClient::new(self.channel(validator));
+        let client = ValidatorClient::new(self.dialer.channel(validator));
         let mut client = client.max_decoding_message_size(MAX_REPLY_BYTES);
         let request = pb::LatestRequest { source: source.0.into() };
         Box::pin(async move { Some(client.latest(request).await.ok()?.into_inner()) })
@@ -90,30 +129,39 @@ async fn poll_once(
     };
     let mut pending = FuturesUnordered::from_iter((0..asked.len()).map(answer));
     let (mut reports, mut offsets_ms) = (BTreeMap::new(), [Vec::new(), Vec::new()]);
+    let witnesses = WitnessPoll::new(ledger, validators.witnesses());
+    let mut asking_witnesses = pin!(witnesses.run());
     while runtime.now() < end {
         let is_starting = listener.is_starting();
+        let needs_witnesses =
+            is_starting && reports.values().any(|it: &Report| it.memory != Memory::Current);
         tokio::select! {
-            biased;
-            Some((index, (report, offset_ms))) = pending.next() => {
-                reports.insert(index, report);
-                let is_own = index < members.len();
-                let size = if is_own { members.len() } else { asked.len() - members.len() };
-                let offsets_ms = &mut offsets_ms[usize::from(is_own)];
-                offsets_ms.push(offset_ms);
-                if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
-                    listener.on_clock_offset(median_ms);
+                    biased;
+                    Some((index, (report, offset_ms))) = pending.next() => {
+                        reports.insert(index, report);
+                        let is_own = index < members.len();
+                        let size = if is_own { members.len() } else { asked.len() - members.len() };
+                        let offsets_ms = &mut offsets_ms[usize::from(is_own)];
+                        offsets_ms.push(offset_ms);
+                        if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
+                            listener.on_clock_offset(median_ms);
+                        }
+                        continue;
+                    }
+                    never = &mut asking_witnesses, if needs_witnesses => match never {},
+                    () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
                 }
-                continue;
-            }
-            () = runtime.sleep(if is_starting { RESTORE_CHECK_INTERVAL } else { VALIDATOR_TIMEOUT }) => {}
-        }
         if is_starting {
             let poll = |seats: Range<usize>| Poll {
                 quorum: quorum(seats.len()),
                 reports: reports.range(seats).map(|(_, it): (_, &Report)| it.clone()).collect(),
             };
             let second = ordered.as_ref().map(|_| poll(members.len()..asked.len()));
-            let polls = Polls { own: poll(0..members.len()), ordered: second };
+            let polls = Polls {
+                own: poll(0..members.len()),
+                ordered: second,
+                witnesses: witnesses.testimony(),
+            };
             let (handle, receiver) = (ledger.clone(), listener.clone());
             let members_now = runtime.run_blocking(move || {
                 receiver.on_reports(&polls);
@@ -166,6 +214,7 @@ async fn ask(
         return None;
     }
     let offset_ms = reply.clock_ms.wrapping_sub((asked + round_trip / 2).as_millis() as u64);
+    let memory = reply.memory();
     let signed = reply.signed.map(Checkpoint::from_bytes).transpose().ok()?;
     // Only a starting ledger needs the header, so a running one saves verifying it.
     let finality = reply.finality.filter(|_| listener.is_starting());
@@ -173,8 +222,12 @@ async fn ask(
     let finality = finality
         .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(ledger.genesis()).ok())
         .filter(|it| it.header().ledger == ledger.id());
-    let report =
-        Report { signed: signed.as_ref().map(Into::into), finality, retired: reply.retired };
+    let report = Report {
+        signed: signed.as_ref().map(Into::into),
+        finality,
+        retired: reply.retired,
+        memory,
+    };
     Some((report, offset_ms.cast_signed()))
 }
 

@@ -35,6 +35,8 @@ pub struct Timers {
     pub handover_certificate_poll: Duration,
     /// How often each source is asked for its handovers, whatever its checkpoints say.
     pub change_poll: Duration,
+    /// How soon a restarted validator asks a silent source for its newest header again.
+    pub catch_up_retry: Duration,
     /// How far behind its source a validator with no signing history may cast its first vote.
     pub first_vote_age: Duration,
 }
@@ -56,5 +58,6 @@ pub const TIMERS: Timers = Timers {
     pruned_retry: Duration::from_secs(2),
     handover_certificate_poll: Duration::from_millis(200),
     change_poll: Duration::from_secs(2),
+    catch_up_retry: Duration::from_millis(500),
     first_vote_age: Duration::from_secs(10),
 };

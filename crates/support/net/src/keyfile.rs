@@ -42,11 +42,21 @@ pub fn read_signing_key(path: &Path) -> Result<SigningKey, KeyError> {
     read(path, SIGNING).map(SigningKey::from_seed)
 }
 
-/// Writes the marker that says that a replica's key has never voted. The replica's first start
+/// Writes the marker that says that a key has never voted. Its node's first start
 /// removes it, so that an empty data directory later counts as a lost disk.
 pub fn write_first_start_marker(key: &Path) -> Result<(), KeyError> {
     let text = "tidewater first start 1: this key has never voted. Never restore this file.\n";
     create(&first_start_marker_path(key), text)
+}
+
+/// Durably removes that marker, and returns whether it was there. A marker that cannot be removed
+/// would outlive a lost disk, so it does not count.
+pub fn take_first_start_marker(key: &Path) -> bool {
+    let marker = first_start_marker_path(key);
+    let erased = marker.exists().then(|| crate::durable_file::erase(&marker)).transpose();
+    let warn =
+        |error: &_| tracing::warn!(%error, "cannot remove {}, so it is ignored", marker.display());
+    matches!(erased.inspect_err(warn), Ok(Some(())))
 }
 
 /// Where [`write_first_start_marker`] writes.
@@ -54,9 +64,11 @@ pub fn first_start_marker_path(key: &Path) -> PathBuf {
     key.with_added_extension("first-start")
 }
 
-/// Writes the key that a validator votes with, and beside it a rotation record that holds no vote yet.
+/// Writes the key that a validator votes with, and beside it the marker of its first start and a
+/// rotation record that holds no vote yet.
 pub fn write_vote_key(path: &Path, key: &VoteKey) -> Result<(), KeyError> {
     write(path, VOTE, key.scalar())?;
+    write_first_start_marker(path)?;
     create(&rotation_record_path(path), &unused_rotation_record(&key.public_key()))
 }
 

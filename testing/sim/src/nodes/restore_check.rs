@@ -32,7 +32,13 @@ impl Validators for Caller {
             let clock_ms = world.now().as_millis() as u64 + if lies { LIE_MS } else { 0 };
             world.sleep(back).await;
             let signed = signed.map(|it| it.to_bytes());
-            Some(pb::LatestReply { signed, finality: None, clock_ms, retired: lies })
+            Some(pb::LatestReply {
+                signed,
+                finality: None,
+                clock_ms,
+                retired: lies,
+                memory: pb::Memory::Current.into(),
+            })
         })
     }
 }

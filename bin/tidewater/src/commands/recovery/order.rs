@@ -29,7 +29,7 @@ pub async fn run(
     let (source, (committee, addresses)) = (governor.ledger, plan.committee()?);
     let name = names::ledger(source);
 
-    // A ledger that has lost blocks serves only the signed header that proves the loss. With that
+    // A ledger that has lost blocks serves only the proof of the loss. With that
     // proof, the recovery takes effect without the delay.
     let (current, scheduled, lost) = match governance.history(source).await {
         Ok(history) => {
@@ -41,8 +41,8 @@ pub async fn run(
         Err(error) => {
             let observer = Observer::new(&governance.network, &governance.dialer);
             let lost = governance.lost_header(source, &observer).await;
-            let lost = lost.ok_or(error)?.proof().clone();
-            (lost.header.era, None, Some(lost))
+            let lost = lost.ok_or(error)?;
+            (lost.checkpoint().era, None, Some(lost))
         }
     };
     let next = scheduled.map_or(current, |it| it.era.max(current)).next();
@@ -53,7 +53,7 @@ pub async fn run(
         "the plan names era {era}, but ledger {name}'s next is {next}: propose a new plan"
     );
     let mut recovery = Recovery { source, era, epoch, committee, addresses, approvals };
-    let (mut text, lost_height) = (String::new(), lost.as_ref().map(|it| it.header.height));
+    let (mut text, lost_height) = (String::new(), lost.as_ref().map(|it| it.checkpoint().height));
     if current >= era {
         ensure!(lost.is_none(), "ledger {name} has used this plan's era: propose a new plan");
     } else if scheduled.is_none_or(|it| it.era < era) {
@@ -83,13 +83,13 @@ pub async fn run(
         contents += &format!("{overridden}The order begins era {era} of ledger {name}.\n");
         contents.extend(lost.iter().map(|it| format!(
             "Ledger {name} has lost its blocks up to height {}. This recovery abandons them permanently.",
-            it.header.height
+            it.checkpoint().height
         )));
         ask_to_sign(&contents, out)?;
         recovery.approvals = plan.sign(&governor, recovery.digest(genesis.network));
-        let lost = lost.map(|header| {
+        let lost = lost.map(|proof| {
             let approvals = plan.sign(&governor, Abandonment::digest(&recovery, genesis.network));
-            Abandonment { header, approvals }
+            Abandonment { proof, approvals }
         });
         plan.save(file)?;
         // A signature that was given before the loss does not consent to it.

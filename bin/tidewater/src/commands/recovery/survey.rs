@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tidewater_aggregator::{CommitteeChain, CommitteeHistory};
 use tidewater_gateway::Observer;
 use tidewater_ledger_client::Client;
-use tidewater_protocol::{Committee, Digest, Epoch, Era, LedgerId, VerifiedHeader};
+use tidewater_protocol::{Checkpoint, Committee, Digest, Epoch, Era, LedgerId};
 
 use crate::connection::retry;
 use crate::governance::GovernanceClient;
@@ -68,11 +68,11 @@ impl Survey {
         let observer = Observer::new(&governance.network, &governance.dialer);
         let holding = async |ledger| {
             let ask = async || match client.newest(ledger).await {
-                Ok(newest) => Ok(Holding::of(&newest, false)),
+                Ok(newest) => Ok(Holding::of(&newest.header().checkpoint(), false)),
                 Err(_) => governance
                     .lost_header(ledger, &observer)
                     .await
-                    .map(|it| Holding::of(&it, true))
+                    .map(|it| Holding::of(&it.checkpoint(), true))
                     .ok_or(()),
             };
             retry(timeout, |()| true, ask).await.ok()
@@ -151,9 +151,11 @@ impl Survey {
 }
 
 impl Holding {
-    fn of(signed: &VerifiedHeader, is_lost: bool) -> Self {
-        let header = signed.header();
-        let (epoch, committee) = (header.next_epoch(), header.next.unwrap_or(header.committee));
-        Self { ledger: header.ledger, era: header.era, is_lost, epoch, committee }
+    fn of(newest: &Checkpoint, is_lost: bool) -> Self {
+        let (epoch, committee) = match newest.next {
+            Some(next) => (newest.epoch.next(), next),
+            None => (newest.epoch, newest.committee),
+        };
+        Self { ledger: newest.source, era: newest.era, is_lost, epoch, committee }
     }
 }

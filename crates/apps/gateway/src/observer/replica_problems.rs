@@ -1,5 +1,5 @@
 //! The problems that replicas report about themselves. A report is unverified, except that a lost
-//! header comes with its finality proof.
+//! header comes with its proof.
 
 use std::time::Duration;
 
@@ -8,7 +8,9 @@ use serde::Serialize;
 use tidewater_connector::pb::{LatestRequest, validator_client::ValidatorClient};
 use tidewater_ledger_rpc::pb::{self, diagnostics_client::DiagnosticsClient};
 use tidewater_net::{Channel, Dialer, Network};
-use tidewater_protocol::{Decode, LedgerId, SignedHeader, VerifiedHeader, quorum};
+use tidewater_protocol::{
+    Bytes, Committee, Decode, LedgerId, LossProof, SignedHeader, VerifiedHeader, faults, quorum,
+};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -31,6 +33,9 @@ pub struct ReplicaCondition {
     /// Whether the replica is waiting for a quorum of validators to confirm that its data is
     /// current.
     pub awaits_validators: bool,
+    /// The other ledgers that the replica is waiting for, because too many validators have lost their
+    /// votes.
+    pub awaits_ledgers: Vec<u16>,
     /// Whether the replica has lost its log of votes, and waits for the other replicas to decide a
     /// block without it, or for its operator.
     pub awaits_operator: bool,
@@ -52,17 +57,18 @@ pub struct ReplicaCondition {
     /// How many views have ended without a block since the replica started, not counting skipped
     /// views.
     pub failed_views: u64,
-    /// The finality proof of the lost height.
+    /// Whether only another ledger's certificate shows the lost height, and no signed header.
+    pub lost_by_certificate: bool,
+    /// The proof of the lost height, which has been verified.
     #[serde(skip)]
-    lost: Option<VerifiedHeader>,
+    lost: Option<LossProof>,
 }
 
 impl Observer {
     /// The newest header that `ledger` made final and that one of its replicas reports as lost.
-    pub async fn lost_header(&self, ledger: LedgerId) -> Option<VerifiedHeader> {
-        let proofs = self.conditions.read().await.into_iter().filter_map(|it| it.lost);
-        let own = proofs.filter(|proof| proof.header().ledger == ledger);
-        own.max_by_key(|proof| (proof.header().era, proof.header().height))
+    pub async fn lost_header(&self, ledger: LedgerId) -> Option<LossProof> {
+        let own = self.conditions.read().await.into_iter().filter(|it| it.ledger == ledger.0);
+        own.filter_map(|it| it.lost).max_by_key(|it| (it.checkpoint().era, it.checkpoint().height))
     }
 
     /// The newest header of `ledger` that one of `validators` holds, if a quorum of its replicas wait for
@@ -109,13 +115,47 @@ impl ReplicaDiagnostics {
 
     /// Returns the replicas that answer and report a problem.
     pub async fn read(&self) -> Vec<ReplicaCondition> {
-        let asked = self.replicas.iter().map(|(ledger, channel)| self.ask(*ledger, channel));
-        join_all(asked).await.into_iter().flatten().collect()
+        let ask = async |(ledger, channel): &(LedgerId, Channel)| {
+            let mut client = DiagnosticsClient::new(channel.clone());
+            let reply = timeout(TIMEOUT, client.condition(pb::ConditionRequest {})).await;
+            Some((*ledger, channel.contact().name.clone(), reply.ok()?.ok()?.into_inner()))
+        };
+        let replies =
+            Vec::from_iter(join_all(self.replicas.iter().map(ask)).await.into_iter().flatten());
+        let conditions = replies.iter().filter_map(|(ledger, name, reply)| {
+            let peers = replies.iter().filter(|it| it.0 == *ledger);
+            let agreeing = peers.filter(|it| it.2.lost_committee == reply.lost_committee).count();
+            // A ledger that waits serves no chain, so f + 1 replicas must vouch for its committee.
+            let is_vouched = agreeing > faults(self.network.replicas(*ledger).len());
+            let lost_committee = reply.lost_committee.clone().filter(|_| is_vouched);
+            self.condition(*ledger, name, pb::ConditionReply { lost_committee, ..reply.clone() })
+        });
+        conditions.collect()
     }
 
-    async fn ask(&self, ledger: LedgerId, channel: &Channel) -> Option<ReplicaCondition> {
-        let mut client = DiagnosticsClient::new(channel.clone());
-        let reply = timeout(TIMEOUT, client.condition(pb::ConditionRequest {})).await;
+    fn verify_loss(
+        &self,
+        ledger: LedgerId,
+        proof: Bytes,
+        committee: Option<Bytes>,
+    ) -> Option<LossProof> {
+        let proof = LossProof::from_bytes(proof).ok()?;
+        let is_signed = match &proof {
+            LossProof::Header(signed) => signed.verify(self.network.genesis()).is_ok(),
+            LossProof::Certificate(it) => {
+                it.verify(&Committee::from_bytes(committee?).ok()?).is_ok()
+            }
+        };
+        let named = proof.checkpoint();
+        (is_signed && (named.network, named.source) == (self.network.id(), ledger)).then_some(proof)
+    }
+
+    fn condition(
+        &self,
+        ledger: LedgerId,
+        name: &str,
+        reply: pb::ConditionReply,
+    ) -> Option<ReplicaCondition> {
         let pb::ConditionReply {
             lost,
             awaits_validators,
@@ -130,10 +170,10 @@ impl ReplicaDiagnostics {
             skipped_leaders,
             failed_views,
             voting: _,
-        } = reply.ok()?.ok()?.into_inner();
-        let lost = lost
-            .and_then(|it| SignedHeader::from_bytes(it).ok()?.verify(self.network.genesis()).ok());
-        let lost = lost.filter(|proof| proof.header().ledger == ledger);
+            awaits_ledgers,
+            lost_committee,
+        } = reply;
+        let lost = lost.and_then(|it| self.verify_loss(ledger, it, lost_committee));
         let has_problem = lost.is_some()
             || awaits_validators
             || awaits_operator
@@ -143,12 +183,19 @@ impl ReplicaDiagnostics {
             || history_gap
             || overloaded;
         has_problem.then(|| ReplicaCondition {
-            name: channel.contact().name.clone(),
+            name: name.into(),
             ledger: ledger.0,
             height,
-            lost_height: lost.as_ref().map(|proof| proof.header().height.0),
+            lost_height: lost.as_ref().map(|proof| proof.checkpoint().height.0),
             awaits_validators,
             awaits_operator,
+            awaits_ledgers: self
+                .network
+                .ledgers()
+                .map(|it| it.0)
+                .filter(|it| awaits_ledgers.contains(&(*it).into()))
+                .collect(),
+            lost_by_certificate: matches!(lost, Some(LossProof::Certificate(_))),
             clock_error_ms,
             repairing,
             backfilling,

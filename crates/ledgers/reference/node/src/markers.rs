@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use tidewater_net::{durable_file, keyfile};
+use tidewater_net::durable_file;
 use tidewater_protocol::{Decode, Encode, SignedHeader};
 
 use crate::error::FatalError;
@@ -32,18 +32,6 @@ fn take(file: &Path) -> io::Result<bool> {
 }
 
 impl Config {
-    /// Durably removes the marker that was made with the key, and returns whether it was there. A
-    /// marker that cannot be removed would outlive a lost disk, so it does not count.
-    pub(crate) fn take_first_start_marker(&self) -> bool {
-        let marker = keyfile::first_start_marker_path(&self.key);
-        let taken =
-            if marker.exists() { durable_file::erase(&marker).map(|()| true) } else { Ok(false) };
-        taken.unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot remove {}, so it is ignored", marker.display());
-            false
-        })
-    }
-
     fn word_file(&self) -> PathBuf {
         self.data.join("vote-without-log")
     }

@@ -232,7 +232,7 @@ impl<'a> Process<'a> {
         }
         let store = Store::open(disk.clone(), options)?;
         // The marker goes first. A crash in between then leaves a log that counts as lost.
-        if config.take_first_start_marker() && store.committed().0 == 0 {
+        if keyfile::take_first_start_marker(&config.key) && store.committed().0 == 0 {
             wal.record_first_start().map_err(FatalError::Wal)?;
         }
         let dialer = Dialer::new(key).through(config.proxy.clone());
@@ -245,7 +245,9 @@ impl<'a> Process<'a> {
         };
         let (ledger_config, links, timings) =
             (ledger_config.clone(), hooks.links(mesh), timings(config)?);
-        let validators = (!config.skip_validator_checks).then(|| Arc::new(dialer.clone()) as _);
+        let sockets =
+            tidewater_server::Sockets { dialer: dialer.clone(), network: network.clone() };
+        let validators = (!config.skip_validator_checks).then(|| Arc::new(sockets) as _);
         let setup = Setup {
             config: ledger_config,
             key: key.clone(),

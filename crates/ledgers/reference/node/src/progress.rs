@@ -11,7 +11,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_connector::InboundLane;
 use tidewater_ledger_state::{Block, ExecutedBlock, LedgerState, ScheduledRecovery};
-use tidewater_protocol::{Digest, Era, Header, Height, VerifiedHeader};
+use tidewater_protocol::{Digest, Era, Header, Height, LedgerId, VerifiedHeader};
+use tidewater_server::restore_check::Finality;
 use tokio::sync::{Notify, broadcast, watch};
 
 use crate::view::{View, voting_era};
@@ -59,8 +60,10 @@ pub struct SealedBlock {
 pub enum RestartRefusal {
     /// Too few validators have confirmed that the replica's data is current.
     AwaitsValidators,
+    /// Too many validators have lost their votes, and these ledgers have not said what they accepted.
+    AwaitsLedgers(Vec<LedgerId>),
     /// The ledger once finalized this header, and no running replica has it.
-    Restored(VerifiedHeader),
+    Restored(Finality),
     /// The replica has lost its log of votes, and the others decide no block without it. See
     /// [`Replica::vote_without_log`](crate::Replica::vote_without_log).
     LostVotes,

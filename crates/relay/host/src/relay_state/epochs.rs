@@ -341,15 +341,16 @@ impl Epochs {
         }
         // Section 6: a quorum of the governors, and at least two, approved the recovery.
         recovery.verify(&recovered)?;
-        if let Some(lost @ Abandonment { header: SignedHeader { header, .. }, .. }) = lost {
+        if let Some(lost) = lost {
+            let header = lost.proof.checkpoint();
             // Section 6, "Recovery": `lost` must be a later header of this ledger, which exists
             // only if history was lost.
             let is_ahead = (header.era, header.height) > (self.era(), self.height);
-            if header.ledger != recovery.source || !is_ahead || header.era >= recovery.era {
+            if header.source != recovery.source || !is_ahead || header.era >= recovery.era {
                 return Err(VerifyError::NothingLost { found: header.height });
             }
             // Section 6, "Recovery": the governors agreed to the loss, and not only to the recovery.
-            lost.verify(recovery, &config.genesis)?;
+            lost.verify(recovery, &config.genesis, self.committee(self.epoch(config), config))?;
         }
         let due_ms = lost.map(|_| 0);
         self.pending = Some(PendingRecovery { recovery: recovery.clone(), due_ms });

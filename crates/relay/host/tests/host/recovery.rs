@@ -95,13 +95,39 @@ fn only_a_header_that_the_ledger_has_not_reached_shows_lost_history() {
 }
 
 #[test]
+fn a_certificate_of_the_ledgers_own_committee_shows_lost_history_too() {
+    use tidewater_protocol::{Decode, Encode, LossProof};
+
+    let mut net = Network::new();
+    let reached = net.send(A, [transfer(B, BOB, 1)]).header;
+    let ahead = Header { height: reached.height.next(), ..reached.clone() };
+    let (own, other) = (net.of(A).relay_state().committee().clone(), committee(20..24));
+    let recovery = net.keys.recovery(A, Era(1), Epoch(0), &other);
+    let consent = testing::abandonment(&recovery, finalize(&ahead));
+    let with = |header: &Header, signers| {
+        let proof = LossProof::Certificate(testing::certify(&header.checkpoint(), signers));
+        let lost = Some(Abandonment { proof, ..consent.clone() });
+        let order = Submission::Recovery { recovery: recovery.clone(), lost };
+        Submission::from_bytes(order.to_bytes()).unwrap()
+    };
+    for order in [
+        with(&reached, &own),
+        with(&Header { ledger: B, ..ahead.clone() }, &own),
+        with(&Header { committee: other.digest(), ..ahead.clone() }, &other),
+    ] {
+        assert!(net.would_apply(A, &order).is_err());
+    }
+    assert_eq!(net.execute(A, with(&ahead, &own)).header.era, Era(1));
+}
+
+#[test]
 fn approvals_of_an_ordinary_recovery_abandon_no_block() {
     let net = Network::new();
     let header = finalize(&Header { height: Height(9), ..net.of(A).header().clone() });
     let recovery = net.keys.recovery(A, Era(1), Epoch(0), &committee(0..4));
-    let mut alone = testing::abandonment(&recovery, header.clone());
+    let mut alone = testing::abandonment(&recovery, header);
     alone.approvals.pop();
-    let reused = Abandonment { header, approvals: recovery.approvals.clone() };
+    let reused = Abandonment { approvals: recovery.approvals.clone(), ..alone.clone() };
     let too_few = VerifyError::TooFewSigners { found: 1, needed: 2 };
     for (lost, error) in [(reused, VerifyError::BadSignature), (alone, too_few)] {
         let order = Submission::Recovery { recovery: recovery.clone(), lost: Some(lost) };

@@ -316,7 +316,10 @@ impl Testnet {
 pub fn abandonment(recovery: &Recovery, header: SignedHeader) -> crate::Abandonment {
     let digest = crate::Abandonment::digest(recovery, header.header.network);
     let approve = |index| (index, governor_key(recovery.source, index).sign_digest(&digest));
-    crate::Abandonment { header, approvals: (0..2).map(approve).collect() }
+    crate::Abandonment {
+        proof: crate::LossProof::Header(header),
+        approvals: (0..2).map(approve).collect(),
+    }
 }
 
 fn recovery(

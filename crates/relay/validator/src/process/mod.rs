@@ -10,6 +10,7 @@ mod config;
 mod consistency_prefetch;
 mod key_erasure;
 mod latest_headers;
+mod memory;
 mod rotation_task;
 mod running_time;
 mod service;
@@ -25,6 +26,7 @@ use std::{
 
 pub use config::Config;
 use latest_headers::LatestHeaders;
+use memory::LogCoverage;
 use parking_lot::Mutex;
 use rotation_task::{RotationHandle, RotationService, RotationTask};
 use service::Service;
@@ -88,6 +90,7 @@ struct Node {
     voter: Voter,
     rotation: RotationHandle,
     latest: LatestHeaders,
+    coverage: LogCoverage,
 }
 
 /// The connections to one source, and its limits.
@@ -112,7 +115,10 @@ pub async fn run(
     tidewater_net::durable_file::create_folder(data).map_err(Error::file(data))?;
 
     let log_path = data.join("journal");
+    let mut coverage =
+        LogCoverage::before_opening(&log_path, &config.vote_key).map_err(Error::file(data))?;
     let log = open_log(&log_path, &genesis)?;
+    coverage.after_opening(&log_path).map_err(Error::file(data))?;
     let mut signer = match key_erasure::has_happened(&config)
         .map_err(Error::file(&config.vote_key))?
     {
@@ -132,6 +138,7 @@ pub async fn run(
         voter: Voter::new(signer),
         rotation,
         latest,
+        coverage,
         genesis,
         network: network.clone(),
         sources: Mutex::default(),
@@ -237,7 +244,10 @@ impl Node {
                 metrics.set_ready(behind.is_empty());
             };
 
-            cpu.run(async move { node.voter.watch(&*source, &node.latest, report).await })
+            cpu.run(async move {
+                let catching_up = node.coverage.catch_up(&*source, &node.latest);
+                tokio::join!(node.voter.watch(&*source, &node.latest, report), catching_up);
+            })
         };
         let (mut network, mut watches) = (self.network.latest(), JoinSet::new());
         loop {

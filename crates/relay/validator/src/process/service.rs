@@ -121,7 +121,10 @@ impl Validator for Service {
     async fn latest(&self, request: Request<pb::LatestRequest>) -> Reply<pb::LatestReply> {
         let source = self.source(request.get_ref().source)?.source.ledger();
         let signed = self.0.voter.with_signer(|it| Some(it.newest(source).map(Encode::to_bytes)));
+        // This is read before the header, which it vouches for.
+        let memory = self.0.coverage.memory(source, matches!(signed, Some(Some(_)))).into();
         Ok(Response::new(pb::LatestReply {
+            memory,
             retired: signed.is_none(),
             signed: signed.flatten(),
             finality: self.0.latest.of(source).map(|it| it.proof().to_bytes()),

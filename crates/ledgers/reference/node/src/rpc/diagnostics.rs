@@ -5,7 +5,7 @@ use tidewater_ledger_rpc::pb::{self, diagnostics_server::Diagnostics};
 use tidewater_ledger_store::state_sync::Backfill;
 use tidewater_net::async_trait;
 use tidewater_net::tonic::{Request, Response, Status};
-use tidewater_protocol::Encode;
+use tidewater_server::{report_loss, testify};
 
 use crate::progress::RestartRefusal;
 use crate::replica::Replica;
@@ -19,13 +19,16 @@ impl Diagnostics for Replica {
         let refusal = self.restart_refusal();
         let failed_views = self.pacemaker.lock().failed_views;
         let backfill = self.store().backfill();
+        let (lost, silent) = match &refusal {
+            Some(RestartRefusal::Restored(lost)) => (Some(lost), [].as_slice()),
+            Some(RestartRefusal::AwaitsLedgers(silent)) => (None, silent.as_slice()),
+            _ => Default::default(),
+        };
         Ok(Response::new(pb::ConditionReply {
-            awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators),
+            awaits_validators: refusal == Some(RestartRefusal::AwaitsValidators)
+                || !silent.is_empty(),
             awaits_operator: refusal == Some(RestartRefusal::LostVotes),
-            lost: match refusal {
-                Some(RestartRefusal::Restored(proof)) => Some(proof.proof().to_bytes()),
-                _ => None,
-            },
+            awaits_ledgers: silent.iter().map(|it| it.0.into()).collect(),
             height: self.store().committed().0,
             clock_error_ms: self.clock_error_ms(),
             repairing: self.store().salvageable().is_some(),
@@ -36,6 +39,14 @@ impl Diagnostics for Replica {
             skipped_leaders: self.skipped_leaders().into_iter().map(u32::from).collect(),
             failed_views,
             voting: self.progress.is_voting(),
+            ..report_loss(self, lost)
         }))
+    }
+
+    async fn witness(
+        &self,
+        request: Request<pb::WitnessRequest>,
+    ) -> Result<Response<pb::WitnessReply>, Status> {
+        Ok(Response::new(testify(self, request.into_inner())))
     }
 }

@@ -19,7 +19,7 @@ use tidewater_ledger_state::{RelayState, events_head};
 use tidewater_ledger_store::Lookup;
 use tidewater_ledger_store::state_sync::{self, HistoricBlock, Request, Response};
 use tidewater_protocol::{Era, Height, SignedHeader, VerifiedHeader, VerifyError};
-use tidewater_server::restore_check::RestoreCheck;
+use tidewater_server::restore_check::{Finality, RestoreCheck};
 use tokio::sync::{mpsc, oneshot};
 
 use super::download::Download;
@@ -145,7 +145,7 @@ impl<R: Runtime> CatchUp<R> {
     /// that era. Without such a peer the replica stays up, since its data may be all that is left.
     fn is_superseded(&self, era: Era, height: Height) -> bool {
         let (later, at) = match &self.validators.lock().check {
-            RestoreCheck::Lacks(proof) => proof.header().position(),
+            RestoreCheck::Lacks(Finality::Header(proof)) => proof.header().position(),
             _ => return false,
         };
         let mut starts = self.peers.statuses().into_iter().flat_map(|(_, it)| it.era_starts);
@@ -162,7 +162,7 @@ impl<R: Runtime> CatchUp<R> {
     /// The era of this replica, or of a later header that a validator has shown.
     fn proven_era(&self) -> Era {
         match &self.validators.lock().check {
-            RestoreCheck::Lacks(proof) => proof.header().era,
+            RestoreCheck::Lacks(Finality::Header(proof)) => proof.header().era,
             _ => self.progress.position().0,
         }
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tidewater_ledger_state::LedgerState;
 use tidewater_protocol::{Era, Height};
-use tidewater_server::restore_check::RestoreCheck;
+use tidewater_server::restore_check::{Finality, RestoreCheck};
 
 use super::rejoin_rules::{Observations, RejoinDecision};
 use crate::consensus::simplex::{Application, ConsensusWal, Engine, Start, VoteFilter, VoteKind};
@@ -216,7 +216,8 @@ impl Rejoin {
     fn observe_validators(&self, observed: &mut Observations) -> RestoreCheck {
         let validator_reports::RestoreFindings { check, recovery } = self.validators.lock().clone();
         observed.is_current = matches!(check, RestoreCheck::Current);
-        observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(_));
+        // A certificate may be forged, so unlike a signed header it does not outweigh running peers.
+        observed.lacks_final_header = matches!(check, RestoreCheck::Lacks(Finality::Header(_)));
         observed.recovery = recovery.filter(|_| !observed.is_recovery_needless());
         check
     }
@@ -284,8 +285,13 @@ impl Rejoin {
             Some(RestartRefusal::AwaitsValidators) => tracing::warn!(
                 "not signing until a quorum of validators confirms that this ledger's data is current"
             ),
+            Some(RestartRefusal::AwaitsLedgers(silent)) => tracing::warn!(
+                ?silent,
+                "not signing until the other ledgers say what they have accepted from this one, since \
+                 too many validators have lost their votes: see `tidewater health`"
+            ),
             Some(RestartRefusal::Restored(proof)) => tracing::error!(
-                lost = %proof.header().height,
+                lost = %proof.id().height,
                 height = %self.ledger.store.committed(),
                 "not signing: this ledger made a block final that no running replica has, as after a \
                  restore from a backup. Start a replica that has the newer data, or else have the \
@@ -358,12 +364,20 @@ fn refusal(observed: &Observations, check: RestoreCheck) -> Option<RestartRefusa
     let is_stalled = observed.stalled >= TIMERS.nonce_wait;
     let is_late = observed.waited >= 2 * TIMERS.nonce_wait;
     match check {
+        RestoreCheck::Lacks(Finality::Certificate(_)) if observed.are_peers_voting => {
+            (observed.has_lost_votes && is_late).then_some(RestartRefusal::LostVotes)
+        }
         RestoreCheck::Lacks(proof) if observed.recovery.is_none() || !observed.has_lost_votes => {
             (is_stalled || (is_late && observed.is_caught_up))
                 .then_some(RestartRefusal::Restored(proof))
         }
         RestoreCheck::Undecided if !observed.are_peers_voting && observed.recovery.is_none() => {
             is_stalled.then_some(RestartRefusal::AwaitsValidators)
+        }
+        RestoreCheck::AwaitsLedgers(silent)
+            if !observed.are_peers_voting && observed.recovery.is_none() =>
+        {
+            is_stalled.then_some(RestartRefusal::AwaitsLedgers(silent))
         }
         _ => (observed.has_lost_votes && is_late).then_some(RestartRefusal::LostVotes),
     }

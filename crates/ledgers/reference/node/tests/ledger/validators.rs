@@ -56,7 +56,13 @@ impl Validators for Committee {
         }
         let finality = proof.filter(|_| !lack_proofs).map(|it| it.proof().to_bytes());
         let signed = signed.map(|it| it.to_bytes());
-        let reply = pb::LatestReply { signed, finality, clock_ms, retired: false };
+        let reply = pb::LatestReply {
+            signed,
+            finality,
+            clock_ms,
+            retired: false,
+            memory: pb::Memory::Current.into(),
+        };
         Box::pin(async move { (!are_down).then_some(reply) })
     }
 }

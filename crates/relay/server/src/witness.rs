@@ -1,0 +1,181 @@
+//! The other ledgers as witnesses in the [restore check](crate::restore_check): what a replica
+//! answers, and how a starting ledger asks.
+//!
+//! A proof counts from any one replica, since it is verified. That a ledger has nothing newer counts
+//! only from a quorum of its replicas.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use tidewater_connector::pb;
+use tidewater_net::{Contact, NodeName};
+use tidewater_protocol::{Decode, Encode, Epoch, Era, LedgerId, LightClient, LossProof, quorum};
+
+use crate::ledger::{FinalChain, LiveState};
+use crate::restore_check::{Finality, Testimony};
+use crate::runtime::Runtime;
+use crate::timing::{VALIDATOR_RETRY, VALIDATOR_TIMEOUT, WITNESS_WAIT};
+
+/// The transport to the other ledgers' replicas.
+pub trait Witnesses: Send + Sync {
+    /// Returns the replicas of a ledger of genesis.
+    fn replicas(&self, founder: LedgerId) -> Vec<Contact>;
+
+    /// Returns one replica's unverified reply. The future may never complete.
+    fn witness(
+        &self,
+        replica: &Contact,
+        request: pb::WitnessRequest,
+    ) -> BoxFuture<'static, Option<pb::WitnessReply>>;
+}
+
+/// Answers `Witness`. A ledger that waits to start answers too, or two would wait for each other.
+pub fn testify(ledger: &impl FinalChain, request: pb::WitnessRequest) -> pb::WitnessReply {
+    let is_complete = ledger.has_current_cursors() || ledger.is_blocked_by_restore_check();
+    let newest = ledger.with_recent_relay_state(|state| {
+        let client = state.light_client(LedgerId(request.source.try_into().ok()?))?;
+        newest_proof(client, Era(request.era), Epoch(request.epoch))
+    });
+    pb::WitnessReply { newest: newest.map(|it| it.to_bytes()), is_complete }
+}
+
+/// The newest proof in `client` that a source in this `era` and `epoch` can verify.
+fn newest_proof(client: &LightClient, era: Era, epoch: Epoch) -> Option<LossProof> {
+    if client.era() > era {
+        return Some(LossProof::Header(client.chain().recovery.as_ref()?.signed_header.clone()));
+    } else if client.is_frozen() {
+        // Its certificates may be forged, and a source must not take forged messages for lost ones.
+        return None;
+    }
+    let handovers = client.chain().handovers.iter().map(|it| &it.certificate);
+    let all = client.trusted_certificates(0..0).chain(handovers);
+    let verifiable = all.filter(|it| (it.checkpoint.era, it.checkpoint.epoch) == (era, epoch));
+    verifiable.max_by_key(|it| it.checkpoint.height).cloned().map(LossProof::Certificate)
+}
+
+/// The fields of a replica's condition that report a `lost` header.
+pub fn report_loss(ledger: &impl LiveState, lost: Option<&Finality>) -> pb::ConditionReply {
+    let committee = || ledger.with_recent_relay_state(|state| state.committee().to_bytes());
+    pb::ConditionReply {
+        lost: lost.map(|it| it.proof().to_bytes()),
+        lost_committee: matches!(lost, Some(Finality::Certificate(_))).then(committee),
+        ..Default::default()
+    }
+}
+
+/// One replica's last answer.
+struct Answer {
+    request: pb::WitnessRequest,
+    proof: Option<Finality>,
+    is_complete: bool,
+}
+
+/// The questions of one starting ledger to every replica of the others.
+pub(crate) struct WitnessPoll<'a, L> {
+    ledger: &'a L,
+    transport: Option<&'a dyn Witnesses>,
+    replicas: BTreeMap<LedgerId, Vec<Contact>>,
+    began: Mutex<Option<Duration>>,
+    answers: Mutex<BTreeMap<(LedgerId, usize), Answer>>,
+}
+
+impl<'a, L: LiveState> WitnessPoll<'a, L> {
+    pub fn new(ledger: &'a L, transport: Option<&'a dyn Witnesses>) -> Self {
+        let replicas = ledger.with_host(|host| {
+            let (state, others) = (host.relay_state(), |it: &LedgerId| *it != ledger.id());
+            let of = |other: LedgerId| {
+                let Some(joined) = other.index().checked_sub(state.genesis().founding_ledgers())
+                else {
+                    return transport.map(|it| it.replicas(other)).unwrap_or_default();
+                };
+                let keys =
+                    state.genesis().register.ledger(other).into_iter().flat_map(|it| &it.replicas);
+                let addresses = state.addresses().replicas.get(joined).into_iter().flatten();
+                let contact = |(index, (identity, address)): (u16, (&_, &String))| Contact {
+                    name: NodeName::Replica(other, index).to_string(),
+                    address: address.clone(),
+                    identity: *identity,
+                };
+                (0..).zip(keys.zip(addresses)).map(contact).collect()
+            };
+            state.genesis().ledger_ids().filter(others).map(|it| (it, of(it))).collect()
+        });
+        Self { ledger, transport, replicas, began: Mutex::default(), answers: Mutex::default() }
+    }
+
+    /// Asks each replica again and again, since either side may still be catching up.
+    pub async fn run(&self) -> Infallible {
+        *self.began.lock() = Some(self.ledger.runtime().now());
+        let seats =
+            self.replicas.iter().flat_map(|(other, all)| (0..all.len()).map(|it| (*other, it)));
+        if let Some(transport) = self.transport {
+            join_all(seats.map(|seat| self.keep_asking(transport, seat))).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn keep_asking(&self, transport: &dyn Witnesses, seat: (LedgerId, usize)) {
+        let (runtime, replica) = (self.ledger.runtime(), &self.replicas[&seat.0][seat.1]);
+        loop {
+            let request = self.request();
+            let reply = tokio::select! {
+                biased;
+                reply = transport.witness(replica, request) => reply,
+                () = runtime.sleep(VALIDATOR_TIMEOUT) => None,
+            };
+            let mut pause = VALIDATOR_RETRY;
+            if let Some(pb::WitnessReply { newest, is_complete }) = reply {
+                let ledger = self.ledger.clone();
+                let proof =
+                    runtime.run_blocking(move || newest.map(|it| verify(&ledger, it))).await;
+                // A proof that cannot be verified must not pass for the lack of one.
+                let is_complete = is_complete && !matches!(proof, Some(None));
+                self.answers
+                    .lock()
+                    .insert(seat, Answer { request, proof: proof.flatten(), is_complete });
+                pause = if is_complete { VALIDATOR_TIMEOUT } else { pause };
+            }
+            runtime.sleep(pause).await;
+        }
+    }
+
+    fn request(&self) -> pb::WitnessRequest {
+        let (era, epoch) = self.ledger.with_recent_relay_state(|it| (it.era().0, it.epoch().0));
+        pb::WitnessRequest { source: self.ledger.id().0.into(), era, epoch }
+    }
+
+    /// The answers so far. One about an epoch that this ledger has since left is no answer.
+    pub fn testimony(&self) -> Testimony {
+        let (request, answers) = (self.request(), self.answers.lock());
+        let is_silent = |other: &LedgerId| {
+            let (size, own) =
+                (self.replicas[other].len(), answers.range((*other, 0)..(*other, usize::MAX)));
+            let complete = own.filter(|(_, it)| it.is_complete && it.request == request);
+            size == 0 || complete.count() < quorum(size)
+        };
+        let now = self.ledger.runtime().now();
+        Testimony {
+            proofs: answers.values().filter_map(|it| it.proof.clone()).collect(),
+            silent: self.replicas.keys().copied().filter(is_silent).collect(),
+            is_overdue: self.began.lock().is_some_and(|then| now >= then + WITNESS_WAIT),
+        }
+    }
+}
+
+/// Verifies that `proof` is about this ledger, and is signed by its replicas or its committee.
+fn verify(ledger: &impl LiveState, proof: Bytes) -> Option<Finality> {
+    let proof = LossProof::from_bytes(proof).ok()?;
+    let named = proof.checkpoint();
+    ((named.network, named.source) == (ledger.genesis().network, ledger.id())).then_some(())?;
+    match proof {
+        LossProof::Header(signed) => signed.verify(ledger.genesis()).ok().map(Finality::Header),
+        LossProof::Certificate(certificate) => {
+            let committee = ledger.with_recent_relay_state(|state| state.committee().clone());
+            certificate.verify(&committee).ok().map(Finality::Certificate)
+        }
+    }
+}

@@ -1,0 +1,88 @@
+#!/usr/bin/env python3
+"""promises-15: validators that have lost their votes must not tell a restored ledger that it has lost nothing.
+
+london pays frankfurt, and is then restored from a backup. Every validator gets an empty disk, or with --old the disk that it had at the backup. No node lies.
+london must sign nothing, and its governors must be able to recover it, although only frankfurt's certificate shows the loss. --postgres makes london a PostgreSQL ledger.
+With --intact nothing is restored: london must wait while frankfurt is down, and both must then go on unaided.
+"""
+
+import contextlib
+import shutil
+
+import psycopg
+
+from lib import *
+
+IS_SQL, IS_OLD = "--postgres" in sys.argv, "--old" in sys.argv
+LONDON = ["ledger/0/0", "database/0"] if IS_SQL else ["ledger/0/0..3"]
+nodes = lambda *args: net.run("nodes", *args)
+health = lambda: net.run("health", check=False).stdout
+data = lambda *patterns: [it for pattern in patterns for it in (net.host / "data").glob(pattern)]
+
+
+def connect():
+    return psycopg.connect(net.info["ledgers"]["databases"]["london"]["application"], autocommit=True)
+
+
+def is_database_up():
+    with contextlib.suppress(psycopg.OperationalError), connect():
+        return True
+
+
+def pays(number, amount):
+    """Whether a payment from london arrives."""
+    if not until(lambda: net.run("health", check=False).returncode == 0, 60):
+        return False
+    before = net.balance(f"1/{number}")
+    if IS_SQL:
+        with connect() as link:
+            link.execute("select ledger.pay(%s, %s, 'frankfurt', %s, 'EUR', %s::numeric, '')", [str(it) for it in (number, number, number, amount)])
+    else:
+        net.run("send", "transfer", "--from", f"0/{number}", "--to", f"1/{number}", "--amount", amount, "--timeout", "60", check=False)
+    return until(lambda: net.balance(f"1/{number}") != before, 60)
+
+
+def start():
+    nodes("start", *LONDON, "validator/0..3", "relayer/0")
+    if IS_SQL:
+        until(is_database_up, 120) or failed("the database never started")
+
+
+def stop():
+    nodes("stop", "relayer/0", *LONDON, "validator/0..3")
+
+
+with Net() as net:
+    net.start(*SMALL, *["--kinds", "postgres"] * IS_SQL)
+    pays(1, 1) or failed("the first payment")
+    stop()
+    if "--intact" in sys.argv:
+        nodes("stop", "ledger/1/0..3")
+        [shutil.rmtree(it) for it in data("validator-*")]
+        start()
+        until(lambda: "have not said what they accepted from it: frankfurt" in health(), 30) or verdict(False, f"london did not wait for frankfurt:\n{health()}")
+        nodes("start", "ledger/1/0..3")
+        verdict(pays(2, 1), "it looked for a network that stands after every validator lost its disk")
+
+    saved = data("database-0*" if IS_SQL else "ledger-0-*") + data("validator-*") * IS_OLD + list(net.host.glob("*.last-signed"))
+    (net.root / "backup").mkdir()
+    subprocess.run(["cp", "-a", *saved, net.root / "backup"], check=True)
+    start()
+    pays(7, 500) or failed("the payment after the backup")
+    stop()
+    subprocess.run(["rm", "-r", *{*saved, *data("validator-*")}], check=True)
+    for it in saved:
+        subprocess.run(["cp", "-a", net.root / "backup" / it.name, it], check=True)
+    start()
+    until(lambda: "must order a recovery" in health(), 30) or verdict(False, f"on the word of validators without their votes, a restored ledger signed again:\n{health()}")
+
+    net.run("recovery", "propose", "plan.toml")
+    for key in net.governors(0)[1::2]:
+        net.run("recovery", "order", "plan.toml", "--key", key)
+    net.reconcile(0)
+    for key in net.governors(1)[1::2]:
+        net.run("recovery", "adopt", "plan.toml", "--from", "london", "--key", key)
+    pays(8, 300) or verdict(False, f"no payment arrived after the recovery:\n{health()}")
+    # A PostgreSQL ledger lists the lost payment for its owner to debit.
+    is_debited = IS_SQL or float(net.balance("1/7")) - float(net.balance("0/7")) == 1000
+    verdict(is_debited and "validator/" not in net.run("evidence", "list").stdout, "it looked for doubled money, and for evidence against a validator")
