@@ -21,6 +21,8 @@ pub const VALIDATOR_POLL: Duration = Duration::from_secs(60);
 pub const VALIDATOR_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause before a starting ledger asks a silent validator again.
 pub const VALIDATOR_RETRY: Duration = Duration::from_millis(200);
+/// The pause before a running ledger that still lacks the validators' time asks a silent one again.
+pub const CLOCK_RETRY: Duration = Duration::from_millis(500);
 /// How long a starting ledger waits for the other ledgers if the validators' logs may be old copies.
 pub const WITNESS_WAIT: Duration = Duration::from_secs(3);
 /// How often a starting ledger compares the validators' reports with its growing history.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -19,7 +20,7 @@ use crate::ledger::LiveState;
 use crate::restore_check::{Poll, Polls, Report};
 use crate::runtime::Runtime;
 use crate::timing::{
-    RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
+    CLOCK_RETRY, RESTORE_CHECK_INTERVAL, VALIDATOR_POLL, VALIDATOR_RETRY, VALIDATOR_TIMEOUT,
 };
 use crate::witness::{WitnessPoll, Witnesses};
 
@@ -104,8 +105,9 @@ pub async fn poll_validators(
     listener: Arc<dyn PollListener>,
     validators: Arc<dyn Validators>,
 ) {
+    let has_clock = AtomicBool::new(false);
     loop {
-        poll_once(&ledger, &listener, &*validators).await;
+        poll_once(&ledger, &listener, &*validators, &has_clock).await;
     }
 }
 
@@ -115,6 +117,7 @@ async fn poll_once(
     ledger: &impl LiveState,
     listener: &Arc<dyn PollListener>,
     validators: &dyn Validators,
+    has_clock: &AtomicBool,
 ) {
     let (runtime, members) = (ledger.runtime(), committee(ledger));
     let ordered = ordered_committee(ledger, &members).filter(|_| listener.is_starting());
@@ -124,6 +127,8 @@ async fn poll_once(
         match ask(ledger, &**listener, validators, asked[index]).await {
             Some(answer) => return (index, answer),
             None if listener.is_starting() => runtime.sleep(VALIDATOR_RETRY).await,
+            // A replica that joined its peers without the validators holds its ledger's time back.
+            None if !has_clock.load(Relaxed) => runtime.sleep(CLOCK_RETRY).await,
             None => runtime.sleep(VALIDATOR_POLL / 6).await,
         }
     };
@@ -145,6 +150,7 @@ async fn poll_once(
                         offsets_ms.push(offset_ms);
                         if let Some(median_ms) = median_offset_ms(offsets_ms.clone(), size) {
                             listener.on_clock_offset(median_ms);
+        has_clock.store(true, Relaxed);
                         }
                         continue;
                     }

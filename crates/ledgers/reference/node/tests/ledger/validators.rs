@@ -38,6 +38,7 @@ struct State {
     /// Whether the validators have restarted, and so have only their write-ahead logs.
     lack_proofs: bool,
     are_down: bool,
+    answers: usize,
 }
 
 impl Validators for Committee {
@@ -46,7 +47,8 @@ impl Validators for Committee {
         validator: &Contact,
         _: LedgerId,
     ) -> BoxFuture<'static, Option<pb::LatestReply>> {
-        let State { signed: proof, lack_proofs, are_down } = self.state.lock().clone();
+        let State { signed: proof, lack_proofs, are_down, .. } = self.state.lock().clone();
+        self.state.lock().answers += usize::from(!are_down);
         let mut signed = proof.as_ref().map(|it| it.header().checkpoint());
         let mut clock_ms =
             self.clock.current().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
@@ -237,6 +239,24 @@ fn a_single_replica_restarts_without_the_validators_even_if_its_ledger_needs_it(
         cluster.crash(3).await;
         cluster.start(3).await;
         cluster.pay_through(3).await;
+    });
+}
+
+#[test]
+fn a_replica_that_joined_without_the_validators_learns_their_time_as_soon_as_they_return() {
+    run_test(async |cluster| {
+        let committee = pay_and_stop(cluster).await;
+        start_all(cluster).await;
+        cluster.pay_through(0).await;
+        committee.state.lock().are_down = true;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        cluster.pay_through(3).await;
+        cluster.sleep(1000).await;
+        committee.state.lock().answers = 0;
+        committee.state.lock().are_down = false;
+        cluster.sleep(1000).await;
+        assert!(committee.state.lock().answers >= 3);
     });
 }
 
