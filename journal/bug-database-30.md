@@ -11,3 +11,6 @@
 **Test.** `testing/regressions/database/stale_plans_refuse.py`, which failed in two of two runs before.
 
 **Cost.** Each hold of over five seconds interrupts all of that ledger's lanes for one reconnection and replay. A `return` holds no lane, so one that fails for this cause waits until the next session.
+
+**What failed on the way (database-32).** A tester of this fix widened the column later than that one reconnection, and the payment was refused all the same. An error now refuses only after it has recurred in a session that began once the hold's limit had passed. `widened_during_a_hold.py` shows it.
+An error of bad data that has refused once still refuses at once for an hour, in the same session. An owner who mends its cause by changing a column's type should restart the agent.

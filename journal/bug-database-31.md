@@ -13,3 +13,5 @@
 **Cost.** A function that often meets such conflicts gets small steps, and many failed ones. Not measured.
 
 **What failed on the way.** Several calls in one step would have been faster, but a function that does its work once for each step would then skip credits silently.
+
+**What failed on the way (database-34).** A tester of this fix found that returns which fail only together shared one backoff, so forty would have taken hours. Such a return now has none, and one is credited in each step. `returns_in_company.py` shows it.

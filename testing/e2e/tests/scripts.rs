@@ -164,6 +164,18 @@ scripts! {
     // governors-44
     a_proposal_shows_only_valid_approvals:
         "governors/unverified_approvals.py";
+    // database-32
+    a_column_that_is_widened_during_a_hold_refuses_nothing:
+        "database/widened_during_a_hold.py";
+    // database-33
+    an_agent_answers_during_long_steps:
+        "database/answers_during_long_steps.py";
+    // database-34
+    returns_that_fail_only_together_are_all_credited:
+        "database/returns_in_company.py";
+    // clients-54
+    statistics_are_dropped_from_partitions_too:
+        "database/statistics_of_partitions.py";
     // clients-11
     a_caller_pins_little_of_a_gateways_memory:
         "clients/gateway_memory.py";
@@ -542,6 +554,10 @@ mod open {
         #[should_panic(expected = "and its database grew by")]
         refused_notices_fill_no_database:
             "agent/refused-bodies.sh";
+        // Known issue clients-55
+        #[should_panic(expected = "failed as if it had two")]
+        a_batch_may_send_from_its_loop_too:
+            "database/batch_that_also_notifies.py";
         // Known issue stall-4
         a_faulty_replicas_frames_hold_up_no_validator:
             "stall/replica_floods_validators.py" or "the longest wait was";

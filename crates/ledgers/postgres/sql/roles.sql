@@ -33,7 +33,7 @@ begin
                          when o.name ~ ('^tidewater_private\.(check_isolation|has_statement_sent|check_place|'
                                         'has_place_ids|place_id|planned_id)$') then '{public}'
                          when o.name = 'tidewater.send' then array[sender]
-                         when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load))?$' then array[agent]
+                         when o.name ~ '^tidewater_private(\.(schema_version|open|commit|confirm|poll|load|has_lease))?$' then array[agent]
                          when o.name ~ '^ledger(\.(accounts|entries|balances|pay|notify))?$' then array[app]
                          else '{}' end as grantees
         from pg_namespace n, lateral (

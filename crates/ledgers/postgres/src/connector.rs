@@ -258,6 +258,17 @@ impl Connector for PostgresConnector {
         Ok(PollReply { destinations: row.and_then(|row| row.try_get(0)).map_err(Error::from)? })
     }
 
+    async fn has_lease(&self, lease: u64) -> bool {
+        let ask = async {
+            let session = self.opened.lock().clone()?;
+            let (lease, (reader, _)): (i64, _) =
+                (signed(lease).ok()?, session.reader().await.ok()?);
+            let row = reader.query_one("select tidewater_private.has_lease($1)", &[&lease]).await;
+            row.ok()?.try_get(0).ok()
+        };
+        ask.await == Some(true)
+    }
+
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError> {
         let LoadRequest { log, start, max_records, max_bytes } = request;
         let (sql_log, start): (i32, i64) = (signed(log)?, signed(start)?);

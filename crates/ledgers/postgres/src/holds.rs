@@ -31,6 +31,8 @@ struct Hold {
     last_seen: Instant,
     /// The last time that any error held this lane.
     last_failure: Instant,
+    /// When it had first failed for as long as the limit.
+    expired_at: Option<Instant>,
     is_overdue: bool,
 }
 
@@ -85,6 +87,7 @@ impl Holds {
             held_for: Duration::ZERO,
             last_seen: now,
             last_failure: now,
+            expired_at: None,
             is_overdue: false,
         };
         let hold = self.holds.entry((lane.into(), cause.into())).or_insert(new);
@@ -95,8 +98,9 @@ impl Holds {
         of_lane.for_each(|(_, hold)| hold.last_failure = now);
     }
 
-    /// Records a failure, and returns whether it has lasted only in a session that `began` before it.
-    /// A session keeps compiled functions and plans, which a change of a table can make fail for good.
+    /// Returns whether an error must be tried in a newer session than the one that `began` then: soon
+    /// after it appears, and again before it refuses. A session keeps compiled functions and plans,
+    /// which a change of a table can make fail for good.
     pub fn needs_new_session(
         &mut self,
         lane: &str,
@@ -104,8 +108,16 @@ impl Holds {
         began: Instant,
         now: Instant,
     ) -> bool {
-        let first = *self.first_seen.entry((lane.into(), cause.into())).or_insert(now);
-        began < first && now - first >= NEW_SESSION_AFTER
+        let key = (lane.to_owned(), cause.to_owned());
+        let first = *self.first_seen.entry(key.clone()).or_insert(now);
+        if now - first < NEW_SESSION_AFTER {
+            return false;
+        }
+        let Some(hold) = self.holds.get_mut(&key).filter(|it| it.is_overdue) else {
+            return began < first;
+        };
+        hold.is_overdue = began > *hold.expired_at.get_or_insert(now);
+        !hold.is_overdue
     }
 
     /// Forgets the errors of each lane that `has_moved`.

@@ -58,6 +58,8 @@ pub struct Shared {
     pub agent: Arc<Agent>,
     /// Notified when the pool grows, more outcomes are known, or a caller awaits the lease.
     pub work: Notify,
+    /// Notified when a caller awaits the lease.
+    pub lease_awaited: Notify,
     /// How far the validators' clocks are ahead of this machine's, if by more than the allowed skew.
     pub clock_correction_ms: AtomicI64,
     /// The host and the outbound lanes after the last step.
@@ -89,6 +91,7 @@ impl AgentLedger {
         Self(Arc::new(Shared {
             agent,
             work: Notify::new(),
+            lease_awaited: Notify::new(),
             clock_correction_ms: AtomicI64::new(0),
             executed: RwLock::new((state.host.clone(), state.outboxes.clone()).into()),
             headers: headers.into(),
@@ -149,9 +152,9 @@ impl AgentLedger {
         _ = self.blocks.send(block);
     }
 
-    /// Records that a `Poll` or a `Commit`, which began at `began`, has succeeded.
+    /// Records that a call which needs the lease, and which began at `began`, has succeeded.
     pub fn on_lease_held(&self, began: Instant) {
-        self.lease_held_at.send_replace(Some(began));
+        self.lease_held_at.send_modify(|it| *it = Some(began).max(*it));
     }
 
     /// Whether a caller waits in [`FinalChain::confirm_lease`].
@@ -304,6 +307,7 @@ impl FinalChain for AgentLedger {
     async fn confirm_lease(&self) {
         let (asked, mut held_at) = (Some(Instant::now()), self.lease_held_at.subscribe());
         self.work.notify_one();
+        self.lease_awaited.notify_one();
         _ = held_at.wait_for(|it| *it > asked).await;
     }
 

@@ -48,6 +48,8 @@ use crate::{AgentError, Config, listener_lock};
 const RETRY: Duration = Duration::from_millis(250);
 /// How long a new agent waits for a record before it takes the lease without having checked one.
 const OWNER_CHECK: Duration = Duration::from_secs(10);
+/// The pause between two checks of the lease for callers.
+const LEASE_CHECK: Duration = Duration::from_millis(5);
 /// How often a fenced agent doubles its wait for the other.
 const MAX_DOUBLINGS: u32 = 8;
 
@@ -285,6 +287,7 @@ impl<'a> Process<'a> {
         };
         tokio::select! {
             failed = sequence => failed,
+            never = confirm_lease(&ledger, lease) => match never {},
             failed = run_on(threads.handshakes.runtime(), serving) => Ok(failed??),
         }
     }
@@ -333,6 +336,18 @@ async fn keep_lease(records: &Records, lease: u64) -> Result<Infallible, Connect
     loop {
         sleep(RETRY).await;
         with_timeout(records.connector.poll(PollRequest { lease })).await?;
+    }
+}
+
+/// Confirms the lease for callers while a step runs, where the connector can.
+async fn confirm_lease(ledger: &AgentLedger, lease: u64) -> Infallible {
+    loop {
+        ledger.lease_awaited.notified().await;
+        let began = std::time::Instant::now();
+        if ledger.agent.records.connector.has_lease(lease).await {
+            ledger.on_lease_held(began);
+        }
+        sleep(LEASE_CHECK).await;
     }
 }
 

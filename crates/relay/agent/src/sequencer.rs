@@ -81,6 +81,11 @@ impl Sequencer<'_> {
         let [mut next_checkpoint, mut last_step, mut last_poll, mut last_check, mut last_send] =
             [Instant::now(); 5];
         loop {
+            // This comes before a step too, which may be long.
+            if self.ledger.is_lease_awaited() && last_check.elapsed() >= BUSY_POLL {
+                last_check = Instant::now();
+                self.poll().await?;
+            }
             let (now, submissions) = (Instant::now(), self.select());
             let is_checkpoint_due = now >= next_checkpoint;
             let mut is_due = !submissions.is_empty()
@@ -104,10 +109,6 @@ impl Sequencer<'_> {
                     if is_checkpoint_due { last_poll + poll_interval } else { next_checkpoint };
                 let mut wake = wake.min(last_step + HEARTBEAT);
                 if self.ledger.is_lease_awaited() {
-                    if now >= last_check + BUSY_POLL {
-                        self.poll().await?;
-                        last_check = now;
-                    }
                     wake = wake.min(last_check + BUSY_POLL);
                 }
                 _ = tokio::time::timeout_at(wake, self.ledger.work.notified()).await;

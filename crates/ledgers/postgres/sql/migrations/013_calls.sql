@@ -54,11 +54,15 @@ declare
     view record;
     restore text;
 begin
+    if not names <@ array(select attname from pg_attribute where attrelid = target) then
+        raise undefined_column using message = format('%s does not have all of the columns %s', target, names);
+    end if;
     for attribute in
         select attname, attnum, format_type(atttypid, atttypmod)
                                 || coalesce(' collate ' || nullif(attcollation, 0)::regcollation, '') as type,
-               exists (select from pg_stats s, pg_identify_object('pg_class'::regclass, target, 0) t
-                       where (s.schemaname, s.tablename, s.attname) = (t.schema::name, t.name::name, a.attname)) as has_statistics
+               exists (select from pg_stats s, pg_class c, pg_namespace n
+                       where c.oid in (select target union select relid from pg_partition_tree(target)) and n.oid = c.relnamespace
+                         and (s.schemaname, s.tablename, s.attname) = (n.nspname, c.relname, a.attname)) as has_statistics
         from pg_attribute a where attrelid = target and attname = any (names)
     loop
         execute format('alter table %s alter %I set statistics 0', target, attribute.attname);
@@ -172,9 +176,31 @@ begin
             failure := probed;
         end if;
     end loop;
-    if failure.is_explicit or (effects[failing]).kind = 'return' then
+    if (effects[failing]).kind = 'return' and not failure.is_explicit then
+        return ((effects[failing]).index, null::text, 'it fails only together with another: ' || failure.message);
+    elsif failure.is_explicit then
         return tidewater_private.judge(effects[failing], failure, overdue);
     end if;
     raise sqlstate 'TW004' using message = failure.message, hint = (effects[failing]).source,
                                  column = coalesce((effects[failing]).sequence::text, '');
 end $$;
+
+-- Keeps the returns that have failed, each with an exponential backoff, and forgets the others. One that
+-- would pass alone has no backoff.
+create or replace function tidewater_private.postpone_returns(offered tidewater_private.effect[], refusals jsonb) returns void
+language plpgsql set enable_seqscan = off set plan_cache_mode = force_generic_plan as $$
+begin
+    delete from tidewater_private.pending_returns where send = any (array(
+        select e.send from unnest(offered) e where refusals -> e.index::text -> 0 is distinct from 'null'));
+    insert into tidewater_private.pending_returns as p (send, retry_at, detail)
+    select e.send, now(), refusals -> e.index::text ->> 1 from unnest(offered) e where refusals -> e.index::text -> 0 = 'null'
+    on conflict (send) do update
+    set retry_at = case when starts_with(excluded.detail, 'it fails only together') then now()
+                        else now() + least((now() - p.since) / 4, interval '1 hour') end,
+        detail = excluded.detail;
+end $$;
+
+-- Whether a lease is current. It waits for no step, so the agent can ask before it answers a caller.
+create function tidewater_private.has_lease(held_lease bigint) returns boolean
+language sql stable security definer set search_path = pg_catalog, pg_temp
+return exists (select from tidewater_private.lease where lease = held_lease and lease <> 0);

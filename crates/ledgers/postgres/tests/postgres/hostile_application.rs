@@ -56,7 +56,10 @@ async fn an_application_can_neither_mint_nor_change_a_message_or_an_outcome() {
         ("public", ""),
         ("tidewater_app", "notify pay"),
         ("tidewater_sender", "send"),
-        ("tidewater_agent", "commit confirm end_blocking_sessions load open poll schema_version"),
+        (
+            "tidewater_agent",
+            "commit confirm end_blocking_sessions has_lease load open poll schema_version",
+        ),
     ] {
         let public =
             "check_isolation check_place has_place_ids has_statement_sent place_id planned_id";

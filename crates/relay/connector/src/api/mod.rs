@@ -38,6 +38,12 @@ pub trait Connector: Send + Sync + 'static {
     /// Reports which destinations have a waiting send.
     async fn poll(&self, request: PollRequest) -> Result<PollReply, ConnectorError>;
 
+    /// Returns whether `lease` is known to be current. Unlike [`Self::poll`], it may be called while a
+    /// step runs. A connector that cannot tell meanwhile, as none behind a socket can, returns false.
+    async fn has_lease(&self, _lease: u64) -> bool {
+        false
+    }
+
     /// Reads records of one log. It may be called while any other call is running.
     async fn load(&self, request: LoadRequest) -> Result<LoadReply, ConnectorError>;
 }

@@ -255,6 +255,14 @@ serving! { Relay {
         self.reply(pb::StatusReply { finality, inbound: vec![lane], ..Default::default() }).await
     }
 
+    async fn limits(&self, request: Request<pb::LimitsRequest>) -> Reply<pb::LimitsReply> {
+        let pb::LimitsRequest { unconfirmed_of_source, first_leaf, .. } = request.into_inner();
+        let source = LedgerId(unconfirmed_of_source.ok_or(Status::unimplemented("limits"))? as u16);
+        let leaves = self.0.state.lock().relay_state().unconfirmed_leaves(source, Sequence(first_leaf));
+        let height = self.0.tip().header.height.0;
+        self.reply(pb::LimitsReply { height, answer: leaves.to_bytes() }).await
+    }
+
     async fn header_at(&self, request: Request<pb::HeaderAtRequest>) -> Reply<pb::HeaderReply> {
         let record = self.0.history.borrow().get(request.get_ref().height as usize - 1).cloned();
         let finality = self.finality(&record.ok_or(Status::out_of_range("not yet"))?.0);
@@ -299,7 +307,6 @@ serving! { Relay {
 }
     submit(Streaming<pb::SubmitRequest>) -> Self::SubmitStream;
     inbound(pb::InboundRequest) -> Self::InboundStream;
-    limits(pb::LimitsRequest) -> pb::LimitsReply;
     evidence(pb::EvidenceRequest) -> pb::EvidenceReply;
     trusted_certificates(pb::TrustedCertificatesRequest) -> pb::TrustedCertificatesReply;
     past_certificates(pb::PastCertificatesRequest) -> pb::PastCertificatesReply;
