@@ -134,3 +134,12 @@ Each `bug-ID.md` names the tests that its fix replaced, and a tester who wrote n
 | `a_stream_from_a_database_keeps_up` | It was expected to fail, and passed once on a busy machine, where fewer payments were made. It may now pass, which is weaker. |
 | `receipts_for_messages_that_nobody_sent_do_not_pile_up_in_a_session` | The captured ledger now also shows its era, without which a session reads none of its blocks. The blocks and the bound are unchanged. |
 | The first outside checker in `./test.sh` | For a short time it ran beside the Rust tests, and failed once in three runs there ([clients-51](open-bugs.md)). It runs after them again, as it always had. Its checks are unchanged. |
+
+## With the fixes of restores, forgeries and anchors
+
+Testers who wrote none of them read most of the changed tests, and found these weaker. Nobody else has read the fixtures that now submit confirmations, or the last changes to the tests of holds, anchors and reconciliations.
+
+| change | verdict |
+| --- | --- |
+| `edges.py` | A payment to a ledger that may yet join now gets 503 and not 422, which is as exact. The command, the faucet and Python have lost that case. |
+| `edges.py` and `under_faults.py` | An empty page of notices may advance its cursor, as the API says. That cursor is now not checked at all. |

@@ -26,3 +26,15 @@ Only the second outside checker was repeated: five plays of 140 s with debug pro
 | 71001 | 29 | P94 | With the checker mended. The three failures that it printed, of five, were a true "cannot tell" while a database was down. |
 
 `power-cuts.sh` lost nothing in 15 cuts after the logs had changed, and still fails when syncs do nothing.
+
+## At `c0a2f873`
+
+Release programs. 70 promises held, 29 were broken, and P6's rate was not checked. The list has each verdict.
+
+- Twenty-eight recorded plays carried 4.2 million messages through 477 faults, on ledgers of one to seven replicas. No message was repeated, reordered or forged, and no balance was wrong.
+  Two records have gaps, because the recorder was starved. Both plays were clean with less load and a longer retention.
+- It found [promises-15](bug-promises-15.md), in which a restored ledger forks, and promises-14 and promises-16. The other broken promises were known issues.
+- Testers of the clients and of the operator's tools found 16 more bugs in that commit. They are not in the verdicts, and break more promises.
+- Of 46 runs that did not pass, 25 were the scripts of open bugs. Three faults of the checks were mended, and three scripts passed only on a second run.
+- The load average was 100 to 400, so missed time limits were neither counted nor cleared. One play with an outage of 150 s and three missed handovers had a p99 of 11.4 and 17.2 s, and must be repeated on a quiet machine.
+- Full size, added delay and an upgrade were not played. **The fixes of restores, forgeries and anchors came later, and this check has not been repeated on them.**
